@@ -16,11 +16,14 @@ mod grants;
 mod group;
 mod io;
 mod link;
+mod machine;
 mod memory;
 mod node;
 mod push;
 mod read;
 mod reserve;
+#[cfg(test)]
+mod testing;
 mod transfer;
 mod trust;
 mod worker;

@@ -40,8 +40,8 @@ impl Replica {
     ) -> Option<(u64, std::time::Duration)> {
         let (covered, age) = (self.checkpoints.covered(), self.checkpoints.age(cx.now));
         let log_bytes = self.uncovered_log_bytes(cx);
-        let due =
-            self.applied > covered && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
+        let due = self.machine.applied() > covered
+            && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
         ((due || self.owes_checkpoint(cx))
             && self.is_established()
             && !self.checkpoints.is_backing_off(cx.now))
@@ -91,13 +91,15 @@ impl Replica {
 
     /// Whether its copy has all rows, and cannot end because its checkpoint has failed.
     pub(crate) fn lacks_room_for_copy(&self) -> bool {
-        matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.applied))
+        matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.machine.applied()))
             && self.checkpoints.has_failed()
     }
 
     /// Works towards a checkpoint of all that is applied, as fast as the disk allows.
     pub(super) fn hurry_checkpoint(&mut self, cx: &mut Context) {
-        if !self.checkpoints.is_hurrying_from(self.applied) && !self.checkpoints.is_backing_off(cx.now) {
+        if !self.checkpoints.is_hurrying_from(self.machine.applied())
+            && !self.checkpoints.is_backing_off(cx.now)
+        {
             self.disown_checkpoints(cx);
             self.begin_checkpoint(cx, false);
         }
@@ -119,7 +121,7 @@ impl Replica {
         let head = CheckpointHead {
             replica: self.meta.id,
             position: self.applied_position(),
-            state: self.state.encode(),
+            state: self.machine.state().encode(),
             cluster: cx.map.as_ref().map(|map| map.cluster),
         };
         cx.out.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
@@ -132,7 +134,8 @@ impl Replica {
         match self.checkpoints.poll(cx.disk.checkpoint_credit_bytes > 0, synced, || cx.out.ticket()) {
             Some(CheckpointStep::Cut { ticket, from }) => {
                 let max_bytes = cx.limits.piece_bytes;
-                cx.out.rows(self.shard, RowJob::Cut { ticket, from, stamp: self.applied, max_bytes });
+                cx.out
+                    .rows(self.shard, RowJob::Cut { ticket, from, stamp: self.machine.applied(), max_bytes });
             }
             // It replaces the one before. That is this replica's older one, or was left by a replica whose place a
             // majority or the operator has given to this one, and that this one no longer spares.
@@ -171,10 +174,9 @@ impl Replica {
 
     /// Call it when the rows have been measured. Where one table replaces another, a draft could come to hold both.
     pub(super) fn abandon_bloated_checkpoint(&mut self, cx: &mut Context) {
-        let tables =
-            self.row_work.counts().iter().filter_map(|&(id, rows)| {
-                Some((id, rows * self.state.tables.get(id)?.spec.row_memory_bytes()))
-            });
+        let tables = self.machine.rows().counts().iter().filter_map(|&(id, rows)| {
+            Some((id, rows * self.machine.state().tables.get(id)?.spec.row_memory_bytes()))
+        });
         if self.checkpoints.is_bloated(tables, cx.limits.piece_bytes as u64) {
             cx.cover("checkpoint of tables that took turns given up");
             self.abandon_uncut_checkpoint(cx);

@@ -13,14 +13,14 @@ use crate::disk::{Origin, Trust};
 use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
 
 impl Replica {
-    /// Enters the group. The rows are whole, and exact as of `self.applied`.
+    /// Enters the group. The rows are whole, and exact as of `self.machine.applied()`.
     pub(super) fn join(&mut self, cx: &mut Context) {
         let last = self.log().last();
         if last.term > self.meta.term {
             (self.meta.term, self.meta.vote) = (last.term, None);
         }
         self.commit_own_change();
-        if !self.engine.enter(&self.meta, &self.state.members, &cx.limits) {
+        if !self.engine.enter(&self.meta, self.machine.members(), &cx.limits) {
             return self.give_up(cx, "its members make no sense");
         }
         self.recount(cx);
@@ -34,7 +34,7 @@ impl Replica {
     /// A change of members that a sole voter has synced is committed, though its disk may not say so. After a
     /// promotion it must not elect itself alone: the group may have gone on, and used the same term.
     fn commit_own_change(&mut self) {
-        let (log, members) = (self.log(), &self.state.members);
+        let (log, members) = (self.log(), self.machine.members());
         let is_sole_voter = members.voters.len() == 1 && members.is_voter(self.meta.id);
         if let Some(change) = log.memberships.front().filter(|it| is_sole_voter && it.index <= log.synced) {
             self.meta.commit = self.meta.commit.max(change.index);
@@ -159,10 +159,10 @@ impl Replica {
         }
         if is_accepted
             && self.recovery.is_none()
-            && !is_bare_majority(cx.settings(), self.state.members.voters.len())
+            && !is_bare_majority(cx.settings(), self.machine.members().voters.len())
         {
             let next_change = self.log().memberships.front().map(|members| members.index);
-            self.early_commit.accept(append, &self.state.members, next_change);
+            self.early_commit.accept(append, self.machine.members(), next_change);
         }
     }
 
@@ -305,7 +305,7 @@ impl Replica {
     pub(super) fn replicate(&mut self, cx: &mut Context) {
         let may_stand = self.stand_in_term.is_some() && self.may_stand(cx);
         let Some(own_term) = self.engine.term() else { return };
-        self.engine.note_progress(self.applied);
+        self.engine.note_progress(self.machine.applied());
         if self.stand_in_term.take_if(|term| may_stand || *term != own_term) == Some(own_term) {
             self.engine.stand_as_heir();
         }
@@ -316,7 +316,7 @@ impl Replica {
     }
 
     fn has_entries_to_send(&self) -> bool {
-        let mut followers = self.state.members.others(self.meta.id);
+        let mut followers = self.machine.members().others(self.meta.id);
         self.leader.is_some() && followers.any(|member| self.engine.has_entries_for(member.id))
     }
 
@@ -362,7 +362,7 @@ impl Replica {
     /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
     /// differs between shards. The last leader comes after them, and so does one that would lead badly.
     fn rank(&self, cx: &Context, voters: &Voters) -> u32 {
-        let (members, preferred) = (&self.state.members.voters, self.target(cx).first());
+        let (members, preferred) = (&self.machine.members().voters, self.target(cx).first());
         let order = |id: ReplicaId, node| {
             (Some(id) == self.last_leader, Some(node) != preferred, mix(mix(id.0) ^ u64::from(self.shard.0)))
         };
@@ -374,7 +374,7 @@ impl Replica {
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
     pub(crate) fn stand_if_wanted(&mut self, cx: &mut Context) {
-        let wanted = self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1;
+        let wanted = self.target(cx).first() == Some(&cx.address) || self.machine.members().voters.len() == 1;
         if wanted && self.may_stand(cx) && self.leader_hint(cx).is_none() {
             self.engine.stand();
             self.absorb(cx, Vec::new());
@@ -390,7 +390,7 @@ impl Replica {
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.
     pub(super) fn is_eligible(&self, cx: &Context) -> bool {
-        self.pending_removal().unwrap_or(&self.state.members).is_voter(self.meta.id)
+        self.pending_removal().unwrap_or(self.machine.members()).is_voter(self.meta.id)
             && self.recovery.is_none()
             && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
             && self.is_able(cx)
@@ -403,10 +403,11 @@ impl Replica {
 
     /// Whether more entries would take this follower past its bounds. The leader sends them again.
     pub(super) fn is_backlogged(&self, cx: &Context) -> bool {
-        let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
-        let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
+        let waiting_bytes = self.log().cached_bytes_after(self.machine.applied().min(self.log().synced));
+        let stalled =
+            self.machine.applied() < self.meta.commit || self.log().synced < self.log().last().index;
         (stalled && waiting_bytes > cx.backlog_bytes())
-            || self.lacks_room(cx)
+            || self.machine.lacks_room(cx)
             || (self.journal.is_open()
                 && (cx.disk.log_full || cx.disk.log_offset() >= cx.disk.log_overrun_at))
     }

@@ -7,12 +7,12 @@ use embedps_protocol::{Position, ReplicaId, ShardId, Time};
 use embedps_table::{Cursor, Piece};
 
 use super::peers::{Peer, Standing};
-use super::state::State;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::consensus::{Engine, Log, MAX_INDEX};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin, Ticket};
+use crate::machine::State;
 use crate::transfer::{Copy, Fetch};
 
 /// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
@@ -35,9 +35,10 @@ impl Replica {
         self.disown_checkpoints(cx);
 
         self.meta.commit = 0;
-        (self.engine, self.state, self.applied) = (Engine::out(Log::default()), State::default(), 0);
+        self.engine = Engine::out(Log::default());
+        self.machine.replace(State::default(), 0);
         self.stage = Stage::Copying(Copy::default());
-        self.reset_rows(cx, false);
+        self.machine.reset_rows(&cx.env, &mut cx.out, false);
         self.restart_journal(cx, Origin::Copy(committed));
     }
 
@@ -49,15 +50,15 @@ impl Replica {
     pub(super) fn continue_copy(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
         let may_end = !self.spares(cx, on_disk) && self.secure_before_erasing(cx);
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if may_end && copy.becomes_whole(self.applied) {
-            if self.checkpoints.covered() < self.applied {
+        if may_end && copy.becomes_whole(self.machine.applied()) {
+            if self.checkpoints.covered() < self.machine.applied() {
                 self.disown_checkpoints(cx);
             }
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
         let is_whole = self.is_whole();
         if is_whole && self.secure(cx) {
-            tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
+            tracing::info!(shard = %self.shard, index = self.machine.applied(), "the copy is complete");
             cx.out.counters.copies += 1;
             self.stage = Stage::Whole;
         } else if is_whole || !self.is_checkpointing() {
@@ -72,8 +73,8 @@ impl Replica {
         let is_needed = self.durable
             && cx.given_up.has_record(self.shard)
             && self.meta.members.voters.len() < cx.majority()
-            && matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.applied))
-            && self.checkpoints.covered() < self.applied;
+            && matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.machine.applied()))
+            && self.checkpoints.covered() < self.machine.applied();
         if is_needed {
             cx.cover("copy writes its checkpoint before it erases a log");
             self.hurry_checkpoint(cx);
@@ -82,7 +83,7 @@ impl Replica {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let (is_backlogged, fits) = (self.is_backlogged(cx), self.has_room_for_piece(cx));
+        let (is_backlogged, fits) = (self.is_backlogged(cx), self.machine.has_room_for_piece(cx, &cx.memory));
         let Stage::Copying(copy) = &mut self.stage else { return };
         let source = copy.source().and_then(|id| self.peers.get(id));
         let is_alive = source.is_some_and(|peer| peer.heard_within(cx.election_timeout(), cx.now));
@@ -141,23 +142,23 @@ impl Replica {
             let Stage::Copying(copy) = &mut self.stage else { return None };
             (!copy.has_begun()).then_some(())?;
             let plausible = (self.meta.origin.position().index.max(1)..MAX_INDEX).contains(&position.index);
-            self.state =
+            let state =
                 State::decode(&state).filter(|_| plausible && (1..MAX_INDEX).contains(&position.term))?;
             copy.begin(position.index);
-            (self.engine, self.applied) = (Engine::out(Log::after(position)), position.index);
-            self.peers.meet_all(&self.state.members);
-            self.adopt_members(cx, self.state.members.clone());
-            self.reset_rows(cx, false);
+            self.engine = Engine::out(Log::after(position));
+            self.machine.replace(state, position.index);
+            self.peers.meet_all(self.machine.members());
+            self.adopt_members(cx, self.machine.members().clone());
+            self.machine.reset_rows(&cx.env, &mut cx.out, false);
         }
         matches!(&self.stage, Stage::Copying(copy) if copy.has_begun()).then_some(())?;
         if let Some(piece) = parcel.piece {
-            (piece.stamp >= self.applied).then_some(())?;
+            (piece.stamp >= self.machine.applied()).then_some(())?;
             let pace = Duration::from_secs_f64(piece.rows.len() as f64 / cx.limits.copy_bytes_per_s as f64);
             // Time left unused carries over for one tick, since a throttled copier only wakes that often.
             let slack = Time::default() + (cx.now - Time::default()).saturating_sub(cx.limits.tick);
             cx.next_piece_at = cx.next_piece_at.max(slack) + pace;
             self.install(cx, piece);
-            self.row_work.note_changed_rows();
         }
         for entry in parcel.entries {
             // The source does not know how much room this log has. The rest is fetched again, or comes from the leader.
@@ -186,7 +187,10 @@ impl Replica {
             if peer.progressed.is_none_or(|at| cx.now - at > cx.election_timeout()) {
                 max_bytes = (max_bytes / SMALL_PARCELS_PER_PARCEL).max(cx.limits.piece_bytes).min(max_bytes);
             }
-            peer.note_progress(if fetch.begun { fetch.committed.index } else { self.applied }, cx.now);
+            peer.note_progress(
+                if fetch.begun { fetch.committed.index } else { self.machine.applied() },
+                cx.now,
+            );
         }
         // With the leader gone, the copier may be the only one who knows it.
         self.learn_commit(fetch.committed);
@@ -201,18 +205,22 @@ impl Replica {
                 self.source.hold(copier, fetch, max_bytes);
                 continue;
             }
-            let after = if fetch.begun { fetch.committed.index } else { self.applied };
+            let after = if fetch.begun { fetch.committed.index } else { self.machine.applied() };
             if !matches!(self.stage, Stage::Whole | Stage::Joined { .. })
                 || after < self.log().base().index
-                || (fetch.begun && after <= self.applied && !self.log().holds(fetch.committed))
+                || (fetch.begun && after <= self.machine.applied() && !self.log().holds(fetch.committed))
                 || self.is_cheaper_to_start_over(cx, after)
             {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });
                 continue;
             }
-            let entries: Vec<_> =
-                (self.log()).run(after.saturating_add(1), self.applied, max_bytes).cloned().collect();
-            if self.applied < fetch.committed.index || (entries.is_empty() && after < self.applied) {
+            let entries: Vec<_> = (self.log())
+                .run(after.saturating_add(1), self.machine.applied(), max_bytes)
+                .cloned()
+                .collect();
+            if self.machine.applied() < fetch.committed.index
+                || (entries.is_empty() && after < self.machine.applied())
+            {
                 if self
                     .peers
                     .get(copier)
@@ -223,10 +231,10 @@ impl Replica {
                 continue;
             }
             let start = (!fetch.begun)
-                .then(|| Start { position: self.applied_position(), state: self.state.encode() });
+                .then(|| Start { position: self.applied_position(), state: self.machine.state().encode() });
             // A copier that is behind gets entries alone, or it would fall further behind with each piece.
-            let level = after + entries.len() as u64 == self.applied;
-            let parcel = Parcel { start, entries, piece: None, applied: self.applied };
+            let level = after + entries.len() as u64 == self.machine.applied();
+            let parcel = Parcel { start, entries, piece: None, applied: self.machine.applied() };
             if fetch.rows_from == Cursor::END || !level {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
             } else {
@@ -235,15 +243,15 @@ impl Replica {
                 self.source.begin_cut(ticket, copier, fetch.nonce, parcel);
                 cx.out.rows(
                     self.shard,
-                    RowJob::Cut { ticket, from: fetch.rows_from, stamp: self.applied, max_bytes },
+                    RowJob::Cut { ticket, from: fetch.rows_from, stamp: self.machine.applied(), max_bytes },
                 );
             }
         }
     }
 
     fn is_cheaper_to_start_over(&self, cx: &Context, after: u64) -> bool {
-        let bytes_since = |index| self.log().cached_bytes_between(index, self.applied);
-        let recent_bytes = bytes_since(self.applied_lately.front().copied().unwrap_or(0));
+        let bytes_since = |index| self.log().cached_bytes_between(index, self.machine.applied());
+        let recent_bytes = bytes_since(self.machine.applied_earlier().unwrap_or(0));
         let row_bytes = (self.row_bytes() as usize).max(cx.limits.piece_bytes);
         bytes_since(after) > (row_bytes * STALE_ROW_WEIGHTS).max(recent_bytes * STALE_TIMEOUTS)
     }

@@ -36,7 +36,8 @@ impl Replica {
             id != self.meta.id && (theirs.cannot_relay || theirs.is_unled || !self.is_present(cx, id))
         };
         let mut prospects = self.other_voters().map(|voter| self.prospects_of(cx, voter.id));
-        prospects.any(|it| it.cannot_relay && it.needs_no_leader) && self.state.members.is_majority(is_no_way)
+        prospects.any(|it| it.cannot_relay && it.needs_no_leader)
+            && self.machine.members().is_majority(is_no_way)
     }
 
     fn another_cannot_relay(&self, cx: &Context) -> bool {
@@ -44,7 +45,7 @@ impl Replica {
     }
 
     fn other_voters(&self) -> impl Iterator<Item = &Member> {
-        self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id)
+        self.machine.members().voters.iter().filter(|voter| voter.id != self.meta.id)
     }
 
     fn leader_node(&self) -> Option<&Address> {

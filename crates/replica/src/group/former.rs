@@ -19,7 +19,7 @@
 //! go only if the members [include a witness](Membership::may_lack_pushes_of) of all that it may have saved.
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Address, Claim, Command, Holder, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{Address, Claim, Holder, Membership, Position, ReplicaId, ShardId};
 
 use super::{Replica, Stage};
 use crate::context::Context;
@@ -27,22 +27,13 @@ use crate::context::Context;
 const PARTING_TICKS: u64 = 4;
 
 impl Replica {
-    /// Of an entry that has yet to be applied.
-    pub(super) fn is_update(&self, command: &Command) -> bool {
-        match command {
-            Command::Members { voters, .. } if self.shard == ShardId::CATALOG => {
-                voters.iter().any(|voter| !self.state.members.is_voter(voter.id))
-            }
-            _ => command.is_update(),
-        }
-    }
-
     /// Or a later entry. `None` if one that it has not applied may be an update.
     fn last_update(&self) -> Option<Position> {
-        let applied = self.state.lineage.last();
-        let is_idle = |index| self.log().get(index).is_some_and(|entry| !self.is_update(&entry.command));
+        let applied = self.machine.state().lineage.last();
+        let is_idle =
+            |index| self.log().get(index).is_some_and(|entry| !self.machine.is_update(&entry.command));
         let is_known = applied.index > 0 && (applied.index + 1..=self.log().last().index).all(is_idle);
-        is_known.then(|| self.state.last_update.unwrap_or(applied))
+        is_known.then(|| self.machine.state().last_update.unwrap_or(applied))
     }
 
     /// A busy group spares the bytes: whoever lacks its leader's reign lacks an update too.
@@ -114,8 +105,9 @@ impl Replica {
 
     /// Or a later entry. A deposed leader has updates that the members lack, so for uncommitted ones only their reign counts.
     fn last_saved_update(&self) -> Position {
-        let is_applied = self.is_established() && self.applied == self.meta.commit;
-        let applied = self.state.last_update.filter(|_| is_applied).unwrap_or(self.committed_position());
+        let is_applied = self.is_established() && self.machine.applied() == self.meta.commit;
+        let applied =
+            self.machine.state().last_update.filter(|_| is_applied).unwrap_or(self.committed_position());
         self.log().reign_of_update_after(self.meta.commit).unwrap_or(applied)
     }
 
@@ -123,7 +115,7 @@ impl Replica {
         self.peers.meet(id, node);
         if self.are_members_settled(cx) {
             let is_sure = last_update.index == 0 || self.has_entry(last_update);
-            let (members, pushes) = (self.meta.members.clone(), self.state.updates);
+            let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
             self.send(cx, id, Body::Dismissed { members, last_update, is_sure, pushes });
         }
     }
@@ -149,7 +141,9 @@ impl Replica {
             let has_more = if self.shard == ShardId::CATALOG {
                 self.lacks_entry(&last_update.map_or(committed, |it| self.claim_at(it)))
             } else {
-                *is_sure && *pushes > self.state.updates && self.is_mapped_to_other_branch(cx, members)
+                *is_sure
+                    && *pushes > self.machine.state().updates
+                    && self.is_mapped_to_other_branch(cx, members)
             };
             let is_former =
                 (members.is_newer_than(&self.meta.members) || has_more) && !members.contains(self.meta.id);

@@ -12,7 +12,6 @@ use crate::consensus::{Engine, Log};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
 use crate::push::Journal;
-use crate::push::sessions::Sessions;
 use crate::trust::Probation;
 
 /// Where the log of every new cluster's groups starts.
@@ -79,9 +78,9 @@ impl Replica {
             cx.cover("founder comes late");
             replica.hollow_out(cx, FIRST_POSITION);
         } else {
-            replica.state.map = cx.map.clone().filter(|_| is_catalog);
-            replica.reset_rows(cx, true);
-            replica.found(cx, id, members, FIRST_POSITION);
+            let map = cx.map.clone().filter(|_| is_catalog);
+            replica.machine.reset_rows(&cx.env, &mut cx.out, true);
+            replica.found(cx, id, members, FIRST_POSITION, map);
         }
         replica
     }
@@ -102,7 +101,7 @@ impl Replica {
         replica.takeover = Some(takeover);
         match relic {
             Some(head) => replica.start_loading(cx, head, Log::after(head.position)),
-            None => replica.reset_rows(cx, true),
+            None => replica.machine.reset_rows(&cx.env, &mut cx.out, true),
         }
         replica
     }
@@ -120,7 +119,7 @@ impl Replica {
 
     /// Whether this very entry is in its log, or has been applied.
     pub(crate) fn has_entry(&self, position: Position) -> bool {
-        self.log().holds(position) || self.state.lineage.reigns_since(position).is_some()
+        self.log().holds(position) || self.machine.state().lineage.reigns_since(position).is_some()
     }
 
     /// Starts the group anew from this replica, which is whole.
@@ -141,16 +140,18 @@ impl Replica {
 
     pub(super) fn continue_takeover(&mut self, cx: &mut Context) {
         if let Some(takeover) = self.takeover.as_mut().filter(|it| it.committed_map.is_none()) {
-            takeover.committed_map.clone_from(&self.state.map);
+            takeover.committed_map.clone_from(&self.machine.state().map);
         }
         // The lost replicas may have committed and acknowledged any entry that is here.
         self.meta.commit = self.log().last().index;
         self.apply_committed(cx);
-        let Some(takeover) = self.takeover.take_if(|_| self.applied == self.meta.commit) else { return };
+        let Some(takeover) = self.takeover.take_if(|_| self.machine.applied() == self.meta.commit) else {
+            return;
+        };
         let (id, mut history) = (takeover.order.replica, takeover.order.history.clone());
         tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
         cx.cover("group recovered by the operator");
-        history.replace(self.state.members.history.ids());
+        history.replace(self.machine.members().history.ids());
         let position @ Position { term, index, reign } = history.first_position();
         let members = Membership {
             history,
@@ -160,28 +161,32 @@ impl Replica {
             voters: vec![Member { id, node: cx.address.clone() }],
             learners: Vec::new(),
         };
-        // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
-        self.state.sessions = Sessions::default();
-        if self.shard == ShardId::CATALOG {
-            let mut map = takeover.map(cx.map.as_ref(), self.state.map.as_ref());
+        let map = (self.shard == ShardId::CATALOG).then(|| {
+            let mut map = takeover.map(cx.map.as_ref(), self.machine.state().map.as_ref());
             map.advance_to(position);
             map.catalog.members = members.clone();
             // Shards and clients may know of tables that lost entries made, and must take them for dropped.
             let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
             map.tables.version = map.tables.version.max(least);
-            self.state.map = Some(Arc::new(map));
-        }
-        self.found(cx, id, members, position);
+            Arc::new(map)
+        });
+        self.found(cx, id, members, position, map);
     }
 
-    fn found(&mut self, cx: &mut Context, id: ReplicaId, members: Membership, position: Position) {
+    fn found(
+        &mut self,
+        cx: &mut Context,
+        id: ReplicaId,
+        members: Membership,
+        position: Position,
+        map: Option<Arc<ClusterMap>>,
+    ) {
         self.disown_checkpoints(cx);
         self.meta = Self::first_meta(id, members.clone());
         (self.meta.term, self.meta.commit) = (position.term, position.index);
         (self.engine, self.journal) = (Engine::out(Log::after(position)), Journal::default());
-        self.state.lineage.extend(position, cx.limits.reigns);
-        (self.state.last_update, self.state.updated_reign) = (None, None);
-        (self.state.members, self.applied, self.stage) = (members, position.index, Stage::Founding);
+        self.machine.found(&cx.limits, position, members, map);
+        self.stage = Stage::Founding;
     }
 
     /// What the replica was made from stays on the disk until the new checkpoint has replaced it.

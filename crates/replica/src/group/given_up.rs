@@ -186,6 +186,8 @@ impl Replica {
             return None;
         }
         let found = cx.rereads.outlines(self.shard).and_then(|it| self.meta.proof_of_pushes(it));
-        found.max(self.log().reign_of_update_after(self.applied).or(self.state.updated_reign))
+        found.max(
+            self.log().reign_of_update_after(self.machine.applied()).or(self.machine.state().updated_reign),
+        )
     }
 }

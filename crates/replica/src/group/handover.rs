@@ -72,7 +72,7 @@ impl Replica {
         let health = |voter: &Member| {
             if voter.id == self.meta.id { Some(cx.delays.own()) } else { cx.delays.of(cx.now, &voter.node) }
         };
-        let members = &self.state.members;
+        let members = self.machine.members();
         let present = members.voters.iter().filter(|voter| self.is_present(cx, voter.id));
         // No worker waits for the catalog, and a new leader of it has to hear from every node again.
         let margin =
@@ -87,11 +87,14 @@ impl Replica {
 
     /// This replica's part in its node's delay. Call it at each tick.
     pub(crate) fn unfinished_work(&mut self, cx: &Context) -> Ages {
-        let (members, mut ages) = (&self.state.members, Ages { leads: self.is_leader(), ..Ages::default() });
+        let (members, mut ages) =
+            (self.machine.members(), Ages { leads: self.is_leader(), ..Ages::default() });
         let others = members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         let committed = others.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
         let serves = self.engine.is_in_group() && members.is_voter(self.meta.id);
-        if let Some((age, index)) = self.lag.tick(cx.now, if serves { committed } else { 0 }, self.applied) {
+        if let Some((age, index)) =
+            self.lag.tick(cx.now, if serves { committed } else { 0 }, self.machine.applied())
+        {
             // Entries that have not come are this node's fault only if their leader is well, and has time to send them.
             let leader = self.followed().and_then(|id| cx.delays.of(cx.now, &self.peers.get(id)?.node));
             if index <= self.log().last().index.min(self.meta.commit) {
@@ -121,7 +124,7 @@ impl Replica {
         // One that has been left behind has no work, and so looks quick. The others would only take turns for its sake.
         let last = self.log().last();
         let is_ahead = |voter: &Member| self.peers.get(voter.id).is_some_and(|it| it.progress > last.index);
-        let is_left_behind = last.term < self.meta.term && self.state.members.voters.iter().any(is_ahead);
+        let is_left_behind = last.term < self.meta.term && self.machine.members().voters.iter().any(is_ahead);
         voters.unelectable = is_left_behind.then_some(self.meta.id);
         let delay = voters.slow_leader(leader);
         let has_lasted =
@@ -132,16 +135,16 @@ impl Replica {
             return;
         };
         let is_unled = |voter: &&Member| voter.id != leader && self.prospects_of(cx, voter.id).is_unled;
-        let unled = self.state.members.voters.iter().filter(is_unled).count() as u8;
+        let unled = self.machine.members().voters.iter().filter(is_unled).count() as u8;
         let complaint = Complaint { leader, term: self.meta.term, delay, unled };
-        for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
+        for voter in self.machine.members().voters.iter().filter(|voter| voter.id != self.meta.id) {
             self.send(cx, voter.id, Body::Complaint(complaint));
         }
         self.handle_complaint(cx, self.meta.id, complaint);
     }
 
     pub(super) fn handle_complaint(&mut self, cx: &mut Context, from: ReplicaId, complaint: Complaint) {
-        let upheld = self.complaints.hear(cx.now, &cx.limits, &self.state.members, (from, complaint));
+        let upheld = self.complaints.hear(cx.now, &cx.limits, self.machine.members(), (from, complaint));
         let Some(delay) = upheld else { return };
         if complaint.leader == self.meta.id {
             tracing::warn!(shard = %self.shard, ?delay, "this node is much slower than its peers, and loses the lead");
@@ -183,7 +186,7 @@ impl Replica {
             let echoed = self.peers.get(id).and_then(|peer| peer.echoed_round);
             id == self.meta.id || echoed.is_some_and(|round| cx.links.rounds.ticks_since(round) <= ticks)
         };
-        self.state.members.voters.iter().filter(|voter| !is_reached(voter.id)).count() as u8
+        self.machine.members().voters.iter().filter(|voter| !is_reached(voter.id)).count() as u8
     }
 
     /// For each status, with the round that its frame echoes.
@@ -237,8 +240,8 @@ impl Replica {
     }
 
     pub(super) fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
-        self.state
-            .members
+        self.machine
+            .members()
             .voters
             .iter()
             .filter(|voter| voter.id != self.meta.id && self.is_level(cx, voter.id))

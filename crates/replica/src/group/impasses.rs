@@ -17,7 +17,7 @@ const ROUND_TRIPS_PER_ENTRY: u32 = 4;
 impl Replica {
     /// What this replica tells the others.
     pub(super) fn prospects(&self, cx: &Context) -> Prospects {
-        let members = &self.state.members;
+        let members = self.machine.members();
         let can_write = self.is_able(cx) && !self.is_backlogged(cx);
         let writes = |id| if id == self.meta.id { can_write } else { self.prospects_of(cx, id).can_write };
         let leader = self.engine.leader();
@@ -74,7 +74,7 @@ impl Replica {
         }
         // A handover would need its disk, and its entries to get through.
         let (term, doublings) = (self.meta.term, self.patience.doublings() + 1);
-        for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
+        for voter in self.machine.members().voters.iter().filter(|voter| voter.id != self.meta.id) {
             self.send(cx, voter.id, Body::GivesWay { term, doublings });
         }
         self.handle_gives_way(cx, self.meta.id, term, doublings);
@@ -90,7 +90,7 @@ impl Replica {
 
     /// The likeliest cause first.
     fn obstacles(&self, cx: &Context, voters: &Voters) -> [Option<Obstacle>; 5] {
-        let mut others = self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id);
+        let mut others = self.machine.members().voters.iter().filter(|voter| voter.id != self.meta.id);
         let is_avoidable = others.any(|voter| self.prospects_of(cx, voter.id).needs_no_leader);
         let obstacle =
             |impasse, reached| Obstacle { impasse, reached, allowance: Duration::ZERO, is_avoidable };
@@ -113,12 +113,12 @@ impl Replica {
     /// With an empty log, the work is whatever waits to get in.
     fn oldest_work(&self, cx: &Context) -> Option<(u64, u64)> {
         let leader = self.leader.as_ref()?;
-        let index = leader.oldest_index().unwrap_or(u64::MAX).min(self.applied + 1);
+        let index = leader.oldest_index().unwrap_or(u64::MAX).min(self.machine.applied() + 1);
         if index > self.log().last().index && self.is_in_office() && !leader.has_requests() {
             // Only offers can be left. They take turns at the reserve with those of the node's other shards.
             return (!leader.is_idle()).then(|| (index, cx.buffers.push_reserve.repayments()));
         }
-        let members = &self.state.members;
+        let members = self.machine.members();
         let matched = members.voters.iter().map(|voter| self.engine.matched(voter.id));
         let held = matched.filter(|it| members.is_majority(|id| self.engine.matched(id) >= *it)).max();
         Some((index, held?.min(index.max(leader.first_index))))
@@ -136,7 +136,7 @@ impl Replica {
     fn lacks_map(&self, cx: &Context) -> bool {
         let declined = self.leader.as_ref().and_then(|leader| leader.declined_for_tables);
         declined.is_some_and(|at| cx.now - at < cx.limits.push_patience)
-            || self.state.members.voters.iter().any(|voter| self.has_newer_map(cx, voter.id))
+            || self.machine.members().voters.iter().any(|voter| self.has_newer_map(cx, voter.id))
     }
 
     /// The catalog's leader has the map from its own log.

@@ -106,11 +106,11 @@ impl Replica {
     /// No checkpoint frees uncommitted entries. If they alone hold on to the start of the node's log, they are
     /// written again at its end. Otherwise a shard without a majority would fill the log for all others.
     pub(crate) fn carry_uncommitted_forward(&mut self, cx: &mut Context) {
-        if self.applied > self.checkpoints.covered() || !self.is_established() {
+        if self.machine.applied() > self.checkpoints.covered() || !self.is_established() {
             return;
         }
         self.trim(cx, usize::MAX, 0);
-        if self.base_on_disk() == self.applied && !self.journal.awaits_sync() {
+        if self.base_on_disk() == self.machine.applied() && !self.journal.awaits_sync() {
             cx.cover("uncommitted entries written again");
             self.rewrite_entries(cx);
         }
@@ -137,7 +137,7 @@ impl Replica {
     /// Whether many committed entries wait for the rows. A follower then holds back its confirmations,
     /// which slows its leader down before anything has to be dropped and sent again.
     fn has_backlog(&self, cx: &Context) -> bool {
-        let committed_bytes = self.log().cached_bytes_between(self.applied, self.meta.commit);
+        let committed_bytes = self.log().cached_bytes_between(self.machine.applied(), self.meta.commit);
         self.engine.is_in_group() && committed_bytes > cx.replication_bytes() / 2
     }
 
@@ -218,7 +218,7 @@ impl Replica {
     /// What it has read back, and has yet to send or to apply.
     pub(crate) fn read_back_bytes(&self) -> usize {
         let is_replaying = matches!(self.stage, Stage::Replaying);
-        self.log().read_back_bytes() + if is_replaying { self.row_work.applying_bytes() } else { 0 }
+        self.log().read_back_bytes() + if is_replaying { self.machine.rows().applying_bytes() } else { 0 }
     }
 
     pub(crate) fn let_go_of_read_backs(&mut self) {
@@ -228,8 +228,9 @@ impl Replica {
     /// Of the entries that wait for this follower's own disk or rows, and for no other node.
     pub(crate) fn followed_bytes(&self) -> usize {
         let log = self.log();
-        let committed_bytes = log.cached_bytes_between(self.applied, self.known_commit());
-        let bytes = log.cached_bytes_after(log.synced) + committed_bytes + self.row_work.applying_bytes();
+        let committed_bytes = log.cached_bytes_between(self.machine.applied(), self.known_commit());
+        let bytes =
+            log.cached_bytes_after(log.synced) + committed_bytes + self.machine.rows().applying_bytes();
         if self.leader.is_some() { 0 } else { bytes }
     }
 
@@ -309,7 +310,7 @@ impl Replica {
     /// The newest stay in memory in any case, for a replica that answers. Otherwise small bounds could send it from
     /// one copy into the next for ever, though it is fast enough to keep up.
     pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
-        let done = self.applied.min(self.log().synced);
+        let done = self.machine.applied().min(self.log().synced);
         let others = self.meta.members.others(self.meta.id);
         let others = others.filter_map(|member| self.peers.get(member.id)).filter(|peer| !peer.absent);
         let answering = others.clone().filter(|peer| peer.heard_within(cx.election_timeout(), cx.now));
@@ -319,7 +320,7 @@ impl Replica {
             .map(|peer| peer.progress)
             .filter(|index| self.durable || *index >= self.log().base().index);
         let all_have = reachable.fold(answering_have, u64::min);
-        let not_new = self.applied_lately.front().copied().unwrap_or(0).max(answering_have).min(done);
+        let not_new = self.machine.applied_earlier().unwrap_or(0).max(answering_have).min(done);
 
         // Only a leader can bring a silent replica up to date. And new memory is dear just when a node is missing:
         // in a virtual machine, touching it for the first time can take half a core.

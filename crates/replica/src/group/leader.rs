@@ -223,8 +223,8 @@ impl Replica {
     /// Whether its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
     /// its client then cannot learn that it needs a new session.
     fn may_be_saved(&self, tag: PushTag) -> bool {
-        self.leader.as_ref().is_none_or(|leader| self.applied < leader.first_index)
-            || self.state.sessions.next_sequence(tag.session).is_some()
+        self.leader.as_ref().is_none_or(|leader| self.machine.applied() < leader.first_index)
+            || self.machine.state().sessions.next_sequence(tag.session).is_some()
     }
 
     /// Every push that is declined, or told to come now, goes through here. So the leader knows which pushes wait.
@@ -236,7 +236,7 @@ impl Replica {
         result: Result<Answer, Decline>,
     ) {
         if let (Some(leader), Some(waiter)) = (&mut self.leader, waiter) {
-            leader.aging.turned_away(waiter, cx.now, self.state.sessions.len());
+            leader.aging.turned_away(waiter, cx.now, self.machine.state().sessions.len());
         }
         self.respond(cx, asker, result);
     }
@@ -246,7 +246,7 @@ impl Replica {
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
         let waiter = Some(tag).filter(|tag| self.may_be_saved(*tag));
         let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
-            let (sessions, leader) = (self.state.sessions.len(), self.leader_mut());
+            let (sessions, leader) = (self.machine.state().sessions.len(), self.leader_mut());
             waiter.into_iter().for_each(|waiter| leader.aging.turned_away(waiter, cx.now, sessions));
             leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
         });
@@ -277,7 +277,7 @@ impl Replica {
 
     /// Whether the group has yet to regrow before it can save anything. Three voters of five need all three.
     pub(super) fn has_too_few_replicas(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
+        let members = self.machine.members();
         let counts = |id| id == self.meta.id || self.prospects_of(cx, id).can_write;
         members.majority() < cx.majority()
             && members.voters.iter().filter(|voter| counts(voter.id)).count() < cx.majority()
@@ -285,7 +285,9 @@ impl Replica {
 
     /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
     pub(crate) fn is_in_office(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| self.applied >= leader.first_index && !leader.is_halting)
+        self.leader
+            .as_ref()
+            .is_some_and(|leader| self.machine.applied() >= leader.first_index && !leader.is_halting)
             && self.probation == Probation::Over
             && !self.engine.is_handing_over()
     }
@@ -314,10 +316,9 @@ impl Replica {
         let is_change = |entry: &Entry| {
             matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_) | Command::Halt(_))
         };
-        self.state
-            .map
-            .as_deref()
-            .filter(|_| self.is_in_office() && !self.log().cached_after(self.applied).any(is_change))
+        self.machine.state().map.as_deref().filter(|_| {
+            self.is_in_office() && !self.log().cached_after(self.machine.applied()).any(is_change)
+        })
     }
 
     pub(crate) fn has_waiting_requests(&self) -> bool {
@@ -360,7 +361,7 @@ impl Replica {
                 Ok((command, payload)) => {
                     // The answers to all that is let in may be made at once.
                     let answer_bytes = match &command {
-                        Command::Writers { op, .. } => self.state.writers.answer_bytes(op),
+                        Command::Writers { op, .. } => self.machine.state().writers.answer_bytes(op),
                         _ => 0,
                     };
                     // A repeat has left its rows behind, and must not take the place of a new push.
@@ -449,7 +450,7 @@ impl Replica {
         if self.leader.is_none() {
             return;
         }
-        for member in self.state.members.others(self.meta.id) {
+        for member in self.machine.members().others(self.meta.id) {
             let index = self.engine.matched(member.id).min(self.meta.commit);
             if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told.max(peer.knows) < index)
             {
@@ -492,9 +493,9 @@ impl Replica {
 
     fn majority_knows(&self, cx: &Context, pending: &Pending) -> bool {
         let count = self.voters_that_know(pending.index);
-        count >= self.state.members.majority()
+        count >= self.machine.members().majority()
             && (count >= cx.majority() || !pending.saves)
-            && (!pending.shows || self.may_show(cx, self.last_visible.min(pending.index)))
+            && (!pending.shows || self.may_show(cx, self.machine.last_visible().min(pending.index)))
     }
 
     /// How many have synced the entry at `index`, and know it to be committed.
@@ -502,7 +503,7 @@ impl Replica {
         let knows = |id| {
             if id == self.meta.id { self.known_commit() } else { self.peers.get(id).map_or(0, |p| p.knows) }
         };
-        self.state.members.voters.iter().filter(|voter| knows(voter.id) >= index).count()
+        self.machine.members().voters.iter().filter(|voter| knows(voter.id) >= index).count()
     }
 
     /// Sends every client that still waits to the next leader.

@@ -76,6 +76,6 @@ impl Replica {
 
     /// Raft goes by the applied members, which may be older than the newest.
     pub(super) fn is_member(&self, id: ReplicaId) -> bool {
-        id == self.meta.id || self.meta.members.contains(id) || self.state.members.contains(id)
+        id == self.meta.id || self.meta.members.contains(id) || self.machine.members().contains(id)
     }
 }

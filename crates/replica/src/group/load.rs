@@ -1,15 +1,14 @@
 //! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
 
-use embedps_protocol::{Entry, Holder, Lineage, Membership, Position, Relic, ShardId};
+use embedps_protocol::{Entry, Holder, ShardId};
 use embedps_table::{Cursor, Piece};
 
-use super::state::State;
 use super::stop::is_in_memory;
 use super::{Read, Replica, Stage, Takeover};
-use crate::RowJob;
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
+use crate::machine::State;
 use crate::push::Journal;
 use crate::transfer::{Checkpoints, Copy, Intake};
 use crate::trust::Probation;
@@ -27,36 +26,6 @@ pub(crate) enum Flaw {
     Damaged,
     /// It is as it was written, and cannot be loaded.
     Useless,
-}
-
-/// Reads only the first fields of the [`State`], since the others may be large.
-pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
-    let ((members, _, updates), _) =
-        postcard::take_from_bytes::<(Membership, Lineage, u64)>(&head.state).ok()?;
-    Some(Relic {
-        shard,
-        position: head.position,
-        cluster: head.cluster,
-        history: members.history,
-        updates,
-        damaged,
-    })
-}
-
-/// Whether a shard's checkpoint may be of [former members](super::former) that have gone another way than these.
-pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, members: &Membership) -> bool {
-    shard != ShardId::CATALOG
-        && !members.position().covers(head.position)
-        && postcard::take_from_bytes(&head.state).is_ok_and(|(own, _)| members.may_lack_pushes_of(&own))
-}
-
-/// An entry that the members hold if they have a checkpoint's pushes, and whether it was surely committed.
-///
-/// The checkpoint's own position need not be, if its replica retired. `None` if it has no pushes, or cannot be loaded.
-pub(crate) fn proof_of_pushes(head: &CheckpointHead) -> Option<(Position, bool)> {
-    let state = State::decode(&head.state).filter(|it| it.updates > 0)?;
-    let reign = state.updated_reign.filter(|it| !state.lineage.has_forgotten(*it));
-    Some((reign.unwrap_or(head.position), reign.is_some()))
 }
 
 impl Replica {
@@ -125,14 +94,17 @@ impl Replica {
             return self.give_up(cx, "the head of its checkpoint does not parse");
         };
         self.peers.meet_all(&state.members);
-        (self.state, self.applied, self.engine) = (state, head.position.index, Engine::out(log));
-        self.stage =
-            Stage::Loading(Load { intake: Intake::new(self.applied), next_number: 0, reading: None });
-        self.reset_rows(cx, false);
+        self.machine.replace(state, head.position.index);
+        self.engine = Engine::out(log);
+        self.stage = Stage::Loading(Load {
+            intake: Intake::new(self.machine.applied()),
+            next_number: 0,
+            reading: None,
+        });
+        self.machine.reset_rows(&cx.env, &mut cx.out, false);
     }
 
     pub(super) fn continue_loading(&mut self, cx: &mut Context) {
-        let has_room = self.has_room_for_piece(cx);
         let Stage::Loading(load) = &mut self.stage else { return };
         if load.intake.is_complete() {
             let stamp = load.intake.newest_stamp();
@@ -142,8 +114,7 @@ impl Replica {
             self.meta.commit = self.meta.commit.max(stamp).min(self.log().last().index);
             self.stage = Stage::Replaying;
         } else if load.intake.wants_piece() && load.reading.is_none() {
-            self.short_of_room_since = (!has_room).then(|| self.short_of_room_since.unwrap_or(cx.now));
-            if !has_room {
+            if !self.machine.await_room_for_piece(cx, &cx.memory) {
                 return;
             }
             let ticket = cx.out.ticket();
@@ -159,7 +130,6 @@ impl Replica {
             return;
         }
         load.next_number += 1;
-        self.row_work.note_changed_rows();
         match piece {
             Ok(piece) => self.install(cx, piece),
             Err(Damaged) if self.takeover.as_ref().is_some_and(Takeover::accepts_damage) => {
@@ -169,7 +139,7 @@ impl Replica {
                 self.install(cx, rest);
             }
             Err(Damaged) => {
-                cx.flaws.insert(self.shard, (self.applied, Flaw::Damaged));
+                cx.flaws.insert(self.shard, (self.machine.applied(), Flaw::Damaged));
                 self.give_up(cx, "a piece of its checkpoint is damaged");
             }
         }
@@ -178,9 +148,8 @@ impl Replica {
     /// Hands the rows a piece, from the checkpoint or from a copy's source.
     pub(super) fn install(&mut self, cx: &mut Context, piece: Piece) {
         let ticket = cx.out.ticket();
-        self.take_room(cx, piece.memory_bytes());
         self.stage.intake_mut().expect("it is loading or copying").install(ticket, &piece);
-        cx.out.rows(self.shard, RowJob::Install { ticket, piece });
+        self.machine.install(&mut cx.out, &mut cx.memory, ticket, piece);
     }
 
     pub(super) fn handle_installed(&mut self, cx: &mut Context, ticket: Ticket, sound: bool) {
@@ -190,7 +159,7 @@ impl Replica {
         }
         match self.stage {
             Stage::Loading(_) => {
-                cx.flaws.insert(self.shard, (self.applied, Flaw::Useless));
+                cx.flaws.insert(self.shard, (self.machine.applied(), Flaw::Useless));
                 self.give_up(cx, "a piece of its checkpoint does not fit");
             }
             _ => self.restart_copy(cx),
@@ -199,7 +168,7 @@ impl Replica {
 
     /// Replay is over once the committed entries are applied and the others are in memory.
     pub(super) fn continue_replay(&mut self, cx: &mut Context) {
-        let applied = self.applied;
+        let applied = self.machine.applied();
         self.engine.log_mut().evict_read_back(applied);
         if applied < self.meta.commit {
             return;

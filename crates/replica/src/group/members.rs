@@ -132,7 +132,7 @@ impl Replica {
     /// The fourth voter of five cannot wait, since it is needed to commit its own promotion (`trust/regrowth.rs`).
     pub(super) fn end_at_promotion(&self, cx: &Context, message: &mut RaftMessage) -> bool {
         let id = self.meta.id;
-        if self.state.members.is_voter(id) {
+        if self.machine.members().is_voter(id) {
             return false;
         }
         let is_awaited = |voters: &[Member]| {
@@ -165,7 +165,7 @@ impl Replica {
 
     pub(super) fn handle_joining(&mut self, cx: &mut Context, id: ReplicaId, node: &Address) {
         if self.may_change_members(cx) && is_valid_id(id) && self.lacks(cx, node) {
-            let mut members = self.state.members.clone();
+            let mut members = self.machine.members().clone();
             if !members.contains(id) {
                 members.learners.push(Member { id, node: node.clone() });
                 self.propose_members(cx, members, "learner added");
@@ -182,8 +182,8 @@ impl Replica {
     fn lacks(&self, cx: &Context, node: &Address) -> bool {
         self.target(cx).contains(node)
             && !self
-                .state
-                .members
+                .machine
+                .members()
                 .members()
                 .any(|member| member.node == *node && !self.peers.is_lost(member.id))
     }
@@ -213,17 +213,18 @@ impl Replica {
         if !self.is_in_office() || !self.is_fresh(cx.now) || cx.disk_trouble() {
             return;
         }
-        let has_applied = self.applied_lately.front().is_some_and(|before| *before < self.applied);
-        if !has_applied && self.applied < self.log().last().index {
+        let has_applied =
+            self.machine.applied_earlier().is_some_and(|before| before < self.machine.applied());
+        if !has_applied && self.machine.applied() < self.log().last().index {
             return;
         }
-        let members = &self.state.members;
+        let members = self.machine.members();
         let member_on =
             |node: &Address| members.members().find(|it| it.node == *node && !self.peers.is_lost(it.id));
         let sight = |member: &Member| Sighting {
             matched: self.engine.matched(member.id),
             headway: self.peers.get(member.id).map(|peer| peer.headway).unwrap_or_default(),
-            is_level: self.engine.matched(member.id) >= self.applied
+            is_level: self.engine.matched(member.id) >= self.machine.applied()
                 && self.prospects_of(cx, member.id).can_write,
         };
         // One that is on its way out is watched too, or it could be given its place back.
@@ -245,13 +246,13 @@ impl Replica {
     fn invite_lacking(&self, cx: &mut Context) {
         let lacking: Vec<_> = self.target(cx).iter().filter(|node| self.lacks(cx, node)).cloned().collect();
         for node in lacking {
-            let members = self.state.members.clone();
+            let members = self.machine.members().clone();
             cx.send(&node, Note::Invite { shard: self.shard, leader: self.meta.id, members });
         }
     }
 
     fn next_members(&self, cx: &Context) -> Option<(Membership, &'static str)> {
-        let (target, members) = (self.target(cx), &self.state.members);
+        let (target, members) = (self.target(cx), self.machine.members());
         let lost = |member: &Member| self.peers.is_lost(member.id);
         let unwanted = |member: &&Member| lost(member) || !target.contains(&member.node);
         let without = |gone: &Member| {
@@ -288,7 +289,7 @@ impl Replica {
     /// makes up for that voter only when the promotion is committed. So that must not be left waiting.
     fn try_last_seat(&mut self, cx: &mut Context) -> Option<Membership> {
         let trial = self.leader.as_mut()?.seat_trial_index.take();
-        let mut members = self.state.members.clone();
+        let mut members = self.machine.members().clone();
         let seat = members.learners.iter().position(|learner| self.fills_last_seat(cx, learner.id))?;
         let trial = trial.unwrap_or_else(|| self.propose(cx, Command::Noop, Bytes::new()));
         let has_passed = self.has_passed_trial(cx, &members, trial);
@@ -302,8 +303,8 @@ impl Replica {
     /// It may never get one, since its own answer does not count yet: of two voters it must reach both. And the majority
     /// is no larger with it.
     fn fills_last_seat(&self, cx: &Context, id: ReplicaId) -> bool {
-        let members = &self.state.members;
-        let needed = self.applied_lately.front().copied().unwrap_or(self.applied).max(members.index);
+        let members = self.machine.members();
+        let needed = self.machine.applied_earlier().unwrap_or(self.machine.applied()).max(members.index);
         let since = self.peers.get(id).and_then(|peer| peer.proofless_since);
         members.voters.len() + 1 == self.target(cx).len()
             && members.voters.len().is_multiple_of(2)
@@ -314,7 +315,7 @@ impl Replica {
 
     /// The members without a voter that is given up, once the rest have saved an entry by themselves.
     fn try_without_given_up(&mut self, cx: &mut Context) -> Option<Membership> {
-        let mut rest = self.state.members.clone();
+        let mut rest = self.machine.members().clone();
         let is_complete = (1..=rest.voters.len()).contains(&self.target(cx).len());
         let gone = self.given_up_voter(cx).filter(|_| is_complete);
         let trial = self.leader.as_mut()?.trial_index.take();
@@ -336,7 +337,7 @@ impl Replica {
     /// The map may be old. And if any voter still hears the node, the fault may lie with those that do not.
     fn given_up_voter(&self, cx: &Context) -> Option<usize> {
         let map = cx.map.as_ref().filter(|map| !map.repairs_paused)?;
-        let voters = &self.state.members.voters;
+        let voters = &self.machine.members().voters;
         let is_dead =
             |voter: &Member| map.nodes.get(&voter.node).is_some_and(|it| it.state == NodeState::Dead);
         let heard =
@@ -349,7 +350,7 @@ impl Replica {
         let span = cx.down_after(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
         let is_heard =
             |id| id == self.meta.id || self.peers.get(id).is_some_and(|peer| peer.heard_within(span, cx.now));
-        let voters = self.state.members.voters.iter().zip(0..u8::BITS);
+        let voters = self.machine.members().voters.iter().zip(0..u8::BITS);
         voters.filter(|(voter, _)| is_heard(voter.id)).map(|(_, bit)| 1 << bit).sum()
     }
 
@@ -373,7 +374,7 @@ impl Replica {
     /// Whether the replica is in the group, fresh, and has the leader's entries up to the last change of members.
     pub(super) fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
         self.is_present(cx, id)
-            && self.engine.matched(id) >= self.state.members.index
+            && self.engine.matched(id) >= self.machine.members().index
             && self.peers.get(id).is_some_and(|peer| peer.fit_since.is_some())
     }
 }

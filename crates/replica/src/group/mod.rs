@@ -15,10 +15,10 @@
 //! knows the replica. The path of a push is [`leader`], [`room`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
 //! [`leader`]; that of a pull is [`reads`].
 
+mod apply;
 mod checkpoint;
 mod consensus;
 mod copy;
-mod cuts;
 mod detours;
 mod former;
 mod founding;
@@ -39,9 +39,7 @@ mod rereads;
 mod retirement;
 mod rollbacks;
 mod room;
-mod row_work;
 mod showing;
-mod state;
 mod status;
 mod stop;
 mod stragglers;
@@ -50,7 +48,7 @@ mod tails;
 mod vetting;
 mod windows;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Body, Lives, Note, RaftKind};
@@ -61,24 +59,22 @@ use embedps_protocol::{
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
 pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
 use self::leader::Leader;
+pub(crate) use self::load::Flaw;
 use self::load::Load;
-pub(crate) use self::load::{Flaw, describe_checkpoint, may_hold_other_pushes, proof_of_pushes};
 use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
-use self::room::Weight;
-use self::row_work::RowWork;
-use self::state::State;
-pub(crate) use self::state::{map_in, tables_in};
 use crate::RowResult;
 use crate::asker::Asker;
+use crate::catalog::FormerNodes;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Meta, Origin, Ticket, Trust};
 use crate::link::{Dropped, Lag};
+use crate::machine::{Machine, State};
 use crate::memory::Promise;
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
-use crate::read::{Barriers, Cuts, Proofs, Pulls};
+use crate::read::{Barriers, Proofs, Pulls};
 use crate::transfer::{Checkpoints, Copy, Intake, Source};
 use crate::trust::{EarlyCommit, Probation, Recovery};
 
@@ -89,13 +85,7 @@ pub(crate) struct Replica {
     meta: Meta,
     stage: Stage,
     engine: Engine,
-    state: State,
-    /// The last entry applied to `state` and handed to the rows.
-    applied: u64,
-    /// No applied entry after this one has changed what clients see. See [`showing`].
-    last_visible: u64,
-    /// What `applied` was at each tick of the last election timeout.
-    applied_lately: VecDeque<u64>,
+    machine: Machine,
     lag: Lag,
     dropped: Dropped,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
@@ -109,13 +99,7 @@ pub(crate) struct Replica {
     pulls: Pulls,
     barriers: Barriers,
     change_readers: ChangeReaders,
-    cuts: Cuts,
-    row_work: RowWork,
     promise: Promise,
-    /// Of the entry after `applied`.
-    next_weight: Weight,
-    /// Since when that entry, or the next piece of its checkpoint, has waited for memory.
-    short_of_room_since: Option<Time>,
     checkpoints: Checkpoints,
     source: Source,
     /// The [`Body::WantTail`]s that it has yet to answer.
@@ -206,10 +190,7 @@ impl Replica {
             meta,
             stage,
             engine: Engine::out(Log::default()),
-            state: State::default(),
-            applied: 0,
-            last_visible: 0,
-            applied_lately: VecDeque::new(),
+            machine: Machine::new(shard),
             lag: Lag::default(),
             dropped: Dropped::default(),
             client_rows: 0,
@@ -220,11 +201,7 @@ impl Replica {
             pulls: Pulls::default(),
             barriers: Barriers::default(),
             change_readers: ChangeReaders::default(),
-            cuts: Cuts::default(),
-            row_work: RowWork::default(),
             promise: Promise::default(),
-            next_weight: Weight::Unknown,
-            short_of_room_since: None,
             checkpoints: Checkpoints::new(0, cx.now),
             wanted_tails: BTreeMap::new(),
             source: Source::default(),
@@ -262,9 +239,9 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
+    pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, mut result: RowResult) {
         match result {
-            RowResult::Applied => self.row_work.handle_applied(ticket),
+            RowResult::Applied | RowResult::Digest(_) => self.machine.handle_rows(ticket, result),
             RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Answer::Rows(rows)),
             RowResult::Changes(claim, page) => {
                 self.handle_gathered(cx, ticket, Answer::Changes { claim, page })
@@ -274,26 +251,11 @@ impl Replica {
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
-            RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
             RowResult::Weighed(growth) => self.handle_weighed(ticket, growth),
-            RowResult::Measured {
-                bytes,
-                staged_bytes,
-                largest_crowd,
-                change_bytes,
-                rows,
-                frozen_bytes,
-                lost_cuts,
-            } => {
-                self.row_work.handle_measured(
-                    ticket,
-                    (bytes, staged_bytes),
-                    (largest_crowd, !frozen_bytes.is_empty()),
-                    change_bytes,
-                    rows,
-                );
+            RowResult::Measured { ref mut lost_cuts, .. } => {
+                let lost_cuts = std::mem::take(lost_cuts);
+                self.machine.handle_rows(ticket, result);
                 self.abandon_bloated_checkpoint(cx);
-                self.cuts.handle_measured(&frozen_bytes);
                 lost_cuts.into_iter().for_each(|index| self.end_cut_for_room(cx, index));
             }
             RowResult::CutLost => self.handle_lost_scan(cx, ticket),
@@ -304,17 +266,14 @@ impl Replica {
         if self.fate().is_some() || self.is_retiring() {
             // One that retires may still replay its log, which counts as new rows until they are measured.
             if self.fate().is_none() {
-                self.measure_rows(cx);
+                self.machine.measure_rows(&cx.env, &mut cx.out);
             }
             return;
         }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
             return self.end(cx, Fate::Abandoned);
         }
-        if self.applied_lately.len() > cx.limits.election_ticks {
-            self.applied_lately.pop_front();
-        }
-        self.applied_lately.push_back(self.applied);
+        self.machine.tick(&cx.limits);
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
@@ -333,9 +292,9 @@ impl Replica {
         self.steer(cx);
         self.age(cx);
         self.limit_changes(cx);
-        self.end_silent_cuts(cx);
-        self.measure_rows(cx);
-        self.peers.forget_strangers(&self.meta.members, &self.state.members);
+        self.machine.end_silent_cuts(&cx.env, &mut cx.out);
+        self.machine.measure_rows(&cx.env, &mut cx.out);
+        self.peers.forget_strangers(&self.meta.members, self.machine.members());
     }
 
     /// Does all that the inputs since the last call have made possible. `on_disk` is the shard's finished checkpoint.
@@ -409,13 +368,14 @@ impl Replica {
     fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
         self.leave_group(cx);
         self.disown_checkpoints(cx);
-        (self.state, self.journal, self.recovery) = (State::default(), Journal::default(), None);
-        self.reset_rows(cx, false);
+        (self.journal, self.recovery) = (Journal::default(), None);
+        self.machine.replace(State::default(), self.machine.applied());
+        self.machine.reset_rows(&cx.env, &mut cx.out, false);
         self.stage = Stage::Gone(fate);
     }
 
     fn applied_position(&self) -> Position {
-        self.log().position(self.applied).expect("the log reaches back to the applied entry")
+        self.log().position(self.machine.applied()).expect("the log reaches back to the applied entry")
     }
 
     fn log(&self) -> &Log {
@@ -448,11 +408,19 @@ impl Replica {
             decline => decline,
         });
         // The catalog's own map may be ahead of its node's.
-        let map =
-            self.state.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
+        let map = self
+            .machine
+            .state()
+            .map
+            .as_ref()
+            .filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
         let leader = self.leader_hint(cx).filter(|_| !self.cannot_relay(cx));
         cx.respond_with_claim(to, leader, map_claim, result);
+    }
+
+    pub(crate) fn machine(&self) -> &Machine {
+        &self.machine
     }
 
     pub(crate) fn id(&self) -> ReplicaId {
@@ -481,11 +449,19 @@ impl Replica {
     }
 
     pub(crate) fn row_bytes(&self) -> u64 {
-        self.row_work.bytes()
+        self.machine.rows().bytes()
     }
 
     /// The map, in a replica of the catalog.
     pub(crate) fn map(&self) -> Option<&Arc<ClusterMap>> {
-        self.state.map.as_ref().filter(|_| self.takeover.is_none() && !matches!(self.stage, Stage::Founding))
+        self.machine
+            .state()
+            .map
+            .as_ref()
+            .filter(|_| self.takeover.is_none() && !matches!(self.stage, Stage::Founding))
+    }
+
+    pub(crate) fn former_nodes(&self) -> &FormerNodes {
+        &self.machine.state().former_nodes
     }
 }

@@ -1,6 +1,6 @@
 //! Pulls. Any voter answers one if it is [fresh](crate::read) and has applied the client's own last acknowledged push.
 
-use embedps_protocol::{Answer, Claims, Decline, MapUpdate, Position, ShardId, SignedClaim, Time};
+use embedps_protocol::{Answer, Claims, CutFate, Decline, MapUpdate, Position, ShardId, SignedClaim, Time};
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -49,7 +49,7 @@ impl Replica {
         }
         let is_slow = self.voters(cx).is_struggling(self.meta.id);
         let is_ready = self.engine.is_in_group() && self.recovery.is_none() && !is_slow;
-        let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));
+        let is_ready = self.leader.is_some() || (is_ready && self.machine.members().is_voter(self.meta.id));
         self.respond(
             cx,
             asker,
@@ -63,7 +63,7 @@ impl Replica {
 
     fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
         let caught_up = pull.claims.iter().all(|signed| self.holds(&signed.claim))
-            && self.state.tables.version >= pull.tables_version;
+            && self.machine.state().tables.version >= pull.tables_version;
         if !self.is_fresh(pull.arrived) || (!caught_up && !self.is_worth_waiting(cx, &pull)) {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
         }
@@ -72,12 +72,13 @@ impl Replica {
             return self.pulls.hold(pull, room);
         }
         let (rows, row_bytes) =
-            match pull.measure(&self.state.tables, &cx.limits, self.row_work.largest_crowd()) {
+            match pull.measure(&self.machine.state().tables, &cx.limits, self.machine.rows().largest_crowd())
+            {
                 Ok(size) => size,
                 Err(refusal) => return self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
             };
         if let Wanted::Page(from, Some(index)) = pull.wanted
-            && let Err(fate) = self.cuts.check(index, from)
+            && let Err(fate) = self.machine.cuts().check(index, from)
         {
             return self.respond(cx, pull.asker, Err(Decline::NoCut(fate)));
         }
@@ -117,20 +118,20 @@ impl Replica {
     fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
         let (log, index) =
             (self.log(), pull.claims.iter().map(|it| it.claim.position.index).max().unwrap_or(0));
-        let backlog_bytes = log.cached_bytes_between(self.applied, index);
+        let backlog_bytes = log.cached_bytes_between(self.machine.applied(), index);
         let is_close = index <= log.last().index
             && (backlog_bytes <= 2 * cx.limits.apply_bytes * cx.threads_per_shard()
-                || index <= self.applied + 2);
+                || index <= self.machine.applied() + 2);
         is_close && cx.now - pull.arrived < cx.limits.pull_wait
     }
 
     pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, answer: Answer) {
         let Some((asker, room)) = self.pulls.finish_gathering(ticket) else { return };
-        if self.may_show(cx, self.last_visible) {
+        if self.may_show(cx, self.machine.last_visible()) {
             return self.respond(cx, asker, Ok(answer));
         }
         cx.cover("rows wait for the third voter of five");
-        self.pulls.withhold(cx.now, (asker, room), answer, self.last_visible);
+        self.pulls.withhold(cx.now, (asker, room), answer, self.machine.last_visible());
         self.hurry_members(cx);
     }
 
@@ -138,7 +139,7 @@ impl Replica {
     pub(super) fn limit_changes(&mut self, cx: &mut Context) {
         if let Some(limit_bytes) = self.change_readers.poll_limit(cx.now, cx.change_bytes()) {
             cx.out.rows(self.shard, RowJob::LimitChanges(limit_bytes));
-            self.row_work.note_changed_rows();
+            self.machine.note_changed_rows();
         }
     }
 
@@ -171,11 +172,11 @@ impl Replica {
                 self.conclude_proofs();
             }
             // A shard's answer is only a claim.
-            let may_show = self.shard != ShardId::CATALOG || self.may_show(cx, self.last_visible);
+            let may_show = self.shard != ShardId::CATALOG || self.may_show(cx, self.machine.last_visible());
             let result = if self.leader.is_none() {
                 Err(Decline::NotLeader)
             } else if self.proofs.has_proven(round) && may_show {
-                Ok(match &self.state.map {
+                Ok(match &self.machine.state().map {
                     Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),
                     Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),
                     None => Answer::Saved {
@@ -203,12 +204,14 @@ impl Replica {
     }
 
     pub(super) fn conclude_proofs(&mut self) {
-        self.proofs.conclude(&self.state.members, |commit| self.state.lineage.reigns_since(commit).is_some());
+        self.proofs.conclude(self.machine.members(), |commit| {
+            self.machine.state().lineage.reigns_since(commit).is_some()
+        });
     }
 
     /// Whether this replica may answer a pull that arrived at `time`.
     pub(super) fn is_fresh(&self, time: Time) -> bool {
-        self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
+        self.proofs.cover(time) && self.machine.members().is_voter(self.meta.id)
     }
 
     pub(super) fn can_prove(&self, cx: &Context) -> bool {
@@ -235,5 +238,36 @@ impl Replica {
     pub(super) fn hurry_members(&self, cx: &mut Context) {
         let others = self.meta.members.others(self.meta.id);
         others.for_each(|member| cx.links.hurry(&member.node));
+    }
+
+    pub(crate) fn read_digest(&self, cx: &mut Context, asker: Asker, index: u64) {
+        let answer = self.machine.rows().digest(index).map(|(rows, state)| Answer::Digest { rows, state });
+        self.respond(cx, asker, answer.ok_or(Decline::Behind));
+    }
+
+    pub(crate) fn read_cut_writers(
+        &self,
+        cx: &mut Context,
+        asker: Asker,
+        (key, index): (u64, u64),
+        skip: u32,
+    ) {
+        if !self.may_show(cx, self.machine.last_visible().min(index)) {
+            return self.respond(cx, asker, Err(Decline::Behind));
+        }
+        let why_not =
+            |fate| if self.machine.applied() < index { Decline::Behind } else { Decline::NoCut(fate) };
+        self.respond(
+            cx,
+            asker,
+            self.machine.cuts().writers(key, index, skip as usize).map(Answer::Writers).map_err(why_not),
+        );
+    }
+
+    /// The rows have lost the cut since they were last measured.
+    pub(super) fn handle_lost_scan(&mut self, cx: &mut Context, ticket: Ticket) {
+        if let Some((asker, _room)) = self.pulls.finish_gathering(ticket) {
+            self.respond(cx, asker, Err(Decline::NoCut(CutFate::OutOfRoom)));
+        }
     }
 }

@@ -165,7 +165,7 @@ impl Replica {
 
     /// The members that the next change in the log makes, if it ends a bare majority. See `trust/regrowth.rs`.
     fn fourth_promotion(&self, cx: &Context) -> Option<&Membership> {
-        let voters = self.state.members.voters.len();
+        let voters = self.machine.members().voters.len();
         let next = self.log().memberships.front().filter(|next| next.voters.len() > voters && is_sound(next));
         next.filter(|_| is_bare_majority(cx.settings(), voters))
     }
@@ -175,7 +175,7 @@ impl Replica {
     /// Those who stay may have committed that, and begun new lives of which the removed voter has never heard. Its vote could
     /// then elect a stale mark (`lives.rs`). So it counts no more, and does not stand.
     pub(super) fn pending_removal(&self) -> Option<&Membership> {
-        let members = &self.state.members;
+        let members = self.machine.members();
         let next = self.log().memberships.front().filter(|next| is_sound(next));
         next.filter(|next| next.voters.len() < members.voters.len() && next.majority() == members.majority())
     }
@@ -183,7 +183,7 @@ impl Replica {
     /// Tells Raft whose votes and confirmations count. Call it when the changes in the log are no longer the same.
     pub(super) fn recount(&mut self, cx: &Context) {
         let rest = self.pending_removal().filter(|rest| rest.is_voter(self.meta.id));
-        let members = self.fourth_promotion(cx).or(rest).unwrap_or(&self.state.members).clone();
+        let members = self.fourth_promotion(cx).or(rest).unwrap_or(self.machine.members()).clone();
         self.engine.count_among(&members);
     }
 
@@ -195,8 +195,8 @@ impl Replica {
 
     /// Whether this replica may be the fourth voter by another's log, and does not know that to be committed.
     pub(super) fn may_be_fourth(&self, cx: &Context) -> bool {
-        is_bare_majority(cx.settings(), self.state.members.voters.len())
-            && !self.state.members.is_voter(self.meta.id)
+        is_bare_majority(cx.settings(), self.machine.members().voters.len())
+            && !self.machine.members().is_voter(self.meta.id)
             && self.log().memberships.front().is_none_or(|next| next.index > self.meta.commit)
     }
 }

@@ -36,7 +36,7 @@ impl Replica {
         let oldest = self.leader.as_ref().and_then(|leader| leader.oldest_unanswered());
         let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
-            _ if self.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
+            _ if self.machine.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
             _ if self.is_unjudged() => {
                 "it is no member, and too old for the members to tell whether they have its pushes; empty the folder to give those up"
             }
@@ -78,7 +78,7 @@ impl Replica {
             whole: self.is_whole(),
             term: self.meta.term,
             last: self.log().last(),
-            applied: self.applied,
+            applied: self.machine.applied(),
             members: self.meta.members.clone(),
             missing: self.missing(cx, &self.meta.members.voters),
             unreached: voters.filter(|node| cx.links.loses_large_packets(node)).cloned().collect(),
@@ -86,10 +86,10 @@ impl Replica {
             impasse: self.impasse(cx),
             rolled_back: self.is_rolled_back(),
             halted: self.meta.halted.clone().filter(|_| self.takeover.is_none()),
-            updates: self.state.updates,
-            rows: self.row_work.counts().iter().copied().filter(|(_, rows)| *rows > 0).collect(),
-            row_bytes: self.row_work.bytes(),
-            sessions: self.state.sessions.len() as u64,
+            updates: self.machine.state().updates,
+            rows: self.machine.rows().counts().iter().copied().filter(|(_, rows)| *rows > 0).collect(),
+            row_bytes: self.machine.rows().bytes(),
+            sessions: self.machine.state().sessions.len() as u64,
             checkpoints: self.checkpoints.count(),
             gauges: self.gauges(cx.now),
         }
@@ -106,11 +106,15 @@ impl Replica {
         };
         Gauges {
             proof_age: self.proofs.age(now),
-            lag_entries: if next_piece.is_some() { 0 } else { committed.saturating_sub(self.applied) },
+            lag_entries: if next_piece.is_some() {
+                0
+            } else {
+                committed.saturating_sub(self.machine.applied())
+            },
             pull_bytes: self.pulls.pending_bytes() as u64,
             push_bytes: self.leader.as_ref().map_or(0, |leader| leader.pending_bytes() as u64),
-            change_bytes: self.row_work.change_bytes(),
-            apply_bytes: self.row_work.applying_bytes() as u64,
+            change_bytes: self.machine.rows().change_bytes(),
+            apply_bytes: self.machine.rows().applying_bytes() as u64,
             progress: next_piece.map(|next| self.share_before(next)),
         }
     }
@@ -120,11 +124,11 @@ impl Replica {
             Stage::Loading(load) => Headway::Rows(load.intake.next()),
             Stage::Copying(copy) => match copy.intake() {
                 _ if copy.is_whole() => Headway::Checkpoint(self.checkpoints.next()),
-                Some(intake) if intake.is_complete() => Headway::Log(self.applied),
+                Some(intake) if intake.is_complete() => Headway::Log(self.machine.applied()),
                 Some(intake) => Headway::Rows(intake.next()),
                 None => Headway::Nothing,
             },
-            Stage::Replaying => Headway::Log(self.applied),
+            Stage::Replaying => Headway::Log(self.machine.applied()),
             Stage::Whole | Stage::Joined { .. } => Headway::Whole,
             Stage::Invited { .. } | Stage::Founding | Stage::Gone(_) => Headway::Nothing,
         }
@@ -137,7 +141,7 @@ impl Replica {
 
     /// Takes all tables to be equally large, since the sizes of those to come are not known.
     fn share_before(&self, next: Cursor) -> f32 {
-        let tables = &self.state.tables.tables;
+        let tables = &self.machine.state().tables.tables;
         let done = tables.iter().filter(|table| table.id < next.table).count();
         (done as f32 + next.hash as f32 / u32::MAX as f32) / tables.len().max(1) as f32
     }

@@ -14,9 +14,10 @@ use embedps_protocol::peer::Headway;
 use embedps_protocol::{HistoryId, Member, Membership, ShardId};
 use embedps_table::Cursor;
 
-use super::{Fate, Replica, Stage, describe_checkpoint};
+use super::{Fate, Replica, Stage};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
+use crate::machine::describe_checkpoint;
 
 impl Replica {
     /// An operator may yet order it to start the group anew.
@@ -73,10 +74,10 @@ impl Replica {
             self.meta.commit = self.log().last().index;
         }
         self.apply_committed(cx);
-        if self.applied < self.meta.commit {
+        if self.machine.applied() < self.meta.commit {
             return;
         }
-        if self.checkpoints.covered() >= self.applied {
+        if self.checkpoints.covered() >= self.machine.applied() {
             cx.cover("retired replica leaves its checkpoint");
             self.end(cx, Fate::Abandoned);
         } else {
@@ -95,7 +96,7 @@ impl Replica {
         let is_better = |head: &CheckpointHead| {
             cx.flaws.get(&self.shard).is_none_or(|(index, _)| *index != head.position.index)
                 && describe_checkpoint(self.shard, head, false).is_some_and(|relic| {
-                    relic.history.id != members.history.id && relic.updates > self.state.updates
+                    relic.history.id != members.history.id && relic.updates > self.machine.state().updates
                 })
         };
         members.voters.len() + members.learners.iter().filter(has_rows).count() < cx.majority()

@@ -54,7 +54,7 @@ impl Replica {
         if claim.position.index == 0 {
             Verdict::Held
         } else {
-            self.state.lineage.judge(self.history(), claim)
+            self.machine.state().lineage.judge(self.history(), claim)
         }
     }
 
@@ -82,7 +82,8 @@ impl Replica {
             return Ok(());
         }
         for signed @ SignedClaim { claim, .. } in claims {
-            let is_old = self.state.lineage.reigns_since(claim.position) > Some(cx.limits.reigns / 2);
+            let is_old =
+                self.machine.state().lineage.reigns_since(claim.position) > Some(cx.limits.reigns / 2);
             let fate = match self.judge(claim) {
                 Verdict::Held if is_old => {
                     ClaimFate::Renewed(cx.sign(self.shard, self.claim_at(self.applied_position())))
@@ -247,6 +248,6 @@ impl Replica {
 
     /// In the catalog's leader, unless a deposed one could still believe in them.
     pub(crate) fn records(&self, cx: &Context) -> Option<&Records> {
-        (self.is_in_office() && self.is_fresh(cx.now)).then_some(&self.state.records)
+        (self.is_in_office() && self.is_fresh(cx.now)).then_some(&self.machine.state().records)
     }
 }

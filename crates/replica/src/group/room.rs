@@ -1,18 +1,15 @@
 //! A replica's part in [counting memory before it is taken](crate::memory): as a leader before it logs a push, and in any
 //! role before it hands an entry or a piece to its rows.
 
-use bytes::Bytes;
 use embedps_protocol::peer::{Body, Want};
-use embedps_protocol::{
-    ClusterMap, Command, Entry, NodeState, Position, Refusal, ReplicaId, ShardId, Time, max_push_bytes,
-};
-use embedps_table::{FULL_CROWD, Growth, TableId, batch, most_crowding};
+use embedps_protocol::{ClusterMap, Entry, NodeState, Position, Refusal, ReplicaId, Time, max_push_bytes};
+use embedps_table::{FULL_CROWD, Growth, batch, most_crowding};
 
 use super::{Replica, Stage};
-use crate::RowJob;
 use crate::asker::Asker;
 use crate::context::Context;
 use crate::disk::Ticket;
+use crate::machine::Weight;
 use crate::memory::Allotment;
 use crate::push::Proposal;
 use crate::reserve::Loan;
@@ -36,28 +33,6 @@ impl Next {
     /// Whether it has waited for a minority for as long as it should.
     fn is_overdue(&self, cx: &Context) -> bool {
         cx.now - self.since >= 2 * cx.election_timeout()
-    }
-}
-
-/// What a batch really adds to the rows.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Weight {
-    #[default]
-    Unknown,
-    Asked(Ticket),
-    Known(Growth),
-}
-
-impl Weight {
-    /// The rows must have been handed all the entries that come before the batch.
-    fn ask(&mut self, cx: &mut Context, shard: ShardId, batch: &Bytes) {
-        if *self == Self::Unknown {
-            let ticket = cx.out.ticket();
-            cx.cover("batch weighed");
-            cx.out
-                .rows(shard, RowJob::Weigh { ticket, batch: batch.clone(), node_bytes: cx.limits.row_bytes });
-            *self = Self::Asked(ticket);
-        }
     }
 }
 
@@ -98,22 +73,22 @@ impl Replica {
             self.note_ignored_want(cx);
         }
         let last_index = self.log().last().index;
-        if fit.is_none() && self.applied == last_index {
-            next.weight.ask(cx, self.shard, batch);
+        if fit.is_none() && self.machine.applied() == last_index {
+            next.weight.ask(&cx.env, &mut cx.out, self.shard, batch);
         }
         if fit.is_none() && matches!(next.weight, Weight::Known(_)) && self.open_want().is_none() {
             cx.cover("push wants more than its shard's share");
             self.leader_mut().want = Some((Want { id: cx.out.ticket().0, after: last_index, bytes }, None));
-            self.state.members.others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
+            self.machine.members().others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
         }
         fit
     }
 
     /// What earlier leaders have logged is known only once it has been measured.
     fn may_overcrowd(&self, crowding: u64) -> bool {
-        let measured = self.row_work.measured_index();
+        let measured = self.machine.rows().measured_index();
         self.leader.as_ref().is_none_or(|leader| {
-            let logged = leader.crowding.after(measured).saturating_add(self.row_work.largest_crowd());
+            let logged = leader.crowding.after(measured).saturating_add(self.machine.rows().largest_crowd());
             measured < leader.first_index || logged.saturating_add(crowding) > FULL_CROWD
         })
     }
@@ -127,7 +102,7 @@ impl Replica {
     /// Whether the voter keeps up, and has not lately let a push wait in vain.
     fn is_worth_a_wait(&self, cx: &Context, id: ReplicaId) -> bool {
         self.peers.get(id).filter(|_| self.is_present(cx, id)).is_some_and(|peer| {
-            peer.room.index >= self.applied_lately.front().copied().unwrap_or(0)
+            peer.room.index >= self.machine.applied_earlier().unwrap_or(0)
                 && peer.ignored_want.is_none_or(|at| cx.now - at >= cx.limits.slow_memory)
         })
     }
@@ -135,7 +110,7 @@ impl Replica {
     /// A voter may get the entries, and hear of a want only with them. Each push would then wait until it is overdue.
     fn note_ignored_want(&mut self, cx: &Context) {
         let Some(want) = self.open_want() else { return };
-        for voter in &self.state.members.voters {
+        for voter in &self.machine.members().voters {
             if self.is_worth_a_wait(cx, voter.id)
                 && let Some(peer) = self.peers.get_mut(voter.id)
                 && peer.room.answer.is_none_or(|(id, _)| id != want.id)
@@ -147,7 +122,7 @@ impl Replica {
 
     /// A majority must have room, and so must any other voter that keeps up. No minority holds pushes up for long.
     fn ask_voters(&self, cx: &Context, next: &Next, bytes: u64) -> Option<Fit> {
-        let (leader, members) = (self.leader.as_ref()?, &self.state.members);
+        let (leader, members) = (self.leader.as_ref()?, self.machine.members());
         let room = |id| match id == self.meta.id {
             true => self.promise.room(),
             false => self.peers.get(id).map(|peer| peer.room).unwrap_or_default(),
@@ -165,7 +140,7 @@ impl Replica {
     }
 
     pub(super) fn has_full_voter(&self, cx: &Context) -> bool {
-        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        let mut voters = self.machine.members().voters.iter().filter_map(|voter| self.peers.get(voter.id));
         cx.memory.out_of_memory
             || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
     }
@@ -173,16 +148,6 @@ impl Replica {
     fn is_of_restore(&self, batch: &[u8], key: u64) -> bool {
         let is_staged = |id| self.tables_at_end().get(id).is_some_and(|table| table.staged == Some(key));
         batch::sections(batch).flatten().any(|section| is_staged(section.table))
-    }
-
-    /// The last table that a restore has staged here, and its key.
-    pub(crate) fn restore(&self) -> Option<(TableId, u64)> {
-        self.state.tables.tables.iter().rev().find_map(|table| Some((table.id, table.staged?)))
-    }
-
-    /// What dropping the staged tables would free.
-    pub(crate) fn staged_bytes(&self) -> u64 {
-        self.row_work.staged_bytes()
     }
 
     /// The next request has left the line. `logged` is its index and its charge, if it is an entry that may add rows.
@@ -203,13 +168,13 @@ impl Replica {
     }
 
     pub(super) fn want_of(&self, id: ReplicaId) -> Option<Want> {
-        self.want_until(self.peers.get(id).filter(|_| self.state.members.is_voter(id))?.room.index)
+        self.want_until(self.peers.get(id).filter(|_| self.machine.members().is_voter(id))?.room.index)
     }
 
     /// At each tick. Returns what this replica has promised, and its rows have yet to take.
     pub(crate) fn review_promise(&mut self) -> u64 {
         if self.leader.is_some() {
-            self.promise.hear(self.want_until(self.row_work.measured_index()));
+            self.promise.hear(self.want_until(self.machine.rows().measured_index()));
         } else if self.followed().is_none() {
             self.promise.hear(None);
         }
@@ -217,47 +182,18 @@ impl Replica {
     }
 
     pub(crate) fn give_room(&mut self, cx: &mut Context, allotment: &mut Allotment) {
-        if self.promise.renew(self.row_work.measured_index(), self.row_bytes(), allotment)
+        if self.promise.renew(self.machine.rows().measured_index(), self.row_bytes(), allotment)
             && let Some(leader) = self.followed().and_then(|id| self.peers.get(id))
         {
             cx.links.hurry(&leader.node);
         }
     }
 
-    pub(crate) fn unmeasured_bytes(&self) -> u64 {
-        self.row_work.unmeasured_bytes()
-    }
-
     pub(super) fn handle_weighed(&mut self, ticket: Ticket, growth: Growth) {
-        let next = self.leader.as_mut().and_then(|leader| leader.next.as_mut()).map(|next| &mut next.weight);
-        for weight in
-            next.into_iter().chain([&mut self.next_weight]).filter(|it| **it == Weight::Asked(ticket))
-        {
-            *weight = Weight::Known(growth);
+        if let Some(next) = self.leader.as_mut().and_then(|leader| leader.next.as_mut()) {
+            next.weight.hear(ticket, growth);
         }
-    }
-
-    /// Takes the memory for the entry that is next to be applied, and says whether there was any.
-    pub(super) fn take_room_for_entry(&mut self, cx: &mut Context, entry: &Entry) -> bool {
-        let is_push = matches!(entry.command, Command::Push(_) | Command::Write(..));
-        let bytes = match self.next_weight {
-            Weight::Known(growth) => growth.bytes,
-            _ if is_push => batch::most_growth_bytes(&entry.payload, &self.state.tables),
-            _ => 0,
-        };
-        if !cx.memory.has_room(&cx.limits, bytes) {
-            self.next_weight.ask(cx, self.shard, &entry.payload);
-            self.short_of_room_since.get_or_insert(cx.now);
-            return false;
-        }
-        self.take_room(cx, bytes);
-        (self.next_weight, self.short_of_room_since) = (Weight::Unknown, None);
-        true
-    }
-
-    pub(super) fn take_room(&mut self, cx: &mut Context, bytes: u64) {
-        cx.memory.take(bytes);
-        self.row_work.charge(bytes);
+        self.machine.handle_rows(ticket, crate::RowResult::Weighed(growth));
     }
 
     /// Says whether the node can hold these entries until they are synced and applied.
@@ -268,7 +204,7 @@ impl Replica {
 
     /// A part must fit the buffers of the smallest voter, whether that is up or not.
     pub(super) fn check_size(&self, map: &ClusterMap, batch: &[u8]) -> Result<(), Refusal> {
-        let voters = self.state.members.voters.iter().filter_map(|voter| map.nodes.get(&voter.node));
+        let voters = self.machine.members().voters.iter().filter_map(|voter| map.nodes.get(&voter.node));
         let alive = voters.filter(|info| info.state != NodeState::Dead);
         match alive.map(|info| max_push_bytes(info.limit_bytes)).min() {
             Some(max_bytes) if batch.len() as u64 > max_bytes => Err(Refusal::TooLarge { max_bytes }),
@@ -276,20 +212,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn has_room_for_piece(&self, cx: &Context) -> bool {
-        self.shard == ShardId::CATALOG || cx.memory.has_room(&cx.limits, cx.limits.piece_bytes as u64)
-    }
-
-    /// Whether an entry, or a piece of its checkpoint, has waited for memory for longer than a measure explains.
-    pub(crate) fn lacks_room(&self, cx: &Context) -> bool {
-        self.short_of_room_since.is_some_and(|since| cx.now - since > cx.limits.out_of_memory_lifetime)
-    }
-
     /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a
     /// copy. Only if it lacks a committed entry do the others hold all that it has confirmed.
     fn is_stuck_behind(&self, cx: &Context, committed: Position) -> bool {
         let may_copy = self.leader.is_none() && self.floor().is_some();
-        self.lacks_room(cx) && may_copy && committed.index > self.log().last().index
+        self.machine.lacks_room(cx) && may_copy && committed.index > self.log().last().index
     }
 
     /// One that is ahead may have gone another way from an old disk. It then halts at this question.

@@ -5,38 +5,22 @@
 //! So there an answer waits until all three have the last change that it may reflect. The promotion of a fourth voter takes
 //! three as well, and so settles all before it. Fewer than three voters let no change in.
 
-use embedps_protocol::{Change, Command, Decline, WriterOp};
+use embedps_protocol::Decline;
 
 use super::Replica;
 use crate::context::Context;
 use crate::trust::is_bare_majority;
 
-/// Whether a client could see what this does to rows, writers or tables.
-pub(super) fn is_visible(command: &Command) -> bool {
-    let is_of_tables = |change: &Change| {
-        matches!(
-            change,
-            Change::CreateTable(..) | Change::DropTable(_) | Change::SetRate { .. } | Change::Restore(_)
-        )
-    };
-    match command {
-        Command::Push(_) | Command::Write(..) | Command::Sweep(_) | Command::AddTables(_) => true,
-        Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),
-        Command::Catalog(changes) => changes.iter().any(is_of_tables),
-        _ => false,
-    }
-}
-
 impl Replica {
     /// Whether the effects of the applied entry at `index` may be shown.
     pub(super) fn may_show(&self, cx: &Context, index: u64) -> bool {
-        !is_bare_majority(cx.settings(), self.state.members.voters.len())
+        !is_bare_majority(cx.settings(), self.machine.members().voters.len())
             || self.voters_that_know(index) >= cx.majority()
     }
 
     /// Declines if the last change may not be shown, and a voter is missed that would have to take it.
     pub(super) fn check_showing(&self, cx: &Context) -> Result<(), Decline> {
-        if !self.may_show(cx, self.last_visible) && self.has_too_few_replicas(cx) {
+        if !self.may_show(cx, self.machine.last_visible()) && self.has_too_few_replicas(cx) {
             return Err(Decline::TooFewReplicas(self.history_age(cx)));
         }
         Ok(())

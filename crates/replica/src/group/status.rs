@@ -46,7 +46,7 @@ impl Replica {
     }
 
     fn beat_for(&mut self, to: ReplicaId) -> Option<Beat> {
-        if self.leader.is_some() && self.state.members.contains(to) {
+        if self.leader.is_some() && self.machine.members().contains(to) {
             let commit =
                 self.log().position(self.engine.matched(to).min(self.meta.commit)).unwrap_or_default();
             return Some(Beat::Leads { term: self.meta.term, commit });
@@ -146,7 +146,7 @@ impl Replica {
         if self.leader.is_none() {
             return;
         }
-        for member in self.state.members.others(self.meta.id) {
+        for member in self.machine.members().others(self.meta.id) {
             let last_append = self.peers.get(member.id).and_then(|peer| peer.append_round);
             if self.engine.matched(member.id) < self.log().synced
                 && self.is_present(cx, member.id)

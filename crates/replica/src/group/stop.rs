@@ -38,7 +38,7 @@ impl Replica {
             }
             _ => return,
         };
-        if self.checkpoints.covered() < self.applied {
+        if self.checkpoints.covered() < self.machine.applied() {
             self.disown_checkpoints(cx);
         }
         cx.cover("replica in memory moves to the disk");

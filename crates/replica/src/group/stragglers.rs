@@ -23,22 +23,23 @@ impl Replica {
             Standing::Lost => false,
         };
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
-        let best = self.state.members.members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
+        let best =
+            self.machine.members().members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
         let voters = self.voters(cx);
         let round_trip = voters.round_trip(None);
         let is_far = round_trip > cx.election_timeout() / 2;
         // Room for twice what is sent at once holds nobody back, however much more this node has.
         let ample_bytes = 2 * cx.replication_bytes() * self.windows(cx);
-        for member in self.state.members.members() {
+        for member in self.machine.members().members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let trailing_ticks = peer.straggler.trail(peer.progress, best.unwrap_or(0));
-            let ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
+            let ticks = self.machine.ticks_beyond(peer.progress);
             // Followers take their batches at different points of a round trip.
             let trailing_ticks =
                 trailing_ticks.saturating_sub(round_trip.div_duration_f64(cx.limits.tick) as usize);
             let behind_ticks = if is_far { ticks.min(trailing_ticks) } else { ticks };
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
-            let lag_entries = is_behind.then(|| self.applied.saturating_sub(peer.progress));
+            let lag_entries = is_behind.then(|| self.machine.applied().saturating_sub(peer.progress));
             let is_urgent = behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);
             let own = peer.straggler.tick(cx.now, &cx.congestion, (peer.progress, lag_entries), is_urgent);
             need.is_urgent |= own.is_urgent;

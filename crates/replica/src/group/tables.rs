@@ -44,7 +44,7 @@ impl Replica {
     /// That is an entry of its own, because those that drop tables must be replayed as earlier releases applied them.
     pub(super) fn forget_strays(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.leader_mut().may_have_strays)
-            && self.state.writers.has_strays(&self.state.tables)
+            && self.machine.state().writers.has_strays(&self.machine.state().tables)
         {
             self.propose(cx, Command::ForgetStrays, Bytes::new());
         }
@@ -64,11 +64,11 @@ impl Replica {
     }
 
     pub(super) fn tables_at_end(&self) -> &TableSet {
-        self.proposed_map().map_or(&self.state.tables, |map| &map.tables)
+        self.proposed_map().map_or(&self.machine.state().tables, |map| &map.tables)
     }
 
     fn tables_claim_at_end(&self) -> Option<Claim> {
-        self.proposed_map().map(ClusterMap::claim).or(self.state.tables_claim)
+        self.proposed_map().map(ClusterMap::claim).or(self.machine.state().tables_claim)
     }
 
     /// Whether the log has the tables of the node's map, or later ones.
@@ -88,8 +88,8 @@ impl Replica {
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
-        let claim = self.state.tables_claim.filter(|claim| !map.succeeds(claim));
-        let lacking = || self.state.tables.visible().filter(|table| map.tables.is_behind(table));
+        let claim = self.machine.state().tables_claim.filter(|claim| !map.succeeds(claim));
+        let lacking = || self.machine.state().tables.visible().filter(|table| map.tables.is_behind(table));
         claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 

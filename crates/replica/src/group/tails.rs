@@ -36,7 +36,7 @@ impl Replica {
     /// A learner's log must end at its promotion (`members.rs`).
     fn may_take_tail(&self, cx: &Context) -> bool {
         matches!(self.stage, Stage::Joined { .. })
-            && self.state.members.is_voter(self.meta.id)
+            && self.machine.members().is_voter(self.meta.id)
             && !self.is_backlogged(cx)
     }
 
@@ -52,7 +52,7 @@ impl Replica {
         let is_loading = matches!(self.stage, Stage::Loading(_) | Stage::Replaying);
         let unreadable = match is_loading {
             true => (log.cached_from() - 1).min(self.meta.commit),
-            false if cx.disk_trouble() => (log.cached_from() - 1).min(self.applied),
+            false if cx.disk_trouble() => (log.cached_from() - 1).min(self.machine.applied()),
             false => 0,
         };
         let start = log.position(unreadable).unwrap_or(log.base());

@@ -35,13 +35,14 @@ impl Replica {
         if let (&Command::OpenSession { key, max_sessions, .. }, Some(leader)) = (&command, &mut self.leader)
         {
             // Until the last one is applied, there is no telling whom this one would end.
-            let is_next = leader.openings.is_next(key) && leader.openings.last_index() <= self.applied;
-            let new_after = self.applied_lately.front().copied().unwrap_or(0);
+            let is_next =
+                leader.openings.is_next(key) && leader.openings.last_index() <= self.machine.applied();
+            let new_after = self.machine.applied_earlier().unwrap_or(0);
             let may_end = |(session, has_pushed): (SessionId, bool)| {
                 is_next && session.index <= new_after && (has_pushed || !leader.inbox.is_waiting(session))
             };
             // A push that is in the log spares its session, and any other may end in its place.
-            let sessions = &self.state.sessions;
+            let sessions = &self.machine.state().sessions;
             let is_spared = |id| leader.next_sequences.get(&id).copied() > sessions.next_sequence(id);
             let doomed: Vec<_> = sessions.would_end(max_sessions as usize).collect();
             let is_unsure = doomed.iter().any(|(id, _)| is_spared(*id));
@@ -67,7 +68,7 @@ impl Replica {
         fit: Fit,
     ) -> Result<(Command, Bytes), Decline> {
         let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
-        match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
+        match proposed.or_else(|| self.machine.state().sessions.next_sequence(tag.session)) {
             Some(next) if tag.sequence == next => {}
             Some(next) if tag.sequence > next && tag.answered_below <= next => {
                 cx.cover("push declined for a gap");
@@ -118,7 +119,7 @@ impl Replica {
             .batch
             .iter()
             .try_for_each(|numbered| screening::check_number(numbered, self.tables_at_end()))?;
-        self.check_memory(cx, batch, fit).or_else(|full| match self.state.writers.judge(writer) {
+        self.check_memory(cx, batch, fit).or_else(|full| match self.machine.state().writers.judge(writer) {
             Ok(held) if batch::sections(batch).flatten().all(|section| held.contains(&section.table)) => {
                 Ok(())
             }
@@ -144,15 +145,22 @@ impl Replica {
             return;
         }
         if self.tables_at_end().tables.iter().all(|it| it.spec.expire_after_s.is_none()) {
-            let has_sessions = self.state.sessions.len() > 0;
+            let has_sessions = self.machine.state().sessions.len() > 0;
             self.leader_mut().aging.rest(cx.now, has_sessions);
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };
         // No push can keep a row alive while its table is being restored.
-        if self.state.tables.tables.iter().any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some()) {
+        if self
+            .machine
+            .state()
+            .tables
+            .tables
+            .iter()
+            .any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some())
+        {
             return;
         }
-        let (age_s, leader) = (self.state.age_s, self.leader_mut());
+        let (age_s, leader) = (self.machine.state().age_s, self.leader_mut());
         if let Some(sweep) = leader.aging.poll(cx.now, age_s, rows, leader.oldest_unanswered()) {
             self.propose(cx, Command::Sweep(sweep), Bytes::new());
         }
@@ -161,8 +169,12 @@ impl Replica {
     /// `None` if no table's rows expire.
     fn rows_to_sweep_each_second(&self) -> Option<u64> {
         let share = |(table, rows): &(_, u64)| {
-            Some(rows / u64::from(Sweep::pass_s(self.state.tables.get(*table)?.spec.expire_after_s?)))
+            Some(
+                rows / u64::from(Sweep::pass_s(
+                    self.machine.state().tables.get(*table)?.spec.expire_after_s?,
+                )),
+            )
         };
-        self.row_work.counts().iter().filter_map(share).reduce(|sum, rows| sum + rows)
+        self.machine.rows().counts().iter().filter_map(share).reduce(|sum, rows| sum + rows)
     }
 }

@@ -23,7 +23,7 @@ impl Replica {
             return false;
         }
         let mut has_sent = false;
-        for follower in self.state.members.others(self.meta.id).map(|member| member.id) {
+        for follower in self.machine.members().others(self.meta.id).map(|member| member.id) {
             self.engine.limit_appends(follower, self.window_for(cx, follower, self.engine.matched(follower)));
             has_sent |= self.engine.send_entries(follower);
         }

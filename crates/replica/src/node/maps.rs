@@ -17,7 +17,8 @@ use embedps_table::TableSet;
 use super::Node;
 use super::steward::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
-use crate::group::{Replica, may_hold_other_pushes};
+use crate::group::Replica;
+use crate::machine::may_hold_other_pushes;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;

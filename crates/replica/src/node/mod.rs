@@ -36,8 +36,9 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::{Context, Env, Outbox};
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
-use crate::group::{Fate, Read, Replica, Sender, map_in, retire_record, tables_in};
+use crate::group::{Fate, Read, Replica, Sender, retire_record};
 use crate::link::{Ages, CpuTimes, Outgoing, forwarding};
+use crate::machine::{map_in, tables_in};
 use crate::{Config, Output, RowResult};
 
 /// How long a stopping node may take to hand its leaderships over.

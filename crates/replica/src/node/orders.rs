@@ -13,7 +13,8 @@ use super::Node;
 use super::maps::counts_on;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
-use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, retire_record};
+use crate::group::{Flaw, Replica, Takeover, retire_record};
+use crate::machine::describe_checkpoint;
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";

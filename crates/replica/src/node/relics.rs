@@ -10,7 +10,7 @@ use embedps_protocol::peer::{Body, Note};
 use embedps_protocol::{Durability, Membership, Position, ReplicaId, ShardId};
 
 use super::Node;
-use crate::group::{may_hold_other_pushes, proof_of_pushes};
+use crate::machine::{may_hold_other_pushes, proof_of_pushes};
 
 /// The members answer long before they have invited a node so often.
 const PATIENT_REFUSALS: u32 = 20;

@@ -164,7 +164,7 @@ impl Node {
             }
             Op::Writers { shard, op } => {
                 let Some(replica) = self.replicas.get(&shard) else { return Some(Err(Decline::NotHere)) };
-                let max_bytes = replica.writer_room_bytes(&op, self.session_room_bytes());
+                let max_bytes = replica.machine().writer_room_bytes(&op, self.session_room_bytes());
                 command(shard, Command::Writers { op: op.into(), max_bytes })
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),

@@ -50,7 +50,8 @@ impl Node {
     /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
     pub(super) fn memory_bytes(&self) -> u64 {
         let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);
-        self.row_bytes() + self.replicas.values().map(Replica::state_bytes).chain(head_bytes).sum::<u64>()
+        self.row_bytes()
+            + self.replicas.values().map(|it| it.machine().state_bytes()).chain(head_bytes).sum::<u64>()
     }
 
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
@@ -72,7 +73,8 @@ impl Node {
     /// See [`crate::memory`].
     fn give_room(&mut self, memory_bytes: u64, staged_bytes: u64) {
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
-        cx.memory.tick(memory_bytes, replicas.values().map(Replica::unmeasured_bytes).sum());
+        cx.memory
+            .tick(memory_bytes, replicas.values().map(|it| it.machine().rows().unmeasured_bytes()).sum());
         let shards = replicas.len() - usize::from(replicas.contains_key(&ShardId::CATALOG));
         // Half of it would go to the pool, and a little to the share.
         let freed_bytes = staged_bytes / 2 + staged_bytes / 2 / shards.max(1) as u64;
@@ -86,7 +88,8 @@ impl Node {
             || cx.memory.is_process_tight(&cx.limits)
             || allotment.is_awaited();
         // Keys are drawn at random, so only the newest tables tell which restore is the present one.
-        let restores = replicas.values().filter(|_| staged_bytes > 0).filter_map(Replica::restore);
+        let restores =
+            replicas.values().filter(|_| staged_bytes > 0).filter_map(|it| it.machine().staged_restore());
         let key = restores.max().map(|(_, key)| key);
         if cx.memory.judge_restore(key, is_crowded)
             && let Some(key) = key
@@ -111,7 +114,7 @@ impl Node {
     }
 
     pub(super) fn cut_bytes(&self) -> u64 {
-        self.replicas.values().flat_map(Replica::cut_sizes).map(|(bytes, _)| bytes).sum()
+        self.replicas.values().flat_map(|it| it.machine().cuts().sizes()).map(|(bytes, _)| bytes).sum()
     }
 
     /// Snapshots have only what the memory limit leaves, and give way to the rows. So they never have a push refused.
@@ -120,7 +123,10 @@ impl Node {
         let bound_bytes = bound_bytes.min(self.cx.memory.process_cut_bytes(&self.cx.limits));
         self.cx.memory.cut_room.limit(bound_bytes);
         while self.cut_bytes() > bound_bytes {
-            let cuts = self.replicas.iter().flat_map(|(shard, it)| it.cut_sizes().map(|size| (size, *shard)));
+            let cuts = self
+                .replicas
+                .iter()
+                .flat_map(|(shard, it)| it.machine().cuts().sizes().map(|size| (size, *shard)));
             let ((_, index), shard) = cuts.max().expect("some cut has these bytes");
             self.replicas.get_mut(&shard).expect("it was just seen").end_cut_for_room(&mut self.cx, index);
         }
@@ -197,10 +203,10 @@ impl Node {
         let room_bytes = self.log_room_bytes(bound_bytes).min(room_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
-        let staged_bytes = self.replicas.values().map(Replica::staged_bytes).sum();
+        let staged_bytes = self.replicas.values().map(|it| it.machine().rows().staged_bytes()).sum();
         let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
             || self.cx.memory.process_is_full
-            || self.replicas.values().any(|replica| replica.lacks_room(&self.cx));
+            || self.replicas.values().any(|replica| replica.machine().lacks_room(&self.cx));
         if out_of_memory != self.cx.memory.out_of_memory {
             if out_of_memory {
                 tracing::error!(

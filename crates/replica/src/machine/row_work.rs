@@ -13,7 +13,7 @@ use crate::disk::Ticket;
 const MAX_DIGESTS: usize = 64;
 
 #[derive(Default)]
-pub(super) struct RowWork {
+pub(crate) struct RowWork {
     applying: VecDeque<(Ticket, usize)>,
     applying_bytes: usize,
     digests: VecDeque<TakenDigest>,
@@ -60,7 +60,7 @@ impl RowWork {
         }
     }
 
-    pub(super) fn applying_bytes(&self) -> usize {
+    pub(crate) fn applying_bytes(&self) -> usize {
         self.applying_bytes
     }
 
@@ -95,11 +95,11 @@ impl RowWork {
         self.charged_bytes += bytes;
     }
 
-    pub(super) fn unmeasured_bytes(&self) -> u64 {
+    pub(crate) fn unmeasured_bytes(&self) -> u64 {
         self.charged_bytes + self.measuring.as_ref().map_or(0, |it| it.charged_bytes)
     }
 
-    pub(super) fn measured_index(&self) -> u64 {
+    pub(crate) fn measured_index(&self) -> u64 {
         self.measured_index
     }
 
@@ -119,20 +119,20 @@ impl RowWork {
         }
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.bytes
     }
 
     /// See [`embedps_table::Rows::largest_crowd`].
-    pub(super) fn largest_crowd(&self) -> u64 {
+    pub(crate) fn largest_crowd(&self) -> u64 {
         self.largest_crowd
     }
 
-    pub(super) fn staged_bytes(&self) -> u64 {
+    pub(crate) fn staged_bytes(&self) -> u64 {
         self.staged_bytes
     }
 
-    pub(super) fn change_bytes(&self) -> u64 {
+    pub(crate) fn change_bytes(&self) -> u64 {
         self.change_bytes
     }
 
@@ -141,7 +141,7 @@ impl RowWork {
     }
 
     /// The rows of each table.
-    pub(super) fn counts(&self) -> &[(TableId, u64)] {
+    pub(crate) fn counts(&self) -> &[(TableId, u64)] {
         &self.counts
     }
 
@@ -157,7 +157,7 @@ impl RowWork {
     }
 
     /// Of the rows and of the state, as of the entry at `index`.
-    pub(super) fn digest(&self, index: u64) -> Option<(Digest, u64)> {
+    pub(crate) fn digest(&self, index: u64) -> Option<(Digest, u64)> {
         let taken = self.digests.iter().find(|taken| taken.index == index)?;
         Some((taken.rows?, taken.state))
     }

@@ -1,0 +1,302 @@
+//! What each entry does to the state and to the rows.
+//!
+//! The result depends on the entry and the state alone, never on a row, a clock or the node. So a replica
+//! whose rows are still arriving reaches the same verdicts as every other.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use embedps_protocol::{
+    Answer, Change, Claim, Command, Entry, History, HistoryAge, Loss, MapDelta, Position, PushTag, Refusal,
+    SessionId, ShardId, WriterOp, WriterTag,
+};
+use embedps_table::{Cursor, TableChanges, batch, mix};
+
+use super::Machine;
+use crate::RowJob;
+use crate::catalog::check_room;
+use crate::consensus::{Log, is_sound};
+use crate::context::{Env, Outbox};
+use crate::disk::Ticket;
+use crate::memory::Memory;
+use crate::push::Outcome;
+use crate::push::sessions::{Intent, Verdict};
+
+/// What the machine must know of its replica. It bears on answers, cuts and digests, but never on the state or the rows.
+pub(crate) struct Host<'a> {
+    pub(crate) commit: u64,
+    pub(crate) history: &'a History,
+    pub(crate) history_age: HistoryAge,
+    /// Until the replica joins its group, some rows may be ahead of the applied entry, or missing.
+    pub(crate) is_exact: bool,
+}
+
+pub(crate) struct Applied {
+    pub(crate) entry: Entry,
+    pub(crate) outcome: Outcome,
+    pub(crate) event: Option<Event>,
+}
+
+/// What the replica must act on before the next entry is applied.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Event {
+    Pushed {
+        rows: u64,
+    },
+    NewMembers,
+    /// Only `recover` brings one back. From an earlier state, pieces of it would pass for those of a dropped table.
+    TableCameBack,
+    Halt(Loss),
+}
+
+/// The application of one entry.
+pub(super) struct Step<'a> {
+    pub(super) env: &'a Env,
+    pub(super) out: &'a mut Outbox,
+    pub(super) memory: &'a Memory,
+    pub(super) host: &'a Host<'a>,
+    log: &'a mut Log,
+    event: Option<Event>,
+}
+
+impl Machine {
+    /// Applies the next entry if it is committed, the rows keep up, and there is memory for it.
+    pub(crate) fn apply_next(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        memory: &mut Memory,
+        log: &mut Log,
+        host: &Host,
+    ) -> Option<Applied> {
+        if self.applied >= host.commit
+            || self.rows.applying_bytes() >= env.limits.apply_bytes * env.threads_per_shard()
+        {
+            return None;
+        }
+        let entry = log.get(self.applied + 1)?.clone();
+        if !self.take_room_for_entry(env, out, memory, &entry) {
+            return None;
+        }
+        self.applied += 1;
+        let before = self.state.last_update.unwrap_or(self.state.lineage.last());
+        self.state.last_update = Some(if self.is_update(&entry.command) { entry.position } else { before });
+        self.state.lineage.extend(entry.position, env.limits.reigns);
+        if self.shard != ShardId::CATALOG && entry.command.is_update() {
+            self.state.updated_reign = Some(self.state.lineage.start_of_last_reign());
+        }
+        if is_visible(&entry.command) {
+            self.last_visible = self.applied;
+        }
+        let mut step = Step { env, out, memory, host, log, event: None };
+        let outcome = self.apply(&mut step, &entry);
+        Some(Applied { entry, outcome, event: step.event })
+    }
+
+    /// Of an entry that has yet to be applied.
+    pub(crate) fn is_update(&self, command: &Command) -> bool {
+        match command {
+            Command::Members { voters, .. } if self.shard == ShardId::CATALOG => {
+                voters.iter().any(|voter| !self.state.members.is_voter(voter.id))
+            }
+            _ => command.is_update(),
+        }
+    }
+
+    fn apply(&mut self, step: &mut Step, entry: &Entry) -> Outcome {
+        let index = entry.position.index;
+        match &entry.command {
+            Command::Noop => return Outcome::Saved,
+            Command::KeepAll => {
+                let lifetimes = self.state.tables.tables.iter().filter_map(|it| it.spec.expire_after_s);
+                let until_s =
+                    lifetimes.max().map_or(0, |it| self.state.age_s.saturating_add(it).saturating_add(1));
+                self.state.kept_until_s = self.state.kept_until_s.max(until_s);
+            }
+            Command::Sweep(sweep) if sweep.age_s < self.state.kept_until_s => {
+                self.state.age_s = sweep.age_s;
+                step.out.rows(self.shard, RowJob::Age(sweep.age_s));
+            }
+            Command::Sweep(sweep) => {
+                self.state.age_s = sweep.age_s;
+                let ticket = self.begin_applying(step, entry);
+                step.out.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
+            }
+            Command::Push(tag) => return self.apply_push(step, entry, tag, Intent::Apply),
+            Command::Write(tag, writer) => return self.apply_write(step, entry, tag, writer),
+            Command::Refuse(tag, refusal) => return self.apply_refusal(step, entry, tag, refusal),
+            Command::Repeat(tag) => return self.apply_push(step, entry, tag, Intent::Repeat),
+            Command::OpenSession { key, max_sessions, max_refusal_bytes } => {
+                self.state.sessions.limit_refusals(*max_refusal_bytes);
+                let session = SessionId { index, key: *key };
+                if self.state.sessions.open(session, *max_sessions as usize) {
+                    step.out.cover("session evicted");
+                }
+                return Outcome::Other(Answer::Session(session));
+            }
+            Command::CloseSession(session) => self.state.sessions.close(*session),
+            Command::Writers { op, max_bytes } => {
+                let page = self.state.writers.apply(index, op, *max_bytes);
+                return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
+            }
+            Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
+            Command::Tables(changes) => self.apply_tables(step, entry, changes, None),
+            Command::TablesOf(claim, changes) => self.apply_tables(step, entry, changes, Some(**claim)),
+            Command::Members { .. } => self.apply_members(step),
+            Command::Digest(from) => {
+                self.take_digest(step, *from);
+                return Outcome::Saved;
+            }
+            Command::Cut(cut) => return self.apply_cut(step, entry.position, cut),
+            Command::Catalog(changes) => {
+                return Outcome::Other(self.apply_catalog(step, entry.position, changes));
+            }
+            Command::AddTables(change) => {
+                return Outcome::Other(self.add_tables(step, entry.position, change));
+            }
+            Command::Record(reports) => {
+                reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
+            }
+            Command::Halt(loss) => step.event = Some(Event::Halt(loss.clone())),
+        }
+        Outcome::Other(Answer::Done)
+    }
+
+    /// The entry's payload only keeps rows from expiring.
+    fn apply_refusal(&mut self, step: &mut Step, entry: &Entry, tag: &PushTag, refusal: &Refusal) -> Outcome {
+        if !entry.payload.is_empty() {
+            let (ticket, kept) = (self.begin_applying(step, entry), entry.payload.clone());
+            step.out.rows(self.shard, RowJob::Apply { ticket, index: entry.position.index, batch: kept });
+        }
+        self.apply_push(step, entry, tag, Intent::Refuse(refusal))
+    }
+
+    /// The writer's verdict says what is left of the entry, and the session's whether it is new.
+    fn apply_write(&mut self, step: &mut Step, entry: &Entry, tag: &PushTag, writer: &WriterTag) -> Outcome {
+        let verdict = self.state.writers.judge(writer);
+        let is_skipped = |table| verdict.as_ref().map_or(true, |held| held.contains(&table));
+        let mut left = Cow::Borrowed(entry);
+        if batch::sections(&entry.payload).flatten().any(|section| is_skipped(section.table)) {
+            step.out.cover(if verdict.is_ok() { "batch skipped" } else { "writer's push refused" });
+            left.to_mut().payload = batch::skipping(&entry.payload, &self.state.tables, is_skipped).into();
+        }
+        if let Err(refusal) = &verdict {
+            return self.apply_refusal(step, &left, tag, refusal);
+        }
+        let updates = self.state.updates;
+        let outcome = self.apply_push(step, &left, tag, Intent::Apply);
+        if self.state.updates > updates {
+            self.state.writers.advance(writer);
+        }
+        outcome
+    }
+
+    fn apply_push(&mut self, step: &mut Step, entry: &Entry, tag: &PushTag, intent: Intent) -> Outcome {
+        let index = entry.position.index;
+        match self.state.sessions.judge(index, tag, intent) {
+            Verdict::Apply => {
+                step.out.counters.pushes += 1;
+                self.state.updates += 1;
+                let rows = batch::sections(&entry.payload)
+                    .flatten()
+                    .map(|section| section.ids.len() as u64)
+                    .sum::<u64>();
+                step.out.counters.pushed_rows += rows;
+                step.event = Some(Event::Pushed { rows });
+                let ticket = self.begin_applying(step, entry);
+                step.out.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
+                Outcome::Saved
+            }
+            Verdict::AppliedBefore => {
+                step.out.cover("retry of an applied push");
+                Outcome::Saved
+            }
+            Verdict::Refused(refusal) => Outcome::Other(Answer::Refused(refusal)),
+            Verdict::OutOfOrder => Outcome::OutOfOrder,
+            Verdict::SessionEnded => {
+                step.out.cover("push after its session ended");
+                let is_recovered = tag.session.index < step.host.history.first_index;
+                let recovered = is_recovered.then_some(step.host.history_age);
+                Outcome::Other(Answer::SessionEnded { session: tag.session, recovered })
+            }
+        }
+    }
+
+    fn apply_tables(&mut self, step: &mut Step, entry: &Entry, changes: &TableChanges, claim: Option<Claim>) {
+        let known = &self.state.tables;
+        let comes_back =
+            changes.defined.iter().any(|it| it.id.0 <= known.version && known.get(it.id).is_none());
+        self.state.tables.apply(changes);
+        self.state.tables_claim = claim;
+        self.state.writers.follow_tables(&self.state.tables);
+        self.rows.note_changed_tables();
+        let ticket = self.begin_applying(step, entry);
+        step.out.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
+
+        if comes_back {
+            step.event = Some(Event::TableCameBack);
+        }
+    }
+
+    /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
+    fn add_tables(&mut self, step: &mut Step, to: Position, change: &Change) -> Answer {
+        match self.state.map.as_ref().map_or(Ok(()), |map| check_room(map, change)) {
+            Ok(()) => self.apply_catalog(step, to, std::slice::from_ref(change)),
+            Err(why) => Answer::Refused(Refusal::Invalid(why)),
+        }
+    }
+
+    fn apply_catalog(&mut self, step: &mut Step, to: Position, changes: &[Change]) -> Answer {
+        let Some(map) = &mut self.state.map else { return Answer::Done };
+        let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
+        changes.iter().for_each(|change| self.state.former_nodes.follow(&map.nodes, change));
+        Arc::make_mut(map).apply(&delta);
+        self.state.updates += 1;
+        step.out.deltas.push(delta);
+        let created =
+            if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };
+        created.map_or(Answer::Done, |table| Answer::Table {
+            table: table.clone().into(),
+            tables_version: map.tables.version,
+        })
+    }
+
+    fn begin_applying(&mut self, step: &mut Step, entry: &Entry) -> Ticket {
+        let ticket = step.out.ticket();
+        self.rows.begin_applying(ticket, entry.cost_bytes());
+        ticket
+    }
+
+    fn take_digest(&mut self, step: &mut Step, from: Cursor) {
+        if step.host.is_exact {
+            let state =
+                self.state.encode_agreed().iter().fold(0, |hash, byte| mix(hash ^ u64::from(*byte) ^ 0x100));
+            let ticket = step.out.ticket();
+            self.rows.begin_digest(ticket, self.applied, state);
+            step.out.rows(self.shard, RowJob::Digest { ticket, from });
+        }
+    }
+
+    fn apply_members(&mut self, step: &mut Step) {
+        let members = step.log.memberships.pop_front().expect("the log outlines each change");
+        if is_sound(&members) {
+            (self.state.members, step.event) = (members, Some(Event::NewMembers));
+        }
+    }
+}
+
+/// Whether a client could see what this does to rows, writers or tables.
+fn is_visible(command: &Command) -> bool {
+    let is_of_tables = |change: &Change| {
+        matches!(
+            change,
+            Change::CreateTable(..) | Change::DropTable(_) | Change::SetRate { .. } | Change::Restore(_)
+        )
+    };
+    match command {
+        Command::Push(_) | Command::Write(..) | Command::Sweep(_) | Command::AddTables(_) => true,
+        Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),
+        Command::Catalog(changes) => changes.iter().any(is_of_tables),
+        _ => false,
+    }
+}

@@ -1,0 +1,191 @@
+//! The state machine: the [`State`] that the log decides, and the jobs by which the rows follow it.
+//!
+//! It knows nothing of Raft, leaders or peers. It takes committed entries from a log ([`apply`]), puts jobs for the rows into
+//! the outbox, and tells its replica what came of each entry. Others may read the state, but only this changes it.
+
+mod apply;
+mod cuts;
+mod room;
+mod row_work;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use embedps_protocol::codec::list_bytes;
+use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Time, WriterOp};
+use embedps_table::TableId;
+
+pub(crate) use self::apply::{Applied, Event, Host};
+pub(crate) use self::room::Weight;
+use self::row_work::RowWork;
+pub(crate) use self::state::{
+    State, describe_checkpoint, map_in, may_hold_other_pushes, proof_of_pushes, tables_in,
+};
+use crate::context::{Env, Outbox};
+use crate::disk::Ticket;
+use crate::push::sessions::Sessions;
+use crate::read::Cuts;
+use crate::{Limits, RowJob, RowResult};
+
+pub(crate) struct Machine {
+    shard: ShardId,
+    state: State,
+    applied: u64,
+    last_visible: u64,
+    /// What `applied` was at each tick of the last election timeout.
+    applied_lately: VecDeque<u64>,
+    rows: RowWork,
+    cuts: Cuts,
+    /// Of the entry after `applied`.
+    next_weight: Weight,
+    /// Since when that entry, or the next piece of its checkpoint, has waited for memory.
+    short_of_room_since: Option<Time>,
+}
+
+impl Machine {
+    pub(crate) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            state: State::default(),
+            applied: 0,
+            last_visible: 0,
+            applied_lately: VecDeque::new(),
+            rows: RowWork::default(),
+            cuts: Cuts::default(),
+            next_weight: Weight::Unknown,
+            short_of_room_since: None,
+        }
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// As of the applied entry. Raft counts by these.
+    pub(crate) fn members(&self) -> &Membership {
+        &self.state.members
+    }
+
+    pub(crate) fn rows(&self) -> &RowWork {
+        &self.rows
+    }
+
+    pub(crate) fn cuts(&self) -> &Cuts {
+        &self.cuts
+    }
+
+    /// The last entry applied to the state and handed to the rows.
+    pub(crate) fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    /// What that was an election timeout ago, or at the first tick.
+    pub(crate) fn applied_earlier(&self) -> Option<u64> {
+        self.applied_lately.front().copied()
+    }
+
+    /// For how many ticks it has been beyond that entry, up to an election timeout.
+    pub(crate) fn ticks_beyond(&self, index: u64) -> usize {
+        self.applied_lately.iter().rev().take_while(|it| **it > index).count()
+    }
+
+    /// No applied entry after this one has changed what clients see.
+    pub(crate) fn last_visible(&self) -> u64 {
+        self.last_visible
+    }
+
+    pub(crate) fn tick(&mut self, limits: &Limits) {
+        if self.applied_lately.len() > limits.election_ticks {
+            self.applied_lately.pop_front();
+        }
+        self.applied_lately.push_back(self.applied);
+    }
+
+    /// Goes on from the state of a checkpoint or a copy, or from none. [`Self::reset_rows`] must follow.
+    pub(crate) fn replace(&mut self, state: State, applied: u64) {
+        (self.state, self.applied) = (state, applied);
+    }
+
+    /// Begins a history at `position`, with the rows that it has. The catalog's begins with a `map`.
+    pub(crate) fn found(
+        &mut self,
+        limits: &Limits,
+        position: Position,
+        members: Membership,
+        map: Option<Arc<ClusterMap>>,
+    ) {
+        // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
+        self.state.sessions = Sessions::default();
+        self.state.map = map.or(self.state.map.take());
+        self.state.lineage.extend(position, limits.reigns);
+        (self.state.last_update, self.state.updated_reign) = (None, None);
+        (self.state.members, self.applied) = (members, position.index);
+    }
+
+    /// Takes the result of a job that it has given to the rows itself.
+    pub(crate) fn handle_rows(&mut self, ticket: Ticket, result: RowResult) {
+        match result {
+            RowResult::Applied => self.rows.handle_applied(ticket),
+            RowResult::Digest(digest) => self.rows.handle_digest(ticket, digest),
+            RowResult::Weighed(growth) => self.next_weight.hear(ticket, growth),
+            RowResult::Measured {
+                bytes,
+                staged_bytes,
+                largest_crowd,
+                change_bytes,
+                rows,
+                frozen_bytes,
+                ..
+            } => {
+                let crowd = (largest_crowd, !frozen_bytes.is_empty());
+                self.rows.handle_measured(ticket, (bytes, staged_bytes), crowd, change_bytes, rows);
+                self.cuts.handle_measured(&frozen_bytes);
+            }
+            _ => {}
+        }
+    }
+
+    /// Another part has given the rows a job that changes their size.
+    pub(crate) fn note_changed_rows(&mut self) {
+        self.rows.note_changed_rows();
+    }
+
+    /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
+    pub(crate) fn reset_rows(&mut self, env: &Env, out: &mut Outbox, whole: bool) {
+        let seed = env.map.as_ref().map_or(0, |map| map.seed);
+        (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
+        self.last_visible = self.applied;
+        out.rows(self.shard, RowJob::Reset { seed, whole });
+        out.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
+        out.rows(self.shard, RowJob::Age(self.state.age_s));
+        self.rows.note_changed_tables();
+        self.rows.note_changed_rows();
+    }
+
+    pub(crate) fn measure_rows(&mut self, env: &Env, out: &mut Outbox) {
+        if let Some(ticket) =
+            self.rows.measure(self.applied, || list_bytes(&self.state.tables.tables), || out.ticket())
+        {
+            out.rows(self.shard, RowJob::Measure { ticket, node_bytes: env.limits.row_bytes });
+        }
+    }
+
+    /// See [`crate::push::writers::Writers::room_bytes`].
+    pub(crate) fn writer_room_bytes(&self, op: &WriterOp, session_bytes: usize) -> u32 {
+        self.state.writers.room_bytes(op, session_bytes, &self.state.tables)
+    }
+
+    /// What the replica holds besides its rows and its log.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        (self.state.sessions.memory_bytes() + self.state.writers.memory_bytes() + self.rows.table_bytes())
+            as u64
+    }
+
+    /// The last table that a restore has staged here, and its key.
+    pub(crate) fn staged_restore(&self) -> Option<(TableId, u64)> {
+        self.state.tables.tables.iter().rev().find_map(|table| Some((table.id, table.staged?)))
+    }
+}

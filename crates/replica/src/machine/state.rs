@@ -1,0 +1,143 @@
+//! The replicated state, as it is kept in memory and at the head of a checkpoint or a copy.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_protocol::{Claim, ClusterMap, Lineage, Membership, Position, Relic, ShardId};
+use embedps_table::TableSet;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{FormerNodes, Records};
+use crate::disk::CheckpointHead;
+use crate::push::sessions::Sessions;
+use crate::push::writers::Writers;
+
+/// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
+/// [`describe_checkpoint`] reads the first three fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) members: Membership,
+    pub(crate) lineage: Lineage,
+    /// Pushes applied, or changes to the map. Where two branches of a log exist, `recover` keeps that with more.
+    pub(crate) updates: u64,
+    pub(crate) sessions: Sessions,
+    pub(crate) writers: Writers,
+    pub(crate) tables: TableSet,
+    /// See [`crate::push::Aging`].
+    pub(crate) age_s: u32,
+    /// In the catalog's group alone.
+    pub(crate) map: Option<Arc<ClusterMap>>,
+    /// Likewise.
+    pub(crate) records: Records,
+    /// Of the map that the tables are from. It is encoded behind the rest, where release 0.2.0 wrote nothing.
+    #[serde(skip)]
+    pub(crate) tables_claim: Option<Claim>,
+    /// No row expires before this age, by [`Command::KeepAll`]. It is encoded behind the rest too.
+    #[serde(skip)]
+    pub(super) kept_until_s: u32,
+    /// See [`crate::trust::Parting`]. It is not encoded, so any entry of a checkpoint or a copy may have been one.
+    #[serde(skip)]
+    pub(crate) last_update: Option<Position>,
+    /// In the catalog's group alone. It is encoded behind the rest, unless it is empty and nothing follows.
+    #[serde(skip)]
+    pub(crate) former_nodes: FormerNodes,
+    /// In a shard, the first entry of the leader that logged the last update, and so had committed that entry. It is encoded last.
+    #[serde(skip)]
+    pub(crate) updated_reign: Option<Position>,
+}
+
+impl State {
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut bytes = self.encode_agreed();
+        if !self.former_nodes.is_empty() || self.updated_reign.is_some() {
+            bytes.extend(postcard::to_stdvec(&self.former_nodes).expect("a Vec accepts every list"));
+        }
+        if let Some(reign) = &self.updated_reign {
+            bytes.extend(postcard::to_stdvec(reign).expect("a Vec accepts every position"));
+        }
+        // A checkpoint's head stays in memory, where it must take no more than its length says.
+        bytes.into_boxed_slice().into()
+    }
+
+    /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
+    pub(super) fn encode_agreed(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s)).expect("a Vec accepts every state")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            ((state.tables_claim, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            (state.former_nodes, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            state.updated_reign = Some(postcard::from_bytes(rest).ok()?);
+        }
+        state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
+    }
+}
+
+/// The map that a checkpoint of the catalog holds.
+pub(crate) fn map_in(head: &CheckpointHead) -> Option<Arc<ClusterMap>> {
+    State::decode(&head.state)?.map.filter(|map| !map.shards.is_empty())
+}
+
+/// The tables of a shard's checkpoint, and the claim of the map that they are from.
+pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim>)> {
+    State::decode(&head.state).map(|state| (state.tables, state.tables_claim))
+}
+
+/// Reads only the first fields of the [`State`], since the others may be large.
+pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
+    let ((members, _, updates), _) =
+        postcard::take_from_bytes::<(Membership, Lineage, u64)>(&head.state).ok()?;
+    Some(Relic {
+        shard,
+        position: head.position,
+        cluster: head.cluster,
+        history: members.history,
+        updates,
+        damaged,
+    })
+}
+
+/// Whether a shard's checkpoint may be of [former members](crate::trust::Parting) that have gone another way than these.
+pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, members: &Membership) -> bool {
+    shard != ShardId::CATALOG
+        && !members.position().covers(head.position)
+        && postcard::take_from_bytes(&head.state).is_ok_and(|(own, _)| members.may_lack_pushes_of(&own))
+}
+
+/// An entry that the members hold if they have a checkpoint's pushes, and whether it was surely committed.
+///
+/// The checkpoint's own position need not be, if its replica retired. `None` if it has no pushes, or cannot be loaded.
+pub(crate) fn proof_of_pushes(head: &CheckpointHead) -> Option<(Position, bool)> {
+    let state = State::decode(&head.state).filter(|it| it.updates > 0)?;
+    let reign = state.updated_reign.filter(|it| !state.lineage.has_forgotten(*it));
+    Some((reign.unwrap_or(head.position), reign.is_some()))
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Change;
+
+    use super::*;
+
+    #[test]
+    fn a_state_reads_back_with_each_tail_and_with_none() {
+        let plain = State { updates: 7, age_s: 300, ..State::default() };
+        assert_eq!(State::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain.clone()), "as of 0.2.0");
+        for tables_claim in [None, Some(Claim::default())] {
+            for kept_until_s in [0, 1, u32::MAX] {
+                let mut state = State { tables_claim, kept_until_s, ..plain.clone() };
+                assert_eq!(State::decode(&state.encode()), Some(state.clone()));
+                let of_shard = State { updated_reign: Some(Position::default()), ..state.clone() };
+                assert_eq!(State::decode(&of_shard.encode()), Some(of_shard));
+                state.former_nodes.follow(&Default::default(), &Change::Node("a".into(), None));
+                assert_eq!(State::decode(&state.encode()), Some(state));
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What the parts' unit tests build on. There is no replica and no node in it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_protocol::{
+    ClusterId, ClusterMap, Command, Durability, Entry, HistoryAge, Member, Membership, Placement, Position,
+    PushTag, ReplicaId, SessionId, Settings, ShardId, Time,
+};
+use embedps_table::{Init, Optimizer, Table, TableId, TableSet, TableSpec, batch};
+
+use crate::Limits;
+use crate::consensus::{Engine, Log};
+use crate::context::{Env, Outbox};
+use crate::machine::{Applied, Host, Machine, State};
+use crate::memory::Memory;
+
+pub(crate) const SHARD: ShardId = ShardId(0);
+pub(crate) const TABLE: TableId = TableId(1);
+
+pub(crate) fn member(id: u64) -> Member {
+    Member { id: ReplicaId(id), node: format!("node{id}").as_str().into() }
+}
+
+pub(crate) fn position(index: u64) -> Position {
+    Position { term: 1, index, ..Position::default() }
+}
+
+/// For one row of the table.
+pub(crate) fn gradient() -> Bytes {
+    [&batch::header(TABLE, 1, 1)[..], &7u64.to_le_bytes(), &1f32.to_le_bytes()].concat().into()
+}
+
+pub(crate) fn tag(session: SessionId, sequence: u64) -> PushTag {
+    PushTag { session, sequence, answered_below: 0 }
+}
+
+/// What voter 1 of three has, in the only shard of a cluster with one table. Its log is applied up to index 1, and ends there.
+pub(crate) struct Scene {
+    pub(crate) env: Env,
+    pub(crate) out: Outbox,
+    pub(crate) memory: Memory,
+    pub(crate) engine: Engine,
+    pub(crate) machine: Machine,
+}
+
+impl Scene {
+    pub(crate) fn new() -> Self {
+        let members =
+            Membership { voters: (1..=3).map(member).collect(), index: 1, term: 1, ..Membership::default() };
+        let placement =
+            Placement { members: members.clone(), target: (1..=3).map(|id| member(id).node).collect() };
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let tables = TableSet { version: 1, tables: vec![Table::new(TABLE, "t".into(), spec)] };
+        let mut env = Env::new(member(1).node, Limits::default(), Time::default());
+        env.map = Some(Arc::new(ClusterMap {
+            repairs_paused: false,
+            cluster: ClusterId(1),
+            version: 1,
+            lineage: Default::default(),
+            seed: 1,
+            settings: Settings {
+                shards: 1,
+                replicas: 3,
+                durability: Durability::Disk,
+                grace: Settings::DEFAULT_GRACE,
+            },
+            nodes: Default::default(),
+            shards: vec![placement.clone()],
+            catalog: placement,
+            tables: tables.clone(),
+        }));
+        let mut machine = Machine::new(SHARD);
+        let mut state = State::default();
+        state.tables = tables;
+        machine.replace(state, 0);
+        machine.found(&env.limits, position(1), members.clone(), None);
+        Self {
+            out: Outbox::new(&env.limits),
+            memory: Memory::default(),
+            engine: Engine::out(Log::after(position(1))),
+            machine,
+            env,
+        }
+    }
+
+    pub(crate) fn append(&mut self, command: Command, payload: Bytes) -> u64 {
+        let index = self.engine.log().last().index + 1;
+        self.engine.log_mut().append(Entry { position: position(index), command, payload });
+        index
+    }
+
+    /// Takes the whole log for committed.
+    pub(crate) fn apply_next(&mut self) -> Option<Applied> {
+        let history = &self.machine.members().history.clone();
+        let history_age = HistoryAge { history: history.id, at_least: Default::default() };
+        let host = Host { commit: self.engine.log().last().index, history, history_age, is_exact: true };
+        self.machine.apply_next(&self.env, &mut self.out, &mut self.memory, self.engine.log_mut(), &host)
+    }
+
+    pub(crate) fn apply(&mut self, command: Command, payload: Bytes) -> Applied {
+        self.append(command, payload);
+        self.apply_next().expect("nothing holds the entry up")
+    }
+
+    pub(crate) fn open_session(&mut self) -> SessionId {
+        self.apply(Command::OpenSession { key: 9, max_sessions: 8, max_refusal_bytes: 1000 }, Bytes::new());
+        SessionId { index: self.machine.applied(), key: 9 }
+    }
+}

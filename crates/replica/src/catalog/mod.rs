@@ -1,12 +1,18 @@
 //! What only the catalog's group decides and keeps: where each shard belongs, and how far it has got.
 
+mod first_map;
 mod former_nodes;
 pub(crate) mod placement;
 mod records;
+mod requests;
+mod roster;
 mod silences;
+mod steward;
 mod table_room;
 
+pub(crate) use self::first_map::first_map;
 pub(crate) use self::former_nodes::FormerNodes;
 pub(crate) use self::records::Records;
-pub(crate) use silences::EarlierSilences;
-pub(crate) use table_room::{NewCounts, check_room};
+pub(crate) use self::requests::{Checked, Requests};
+pub(crate) use self::steward::Steward;
+pub(crate) use self::table_room::check_room;

@@ -115,6 +115,11 @@ impl Env {
         self.announce_period(nodes) * SILENT_ANNOUNCEMENTS
     }
 
+    /// How long a node may be silent, or a replica stalled. Announcements must have had their chance, whatever is set.
+    pub(crate) fn grace(&self, map: &ClusterMap) -> Duration {
+        map.settings.grace.max(self.down_after(map.nodes.len()))
+    }
+
     /// Of the replicas that a group should have.
     pub(crate) fn majority(&self) -> usize {
         self.settings().map_or(1, Settings::majority)

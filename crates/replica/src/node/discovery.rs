@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Identity, Membership, ShardId, Time};
+use embedps_protocol::{Address, ClusterMap, Identity, Membership, Time};
 
 use super::Node;
 use super::lobby::Lobby;
@@ -24,11 +24,6 @@ const EAGER_ANNOUNCEMENTS: u32 = 4;
 /// A node that has filled one of so many parts of its room says so early. A small one can fill up in a few periods,
 /// and the catalog would let a drain begin that does not fit.
 const ANNOUNCED_PARTS: u32 = 32;
-
-/// How long a node may be silent, or a replica stalled. Announcements must have had their chance, whatever is set.
-pub(super) fn grace(cx: &Context, map: &ClusterMap) -> Duration {
-    map.settings.grace.max(cx.down_after(map.nodes.len()))
-}
 
 pub(super) struct Discovery {
     pub(super) seeds: Seeds,
@@ -197,7 +192,7 @@ impl Node {
         let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
         let seeds: BTreeSet<_> = discovery.seeds.names(Some(map.cluster)).cloned().collect();
         recipients.extend(seeds.iter().filter(is_due).cloned());
-        let grace = grace(cx, map);
+        let grace = cx.grace(map);
         let said = Announcement { groups, loads, ..self.condition(grace) };
         for node in &recipients {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
@@ -236,23 +231,6 @@ impl Node {
         match self.cx.map {
             Some(_) => self.cx.send(from, Note::Welcome { leads: self.steward.is_some() }),
             None => self.discovery.lobby.handle(&mut self.cx, &self.discovery.seeds, from, note),
-        }
-    }
-
-    pub(super) fn handle_announce(&mut self, node: &Address, mut announcement: Announcement) {
-        // Another leader of the catalog is deposed, or one of former members.
-        announcement.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == self.cx.address);
-        if let Some(map) = self.cx.map.clone() {
-            self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
-            if let Some(steward) = &mut self.steward {
-                let holds_silences = !announcement.silences.is_empty();
-                steward.hear(self.cx.now, &map, node, announcement);
-                let is_member = map.catalog.members.members().any(|member| member.node == *node);
-                let silences = if is_member { steward.silences(&self.cx, &map) } else { Vec::new() };
-                if holds_silences || !silences.is_empty() {
-                    self.cx.send(node, Note::Silences(silences));
-                }
-            }
         }
     }
 }

@@ -15,7 +15,7 @@ use embedps_protocol::{
 use embedps_table::TableSet;
 
 use super::Node;
-use super::steward::is_empty;
+use crate::catalog::placement::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
 use crate::machine::may_hold_other_pushes;
@@ -177,6 +177,28 @@ impl Node {
             tracing::info!(cluster = %map.cluster, "joined the cluster");
             self.discovery.joined();
             self.create_first_replicas(&map);
+        }
+    }
+
+    /// Only the very process that `init` found may do this. A later one could have lost what they promised.
+    fn create_first_replicas(&mut self, map: &ClusterMap) {
+        if map.nodes.get(&self.cx.address).and_then(|info| info.founder) != Some(self.discovery.process) {
+            return;
+        }
+        for (shard, placement) in map.placements() {
+            if let Some(me) = placement.members.voters.iter().find(|voter| voter.node == self.cx.address) {
+                self.replicas
+                    .insert(shard, Replica::founder(&mut self.cx, shard, me.id, placement.members.clone()));
+                self.touched.insert(shard);
+            }
+        }
+    }
+
+    /// After each sync.
+    pub(super) fn continue_init(&mut self) {
+        if let Some(map) = self.discovery.take_first_map(&mut self.cx) {
+            self.adopt_map(map.clone());
+            map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
         }
     }
 

@@ -1,5 +1,6 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
+mod catalog;
 mod discovery;
 mod hold_ups;
 mod init;
@@ -12,7 +13,6 @@ mod reports;
 mod requests;
 mod roll_call;
 mod seeds;
-mod steward;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,10 +30,10 @@ use self::hold_ups::{HoldUps, News};
 use self::maps::Maps;
 #[cfg(test)]
 pub(crate) use self::maps::tests::map_with;
-use self::relics::Inquiries;
+use self::relics::{Holdings, Inquiries};
 use self::reports::Reports;
 use self::roll_call::RollCall;
-use self::steward::Steward;
+use crate::catalog::Steward;
 use crate::context::{Context, Env, Outbox};
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
 use crate::group::{Fate, Read, Replica, Sender, retire_record};
@@ -128,7 +128,7 @@ impl Node {
             replicas,
             checkpoints: found.checkpoints,
             salvaged_tables,
-            inquiries: Inquiries::new(),
+            inquiries: Inquiries::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),
@@ -226,7 +226,7 @@ impl Node {
         if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
             replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
-            self.hear_of_relic(shard, to, &body);
+            self.inquiries.hear(&mut self.cx.out, shard, to, &body);
             let ((lives, history, committed, last_update), body) = (Default::default(), Body::Absent);
             self.cx.send(
                 sender.node,
@@ -242,7 +242,9 @@ impl Node {
         self.bury(shard);
         // A replica that could be read would retire now. The one that is given up must, if it comes back.
         retire_record(&mut self.cx, shard, &members.history.replaced);
-        let is_barred = self.cx.given_up.bars_copy(shard, &members) || self.relic_bars_copy(shard, &members);
+        let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
+        let is_barred = self.cx.given_up.bars_copy(shard, &members)
+            || self.inquiries.bars_copy(&mut self.cx, held, shard, &members);
         if self.cx.has_room_to_join(shard, &members) && !is_barred && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
@@ -480,10 +482,12 @@ impl Node {
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.tell_of_hold_ups();
-        self.ask_about_relics();
+        let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
+        self.inquiries.tick(&mut self.cx, held);
         self.tend_cluster();
         let has_announced = self.announce();
-        self.report_to_catalog(has_announced);
+        let basis = self.map_basis();
+        self.reports.send(&mut self.cx, &self.replicas, &self.discovery, basis, has_announced);
     }
 
     fn tell_of_hold_ups(&mut self) {
@@ -614,7 +618,7 @@ impl Node {
                 .unreadable(cx)
                 .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
                 .collect(),
-            keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.keeps_unjudged_relic(),
+            keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.inquiries.are_unanswered(),
             counters: cx.out.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

@@ -1,13 +1,10 @@
 //! Clients' requests: checked, and handed to the replica that they are for.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, CutStep, Decline, NodeInfo, NodeState, Op, Refusal,
-    Request, RestoreStep, ShardId, TURN_LEASE, Time,
+    Answer, Change, ClusterMap, Command, CutStep, Decline, Op, Refusal, Request, ShardId, TURN_LEASE, Time,
 };
-use embedps_table::TableSpec;
 
 use super::Node;
 use crate::asker::{Asker, Route};
@@ -16,8 +13,6 @@ use crate::push::Proposal;
 use crate::push::sessions::opening;
 use crate::read::{Pull, Wanted};
 use crate::{ConnectionId, Output, Screened};
-
-const MAX_TABLE_NAME_BYTES: usize = 255;
 
 impl Node {
     /// A client's request has arrived.
@@ -64,7 +59,9 @@ impl Node {
                 Some(Err(Decline::WrongCluster(map.cluster)))
             }
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
-            (_, Op::Init { cluster, nodes, settings }) => Some(self.init(cluster, nodes, settings)),
+            (_, Op::Init { cluster, nodes, settings }) => {
+                Some(self.discovery.init(&mut self.cx, cluster, nodes, settings))
+            }
             (None, _) => Some(Err(Decline::Uninitialized)),
             (Some(map), op) => self.route(&map, asker, op, screened),
         };
@@ -99,7 +96,6 @@ impl Node {
         let refuse = |why: String| Some(Ok(Answer::Refused(Refusal::Invalid(why))));
         let command = |shard, command| (shard, Proposal::Command(command));
         let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
-        let add = |change| command(ShardId::CATALOG, Command::AddTables(Box::new(change)));
         let (shard, proposal) = match op {
             Op::Pull { shard: ShardId::CATALOG, .. }
             | Op::Push { shard: ShardId::CATALOG, .. }
@@ -144,7 +140,7 @@ impl Node {
             }
             Op::Recover(_) if self.cx.stopping => return Some(Err(Decline::Stopping)),
             Op::Map { have, claims } => {
-                self.handle_map_claims(map, &claims);
+                self.reports.hear_claims(&self.cx, map, &claims);
                 return Some(Ok(Answer::Map(self.map_update(map, have))));
             }
             Op::Recover(order) => return Some(self.recover(map, *order)),
@@ -169,29 +165,6 @@ impl Node {
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
-            Op::CreateTable { name, .. }
-                if self.cx.memory.out_of_memory && map.tables.named(&name).is_none() =>
-            {
-                // A refusal is final, so it must not rest on a burst of buffers, or on rows that are about to go.
-                let may_pass =
-                    self.cx.now - self.cx.memory.relieved_at < self.cx.limits.out_of_memory_lifetime;
-                return Some(if may_pass {
-                    Err(Decline::Busy)
-                } else {
-                    Ok(Answer::Refused(Refusal::OutOfMemory))
-                });
-            }
-            Op::CreateTable { name, spec } => {
-                if let Err(why) = check_table(&name, &spec) {
-                    return refuse(why);
-                }
-                let steward = self.steward.as_mut().filter(|_| map.tables.named(&name).is_none());
-                match steward.map(|steward| steward.admit_counts(&self.cx, map, &spec)) {
-                    Some(Err(decline)) => return Some(Err(decline)),
-                    Some(Ok(Err(why))) => return refuse(format!("cannot create table {name:?}: {why}")),
-                    _ => add(Change::CreateTable(name, spec)),
-                }
-            }
             // A leader puts its node's tables into the log before anything else.
             Op::AwaitTables { tables_version, .. } if tables_version > map.tables.version => {
                 return Some(Err(Decline::Behind));
@@ -210,34 +183,16 @@ impl Node {
                 }
                 command(shard, Command::Cut(step))
             }
-            Op::Restore(step) => {
-                let Some(steward) = &mut self.steward else { return Some(Err(Decline::NotLeader)) };
-                steward.hear_restore(self.cx.now);
-                let Some(step) = step else { return Some(Ok(Answer::Done)) };
-                match check_restore(&step) {
-                    Ok(()) if matches!(step, RestoreStep::Begin { .. }) => add(Change::Restore(step)),
-                    Ok(()) => edit(vec![Change::Restore(step)]),
-                    Err(why) => return refuse(why),
-                }
+            Op::CreateTable { name, spec } => {
+                return self.ask_catalog(map, asker, |it| it.create_table(name, spec));
             }
-            Op::DropTable { id } => {
-                self.cx.memory.relieved_at = self.cx.now;
-                self.steward.iter_mut().for_each(|steward| steward.hear_drop(&self.cx, map));
-                edit(vec![Change::DropTable(id)])
+            Op::Restore(step) => return self.ask_catalog(map, asker, |it| it.restore(step)),
+            Op::DropTable { id } => return self.ask_catalog(map, asker, |it| it.drop_table(id)),
+            Op::SetNodeState { node, state } => {
+                return self.ask_catalog(map, asker, |it| it.set_state(node, state));
             }
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
-            Op::SetNodeState { node, state } => {
-                if state == NodeState::Draining
-                    && let Some(objection) = self.object_to_drain(&node)
-                {
-                    return Some(objection.map(|why| Answer::Refused(Refusal::Invalid(why))));
-                }
-                match set_state(map, node, state) {
-                    Ok(change) => edit(vec![change]),
-                    Err(why) => return refuse(why),
-                }
-            }
         };
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
     }
@@ -247,7 +202,7 @@ impl Node {
         self.cx.limits.session_bytes / self.replicas.len().max(1)
     }
 
-    fn hand_to(
+    pub(super) fn hand_to(
         &mut self,
         shard: ShardId,
         act: impl FnOnce(&mut Replica, &mut crate::context::Context),
@@ -256,32 +211,4 @@ impl Node {
         act(replica, cx);
         None
     }
-}
-
-fn check_table(name: &str, spec: &TableSpec) -> Result<(), String> {
-    if name.is_empty() || name.len() > MAX_TABLE_NAME_BYTES || name.chars().any(char::is_control) {
-        return Err(format!(
-            "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
-        ));
-    }
-    spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
-}
-
-fn check_restore(step: &RestoreStep) -> Result<(), String> {
-    let RestoreStep::Begin { tables, .. } = step else { return Ok(()) };
-    let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
-    if names.len() < tables.len() {
-        return Err("the snapshot has two tables of one name".into());
-    }
-    tables.iter().try_for_each(|(name, spec, rate)| {
-        check_table(name, spec).and_then(|()| check_table(name, &spec.with_lr(rate.lr)))
-    })
-}
-
-fn set_state(map: &ClusterMap, node: Address, state: NodeState) -> Result<Change, String> {
-    let info = map
-        .nodes
-        .get(&node)
-        .ok_or_else(|| format!("{node} is not a node of this cluster; see `embedps status`"))?;
-    Ok(Change::Node(node, Some(NodeInfo { state, ..info.clone() })))
 }

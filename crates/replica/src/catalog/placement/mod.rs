@@ -17,7 +17,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, NodeInfo};
+use embedps_protocol::{Address, ClusterMap, NodeInfo};
 
 pub(crate) use facts::{Facts, Usage};
 pub(crate) use heat::{Heat, Weights};
@@ -32,6 +32,13 @@ pub(crate) fn catalog_replicas(nodes: usize, replicas: u32) -> usize {
         (_, 3..) => 3,
         _ => 1,
     }
+}
+
+/// Whether the node holds no replica, and is to hold none.
+pub(crate) fn is_empty(map: &ClusterMap, node: &Address) -> bool {
+    map.placements().all(|(_, placement)| {
+        !placement.target.contains(node) && placement.members.members().all(|member| member.node != *node)
+    })
 }
 
 /// The zone of each node, by the node's number: its rank in the order of addresses.

@@ -1,0 +1,118 @@
+//! Checks clients' requests to change the map, before they may enter the catalog's log.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use embedps_protocol::{
+    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Refusal, RestoreStep,
+};
+use embedps_table::{TableId, TableSpec};
+
+use super::Steward;
+use crate::context::Env;
+use crate::memory::Memory;
+
+const MAX_TABLE_NAME_BYTES: usize = 255;
+
+/// A request is answered at once, or goes on to the log as a command.
+pub(crate) type Checked<T = Command> = ControlFlow<Result<Answer, Decline>, T>;
+
+/// What a node knows as it checks one request.
+pub(crate) struct Requests<'a> {
+    pub(crate) env: &'a Env,
+    pub(crate) map: &'a ClusterMap,
+    pub(crate) memory: &'a mut Memory,
+    pub(crate) steward: Option<&'a mut Steward>,
+    pub(crate) leads: bool,
+    /// The leader's map, unless a change is still in the log or waits to get there.
+    pub(crate) settled_map: Option<&'a ClusterMap>,
+}
+
+impl Requests<'_> {
+    pub(crate) fn create_table(self, name: String, spec: TableSpec) -> Checked {
+        let is_new = self.map.tables.named(&name).is_none();
+        if self.memory.out_of_memory && is_new {
+            // A refusal is final, so it must not rest on a burst of buffers, or on rows that are about to go.
+            let may_pass = self.env.now - self.memory.relieved_at < self.env.limits.out_of_memory_lifetime;
+            return Break(if may_pass {
+                Err(Decline::Busy)
+            } else {
+                Ok(Answer::Refused(Refusal::OutOfMemory))
+            });
+        }
+        require(check_table(&name, &spec))?;
+        let steward = self.steward.filter(|_| is_new);
+        match steward.map(|steward| steward.admit_counts(self.env, self.map, &spec)) {
+            Some(Err(decline)) => Break(Err(decline)),
+            Some(Ok(Err(why))) => Break(Ok(invalid(format!("cannot create table {name:?}: {why}")))),
+            _ => add(Change::CreateTable(name, spec)),
+        }
+    }
+
+    /// Without a step, the restore only says that it goes on.
+    pub(crate) fn restore(self, step: Option<RestoreStep>) -> Checked {
+        let Some(steward) = self.steward else { return Break(Err(Decline::NotLeader)) };
+        steward.hear_restore(self.env.now);
+        let Some(step) = step else { return Break(Ok(Answer::Done)) };
+        require(check_restore(&step))?;
+        let enter = if matches!(step, RestoreStep::Begin { .. }) { add } else { edit };
+        enter(Change::Restore(step))
+    }
+
+    pub(crate) fn drop_table(self, id: TableId) -> Checked {
+        self.memory.relieved_at = self.env.now;
+        self.steward.into_iter().for_each(|steward| steward.hear_drop(self.env, self.map));
+        edit(Change::DropTable(id))
+    }
+
+    pub(crate) fn set_state(self, node: Address, state: NodeState) -> Checked {
+        if state == NodeState::Draining && self.leads {
+            // A change that is under way may be another drain.
+            let Some((steward, map)) = self.steward.zip(self.settled_map) else {
+                return Break(Err(Decline::Busy));
+            };
+            if let Some(objection) = steward.object_to_drain(self.env, map, &node) {
+                return Break(objection.map(invalid));
+            }
+        }
+        let unknown = || format!("{node} is not a node of this cluster; see `embedps status`");
+        let info = require(self.map.nodes.get(&node).ok_or_else(unknown))?;
+        edit(Change::Node(node, Some(NodeInfo { state, ..info.clone() })))
+    }
+}
+
+fn edit(change: Change) -> Checked {
+    Continue(Command::Catalog(vec![change]))
+}
+
+fn add(change: Change) -> Checked {
+    Continue(Command::AddTables(Box::new(change)))
+}
+
+fn invalid(why: String) -> Answer {
+    Answer::Refused(Refusal::Invalid(why))
+}
+
+fn require<T>(rule: Result<T, String>) -> Checked<T> {
+    rule.map_or_else(|why| Break(Ok(invalid(why))), Continue)
+}
+
+fn check_table(name: &str, spec: &TableSpec) -> Result<(), String> {
+    if name.is_empty() || name.len() > MAX_TABLE_NAME_BYTES || name.chars().any(char::is_control) {
+        return Err(format!(
+            "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
+        ));
+    }
+    spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
+}
+
+fn check_restore(step: &RestoreStep) -> Result<(), String> {
+    let RestoreStep::Begin { tables, .. } = step else { return Ok(()) };
+    let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
+    if names.len() < tables.len() {
+        return Err("the snapshot has two tables of one name".into());
+    }
+    tables.iter().try_for_each(|(name, spec, rate)| {
+        check_table(name, spec).and_then(|()| check_table(name, &spec.with_lr(rate.lr)))
+    })
+}

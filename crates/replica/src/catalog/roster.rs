@@ -1,0 +1,182 @@
+//! Who is up, as far as the catalog's leader has heard, and what the map should therefore say of each node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_protocol::peer::Announcement;
+use embedps_protocol::{Address, Change, ClusterMap, NodeInfo, NodeState, ShardId, Time};
+
+use super::FormerNodes;
+use super::placement::{Facts, Quarantine, Usage, Weights, is_empty};
+use super::silences::EarlierSilences;
+use crate::context::{Env, Outbox};
+
+pub(super) struct Roster {
+    /// Silence counts only from here, when this node began to listen without a break.
+    since: Time,
+    earlier: EarlierSilences,
+    /// When a node last said that the group has a leader.
+    led: BTreeMap<ShardId, Time>,
+    heard: BTreeMap<Address, Heard>,
+    quarantine: Quarantine,
+}
+
+struct Heard {
+    /// When the node last announced itself, and what.
+    at: Time,
+    said: Announcement,
+    /// When it last ended a silence as long as the grace period, unless that was before this leader's time.
+    returned: Option<Time>,
+}
+
+impl Roster {
+    pub(super) fn new(since: Time) -> Self {
+        let (earlier, led, heard, quarantine) = Default::default();
+        Self { since, earlier, led, heard, quarantine }
+    }
+
+    pub(super) fn listening_since(&self) -> Time {
+        self.since
+    }
+
+    /// After a pause of this node, the others' silence is its own fault.
+    pub(super) fn listen_anew(&mut self, now: Time) {
+        self.since = now;
+    }
+
+    pub(super) fn hear(&mut self, now: Time, map: &ClusterMap, node: &Address, mut said: Announcement) {
+        for (other, silent) in std::mem::take(&mut said.silences) {
+            if map.nodes.contains_key(&other) && self.last_heard(&other).is_none() {
+                self.earlier.hear_of(other, silent, now - self.since);
+            }
+        }
+        self.earlier.forget(node);
+        let led = said.led.iter().filter(|shard| map.placement(**shard).is_some());
+        self.led.extend(led.map(|shard| (*shard, now)));
+        let returned = self.heard.get(node).and_then(|heard| heard.returned);
+        self.heard.insert(node.clone(), Heard { at: now, said, returned });
+    }
+
+    /// The node's last announcement, even if it is down.
+    pub(super) fn said(&self, node: &Address) -> Option<&Announcement> {
+        self.heard.get(node).map(|heard| &heard.said)
+    }
+
+    pub(super) fn is_unheard_for(&self, now: Time, span: Duration, node: &Address) -> bool {
+        self.heard.get(node).is_none_or(|it| now - it.at > span)
+    }
+
+    fn last_heard(&self, node: &Address) -> Option<Time> {
+        self.heard.get(node).map(|heard| heard.at).filter(|at| *at >= self.since)
+    }
+
+    fn silence(&self, now: Time, node: &Address) -> Duration {
+        let unheard = || (now - self.since).saturating_add(self.earlier.of(node));
+        self.last_heard(node).map_or_else(unheard, |at| now - at)
+    }
+
+    /// Of the nodes that are down and not yet given up, for the next leader.
+    pub(super) fn silences(&self, env: &Env, map: &ClusterMap) -> Vec<(Address, Duration)> {
+        let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        let silences = active.map(|(node, _)| (node, self.silence(env.now, node)));
+        let down = silences.filter(|(_, silent)| *silent > env.down_after(map.nodes.len()));
+        down.map(|(node, silent)| (node.clone(), silent)).collect()
+    }
+
+    /// Until every node has had time to find this leader, the ones that are up are not known.
+    pub(super) fn knows_who_is_up(&self, env: &Env, map: &ClusterMap) -> bool {
+        env.now - self.since >= env.down_after(map.nodes.len())
+    }
+
+    pub(super) fn facts(&self, env: &Env, map: &ClusterMap, weights: Weights) -> Facts {
+        let mut facts = Facts { weights, ..Facts::default() };
+        for (node, said) in self.up(env, map) {
+            let usage = Usage { used_bytes: said.used_bytes, sizes: said.sizes.clone() };
+            facts.up.insert(node.clone(), usage);
+            facts.stalled.extend(said.stalled.iter().cloned());
+        }
+        let is_recent = |at: &Time| env.now - *at <= env.down_after(map.nodes.len());
+        // An election is no reason to plan otherwise, and nor is a leader of the catalog that has heard too little.
+        let is_led = |shard: &ShardId| is_recent(self.led.get(shard).unwrap_or(&self.since).max(&self.since));
+        facts.leaderless = map.shard_ids().filter(|shard| !is_led(shard)).collect();
+        facts
+    }
+
+    pub(super) fn up(
+        &self,
+        env: &Env,
+        map: &ClusterMap,
+    ) -> impl Iterator<Item = (&Address, &Announcement)> + use<'_> {
+        let (now, down_after) = (env.now, env.down_after(map.nodes.len()));
+        self.heard
+            .iter()
+            .filter(move |(_, heard)| now - heard.at <= down_after)
+            .map(|(node, it)| (node, &it.said))
+    }
+
+    pub(super) fn judge_the_heard(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        map: &ClusterMap,
+        facts: &Facts,
+        former: &FormerNodes,
+    ) -> Vec<Change> {
+        let grace = env.grace(map);
+        let blamed: BTreeSet<_> = facts.to_blame(map).collect();
+        let mut changes = Vec::new();
+        for (node, heard) in self.heard.iter_mut().filter(|(node, _)| facts.up.contains_key(node)) {
+            let (known, said) = (map.nodes.get(node), &heard.said);
+            let mut info = NodeInfo::new(said.zone.clone(), said.limit_bytes);
+            match known {
+                Some(known) if known.state != NodeState::Dead => {
+                    (info.state, info.founder) = (known.state, known.founder);
+                    // What its replicas missed while it was dead is no fault of the node that has returned.
+                    let is_blamed =
+                        blamed.contains(node) && heard.returned.is_none_or(|at| env.now - at > grace);
+                    info.stalled = match known.stalled {
+                        true => self.quarantine.holds(env.now, grace, node, is_blamed, said.working_for),
+                        false => is_blamed && !map.repairs_paused,
+                    };
+                    if info.stalled && !known.stalled {
+                        tracing::warn!(%node, ?grace, "a replica has lagged and gained nothing; rebuilding it elsewhere");
+                        out.cover("node with a stalled replica");
+                        self.quarantine.begin(env.now, grace, node);
+                    } else if known.stalled && !info.stalled {
+                        tracing::info!(%node, "the node works again, and may be given replicas");
+                    }
+                }
+                // Whoever finds it running would stop it, and must not take a majority with it.
+                None if said.found_replicas && former.was_drained(node) => {
+                    tracing::warn!(%node, "a drained node has returned on an old disk; stop it, or run `embedps drain --undo`");
+                    info.state = NodeState::Draining;
+                }
+                _ => {
+                    tracing::info!(%node, "a node has joined or returned");
+                    heard.returned = Some(env.now);
+                }
+            }
+            if known != Some(&info) {
+                changes.push(Change::Node(node.clone(), Some(info)));
+            }
+        }
+        changes
+    }
+
+    pub(super) fn judge_the_silent(&mut self, env: &Env, map: &ClusterMap) -> Vec<Change> {
+        let grace = env.grace(map);
+        self.heard.retain(|node, heard| env.now - heard.at <= grace || map.nodes.contains_key(node));
+        let is_gone = |node| self.knows_who_is_up(env, map) && self.silence(env.now, node) > grace;
+        let mut changes = Vec::new();
+        for (node, info) in map.nodes.iter().filter(|(node, _)| is_gone(node)) {
+            if info.state == NodeState::Active && !map.repairs_paused {
+                tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
+                let info = NodeInfo { state: NodeState::Dead, ..info.clone() };
+                changes.push(Change::Node(node.clone(), Some(info)));
+            } else if info.state != NodeState::Active && is_empty(map, node) {
+                changes.push(Change::Node(node.clone(), None));
+            }
+        }
+        changes
+    }
+}

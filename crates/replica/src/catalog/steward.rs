@@ -1,0 +1,285 @@
+//! The catalog's leader at work: it notes who is alive, and repairs and balances placement.
+//!
+//! It only sets targets. Each group's own leader gets there one safe step at a time, so a mistake here can
+//! cost time, but no data.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::peer::{Announcement, Note};
+use embedps_protocol::{
+    Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, RestoreStep, ShardId,
+    Shortfall, Time,
+};
+use embedps_table::TableSpec;
+
+use super::FormerNodes;
+use super::placement::{self, Facts, Heat};
+use super::roster::Roster;
+use super::table_room::NewCounts;
+use crate::context::{Env, Outbox};
+
+pub(crate) struct Steward {
+    roster: Roster,
+    last_decided: Time,
+    /// When a restore last said that it goes on.
+    restore_heard: Time,
+    groups: BTreeMap<ShardId, Membership>,
+    /// What the shards' leaders have reported since they were last recorded.
+    progress: BTreeMap<ShardId, Progress>,
+    heat: Heat,
+    next_sample: Time,
+    /// When the nodes that have not been heard are next called on.
+    next_call: Time,
+    /// A version of the map, and the facts, for which there was nothing to do.
+    settled: (u64, Facts),
+    shortfall: Option<Shortfall>,
+    new_counts: NewCounts,
+}
+
+impl Steward {
+    pub(crate) fn new(now: Time) -> Self {
+        Self {
+            roster: Roster::new(now),
+            last_decided: now,
+            restore_heard: now,
+            groups: BTreeMap::new(),
+            progress: BTreeMap::new(),
+            heat: Heat::default(),
+            next_sample: now,
+            next_call: now,
+            settled: Default::default(),
+            shortfall: None,
+            new_counts: NewCounts::default(),
+        }
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        map: &ClusterMap,
+        node: &Address,
+        mut said: Announcement,
+    ) {
+        // Another leader of the catalog is deposed, or one of former members.
+        said.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == env.address);
+        self.groups.extend(std::mem::take(&mut said.groups));
+        let holds_silences = !said.silences.is_empty();
+        self.roster.hear(env.now, map, node, said);
+        let is_member = map.catalog.members.members().any(|member| member.node == *node);
+        let silences = if is_member { self.roster.silences(env, map) } else { Vec::new() };
+        if holds_silences || !silences.is_empty() {
+            out.send(node, Note::Silences(silences));
+        }
+    }
+
+    pub(crate) fn hear_progress(&mut self, shard: ShardId, progress: Progress) {
+        self.progress.insert(shard, progress);
+    }
+
+    /// What the catalog should record, if anything.
+    pub(crate) fn take_progress(&mut self) -> Option<Vec<(ShardId, Progress)>> {
+        (!self.progress.is_empty()).then(|| std::mem::take(&mut self.progress).into_iter().collect())
+    }
+
+    pub(super) fn hear_restore(&mut self, now: Time) {
+        self.restore_heard = now;
+    }
+
+    pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap) {
+        self.new_counts.note_drop(env.now, env.down_after(map.nodes.len()));
+    }
+
+    /// See [`NewCounts::admit`]. A node that is down will be as full as it was.
+    pub(super) fn admit_counts(
+        &mut self,
+        env: &Env,
+        map: &ClusterMap,
+        spec: &TableSpec,
+    ) -> Result<Result<(), String>, Decline> {
+        let used_bytes = |node: &Address| Some(self.roster.said(node)?.used_bytes);
+        self.new_counts.admit((env.now, env.down_after(map.nodes.len())), map, spec, used_bytes)
+    }
+
+    pub(crate) fn shortfall(&self) -> Option<Shortfall> {
+        self.shortfall.clone()
+    }
+
+    /// Why the node may not be drained, or why that cannot be said now.
+    pub(super) fn object_to_drain(
+        &self,
+        env: &Env,
+        map: &ClusterMap,
+        node: &Address,
+    ) -> Option<Result<String, Decline>> {
+        let info = map.nodes.get(node).filter(|info| info.state == NodeState::Active)?;
+        let facts = self.facts(env, map);
+        if !self.roster.knows_who_is_up(env, map) && map.nodes.keys().any(|it| !facts.up.contains_key(it)) {
+            return Some(Err(Decline::Busy));
+        }
+        if let Some(why) = map.lacks_nodes_without(node, |other| facts.up.contains_key(other)) {
+            return Some(Ok(why));
+        }
+        let mut next = map.clone();
+        next.edit(&Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Draining, ..info.clone() })));
+        let after = placement::shortfall(&next, &facts)?;
+        (placement::shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
+            Ok(format!(
+                "the replicas of {node} do not fit on the other nodes, counting the drains and repairs that are \
+                 under way. {}",
+                after.remedy()
+            ))
+        })
+    }
+
+    /// Returns whether it is time to decide, which it is once in each period of announcements.
+    pub(crate) fn tick(&mut self, env: &Env) -> bool {
+        if env.now - self.last_decided < env.limits.announce {
+            return false;
+        }
+        if env.now - std::mem::replace(&mut self.last_decided, env.now) > env.limits.announce * 2 {
+            self.roster.listen_anew(env.now);
+        }
+        true
+    }
+
+    /// No change of `map` may be under way. `unfit_restore` is one for which a node has no memory.
+    pub(crate) fn decide(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        map: &ClusterMap,
+        former: &FormerNodes,
+        unfit_restore: Option<u64>,
+    ) -> Vec<Change> {
+        self.call_on_the_unheard(env, out, map, former);
+        self.weigh(env, map);
+        let facts = self.facts(env, map);
+        let mut changes = Vec::new();
+        for (shard, members) in std::mem::take(&mut self.groups) {
+            if map.placement(shard).is_some_and(|placement| members.is_newer_than(&placement.members)) {
+                changes.push(Change::Members(shard, members));
+            }
+        }
+        changes.extend(self.roster.judge_the_heard(env, out, map, &facts, former));
+        changes.extend(self.roster.judge_the_silent(env, map));
+        changes.extend(self.judge_the_restore(env, map, unfit_restore));
+
+        let is_settled =
+            changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
+        if self.roster.knows_who_is_up(env, map) && !is_settled {
+            let mut next = map.clone();
+            changes.iter().for_each(|change| next.edit(change));
+            changes.extend(placement::plan(&next, &facts));
+            // It looks at every move that is still to come, which is not worth doing while they go well.
+            if changes.is_empty() || self.shortfall.is_some() {
+                self.shortfall = placement::shortfall(&next, &facts);
+            }
+            if changes.is_empty() {
+                self.settled = (map.version, facts);
+            }
+        }
+        changes
+    }
+
+    /// A silent node may know only of a catalog that has since moved, or been recovered elsewhere. It may have
+    /// returned with that one, and then listens only for a moment: see `trust/arrival.rs`.
+    fn call_on_the_unheard(&mut self, env: &Env, out: &mut Outbox, map: &ClusterMap, former: &FormerNodes) {
+        if env.now >= self.next_call {
+            let period = env.announce_period(map.nodes.len());
+            self.next_call = env.now + period;
+            let unheard =
+                map.nodes.keys().filter(|node| self.roster.is_unheard_for(env.now, period * 2, node));
+            unheard.for_each(|node| out.send(node, Note::Welcome { leads: true }));
+        }
+        former.iter().for_each(|node| out.send(node, Note::Welcome { leads: true }));
+    }
+
+    fn facts(&self, env: &Env, map: &ClusterMap) -> Facts {
+        self.roster.facts(env, map, self.heat.weights())
+    }
+
+    /// Samples the shards' loads once in each period of announcements.
+    fn weigh(&mut self, env: &Env, map: &ClusterMap) {
+        if env.now >= self.next_sample {
+            self.next_sample = env.now + env.announce_period(map.nodes.len());
+            let mut sums = vec![0; map.shards.len()];
+            for (shard, rows_per_s) in self.roster.up(env, map).flat_map(|(_, said)| &said.loads) {
+                sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
+            }
+            self.heat.sample(&sums, env.limits.hot_rows_per_s);
+        }
+    }
+
+    /// Frees what a restore has loaded, if it was interrupted or is in the way of pushes.
+    fn judge_the_restore(&self, env: &Env, map: &ClusterMap, unfit: Option<u64>) -> Option<Change> {
+        let key = map.tables.tables.iter().find_map(|table| table.staged)?;
+        if unfit == Some(key) {
+            tracing::warn!("a node has no memory for a restore; dropping what it has loaded");
+        } else if env.now - self.restore_heard.max(self.roster.listening_since()) > map.settings.lease() {
+            tracing::warn!("a restore has fallen silent; dropping what it has loaded");
+        } else {
+            return None;
+        }
+        Some(Change::Restore(RestoreStep::Abandon { key }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use embedps_protocol::{ClusterId, Durability, Settings};
+
+    use super::*;
+    use crate::Limits;
+    use crate::catalog::first_map;
+
+    const GRACE: Duration = Duration::from_secs(10);
+
+    /// Hears all of four nodes but "a", pauses once if asked to, and returns when it gave "a" up, and the map then.
+    fn outlive_a(pause: Duration) -> (Duration, ClusterMap) {
+        let names = ["a:1", "b:1", "c:1", "d:1"].map(Address::from);
+        let nodes = names.iter().map(|it| (it.clone(), NodeInfo::new(String::new(), 1 << 30))).collect();
+        let settings = Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: GRACE };
+        let mut nonces = 1..;
+        let mut map = first_map(ClusterId(1), nodes, settings, || nonces.next().unwrap());
+        let mut env = Env::new(names[1].clone(), Limits::default(), Time::default());
+        let (mut out, mut steward) = (Outbox::new(&env.limits), Steward::new(env.now));
+        env.now = env.now + pause;
+        for _ in 0..1000 {
+            env.now = env.now + env.limits.announce;
+            for node in &names[1..] {
+                let said = Announcement {
+                    limit_bytes: 1 << 30,
+                    led: map.shard_ids().collect(),
+                    ..Default::default()
+                };
+                steward.hear(&env, &mut out, &map, node, said);
+            }
+            assert!(steward.tick(&env));
+            steward
+                .decide(&env, &mut out, &map, &FormerNodes::default(), None)
+                .iter()
+                .for_each(|it| map.edit(it));
+            if map.nodes[&names[0]].state == NodeState::Dead {
+                break;
+            }
+        }
+        (env.now - Time::default(), map)
+    }
+
+    #[test]
+    fn a_node_that_is_silent_for_the_grace_period_is_replaced() {
+        let (took, map) = outlive_a(Duration::ZERO);
+        assert_eq!(took, GRACE + Limits::default().announce);
+        assert!(
+            map.shards.iter().any(|it| it.members.members().any(|member| !it.target.contains(&member.node)))
+        );
+    }
+
+    #[test]
+    fn its_own_pause_counts_against_nobody() {
+        assert!(outlive_a(GRACE * 3).0 > GRACE * 4);
+    }
+}

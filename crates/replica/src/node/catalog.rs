@@ -1,0 +1,124 @@
+//! Wires the node to [the catalog's parts](crate::catalog), and those to its replica of the catalog.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use embedps_protocol::peer::{Announcement, MapBasis, Note};
+use embedps_protocol::{Address, Answer, Claim, ClusterMap, Decline, Loss, MapUpdate, Progress, ShardId};
+
+use super::Node;
+use crate::asker::Asker;
+use crate::catalog::{Checked, Requests, Steward};
+use crate::push::Proposal;
+
+impl Node {
+    /// At each tick.
+    pub(super) fn tend_cluster(&mut self) {
+        let cx = &mut self.cx;
+        let Some(catalog) = self.replicas.get_mut(&ShardId::CATALOG).filter(|it| it.is_leader()) else {
+            self.steward = None;
+            return;
+        };
+        let steward = self.steward.get_or_insert_with(|| Steward::new(cx.now));
+        if steward.tick(cx)
+            && let Some(map) = catalog.settled_map()
+        {
+            let changes =
+                steward.decide(&cx.env, &mut cx.out, map, catalog.former_nodes(), cx.memory.unfit_restore);
+            if !changes.is_empty() {
+                catalog.change_map(cx, changes);
+            }
+            if !cx.disk.log_full
+                && let Some(progress) = steward.take_progress()
+            {
+                catalog.record(cx, progress);
+            }
+        }
+    }
+
+    pub(super) fn handle_announce(&mut self, node: &Address, said: Announcement) {
+        let Some(map) = self.cx.map.clone() else { return };
+        self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
+        if let Some(steward) = &mut self.steward {
+            steward.hear(&self.cx.env, &mut self.cx.out, &map, node, said);
+        }
+    }
+
+    /// `None` if the catalog's replica will respond.
+    pub(super) fn ask_catalog(
+        &mut self,
+        map: &ClusterMap,
+        asker: Asker,
+        check: impl FnOnce(Requests) -> Checked,
+    ) -> Option<Result<Answer, Decline>> {
+        let leader = self.replicas.get(&ShardId::CATALOG).filter(|it| it.is_leader());
+        let checked = check(Requests {
+            env: &self.cx.env,
+            map,
+            memory: &mut self.cx.memory,
+            steward: self.steward.as_mut(),
+            leads: leader.is_some(),
+            settled_map: leader.filter(|it| !it.has_waiting_requests()).and_then(|it| it.settled_map()),
+        });
+        match checked {
+            Break(result) => Some(result),
+            Continue(command) => {
+                self.hand_to(ShardId::CATALOG, |it, cx| it.submit(cx, asker, Proposal::Command(command)))
+            }
+        }
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        from: &Address,
+        process: u64,
+        shards: Vec<(ShardId, Option<Progress>)>,
+        (maps, basis): (Vec<Loss>, MapBasis),
+    ) {
+        if let Some(map) = self.cx.map.clone().filter(|map| basis.gives_way_to(map)) {
+            self.cx.cover("map of former members gives way");
+            return self.cx.send(from, Note::Map(MapUpdate::Whole(map)));
+        }
+        self.with(ShardId::CATALOG, |catalog, cx| {
+            maps.iter().for_each(|map| catalog.challenge(cx, map.clone()))
+        });
+        let Some(catalog) = self.replicas.get(&ShardId::CATALOG) else { return };
+        // It may be a catalog of former members, whose records would halt the present ones.
+        if maps.iter().any(|map| catalog.lacks_entry(&map.claim)) {
+            return;
+        }
+        let Some((records, map)) = catalog.records(&self.cx).zip(catalog.map()) else { return };
+        let count = self.cx.map.as_ref().map_or(0, |map| map.shards.len());
+        let shards = shards.into_iter().filter(|(shard, _)| (shard.0 as usize) < count);
+        let mut recorded = Vec::new();
+        for (shard, progress) in shards {
+            recorded.push((shard, records.of(shard)));
+            if let Some((steward, progress)) = self.steward.as_mut().zip(progress)
+                && records.is_news(shard, &progress)
+            {
+                steward.hear_progress(shard, progress);
+            }
+        }
+        if !recorded.is_empty() {
+            let earlier_maps = maps.iter().map(|it| it.claim).filter(|it| catalog.has_reached(it)).collect();
+            self.cx.send(from, Note::Recorded { process, shards: recorded, map: map.claim(), earlier_maps });
+        }
+    }
+
+    /// An answer to an earlier run of the node may be older than what it lost.
+    pub(super) fn handle_recorded(
+        &mut self,
+        process: u64,
+        shards: Vec<(ShardId, Claim)>,
+        map: Claim,
+        earlier_maps: &[Claim],
+    ) {
+        if process == self.discovery.process {
+            for (shard, recorded) in shards.into_iter().filter(|(shard, _)| *shard != ShardId::CATALOG) {
+                self.with(shard, |replica, cx| {
+                    replica.handle_descent(earlier_maps, map);
+                    replica.handle_recorded(cx, recorded);
+                });
+            }
+        }
+    }
+}

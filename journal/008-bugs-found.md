@@ -192,4 +192,4 @@ From the second break, one push now tests the way.
 **Seed 184689 had two leaders in one term**, and no server can prevent it. Two nodes of three moved to other machines, and one of them was then drained.
 Both returned to the marks that they had left, while the rest were down. To them that was a crash of two nodes, after which they must serve.
 The simulator had counted only *present* members, and so took it for a minority. It no longer deals that, and a second reader agreed, after narrowing the rule.
-[The guarantees](../docs/guarantees.md#outside-the-fault-model) now name the case. It narrows the promise, since only one present member has an old disk.
+[The guarantees](../docs/limits.md#outside-the-fault-model) now name the case. It narrows the promise, since only one present member has an old disk.

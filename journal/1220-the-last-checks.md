@@ -7,7 +7,7 @@ They are of the program of ba19db3. [620](620-the-second-checks.md) has the earl
 137 distinct bugs were proved on 0.2.0. Each is counted under the first class that its report names. Of seven, a part is left that no fix can mend.
 Attacks and checks found many more, also in the fixes themselves. Those have their files in this journal, and only the open ones are counted here.
 
-| class | proved on 0.2.0 | wholly mended | [open now](../README.md#known-issues), old and new | of those, beyond any fix |
+| class | proved on 0.2.0 | wholly mended | [open now](../docs/limits.md), old and new | of those, beyond any fix |
 |---|---|---|---|---|
 | lost data | 26 | 25 | 5 | 3 |
 | wrong answer | 28 | 25 | 7 | 5 |

@@ -80,8 +80,19 @@ def test_the_files_and_functions_that_the_architecture_names_exist() -> None:
                 assert f"fn {name}(" in file.read_text(), f"{path} has no {name}"
 
 
-def test_the_known_issues_are_exactly_the_bugs_that_tests_expect() -> None:
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+def test_the_tests_that_are_said_to_hold_the_promises_exist() -> None:
+    page = (ROOT / "tests/README.md").read_text()
+    code = "".join(file.read_text() for file in [*ROOT.glob("tests/*.py"), *ROOT.glob("crates/**/*.rs")])
+    assert [name for name in re.findall(r"`(\w+_\w+_\w+_\w+)`", page) if f" {name}(" not in code] == []
+
+
+def titles(text: str) -> set[str]:
+    return set(re.findall(r"\*\*(.*?)[.,]?\*\*", text))
+
+
+def test_each_known_issue_has_a_test_and_each_expected_failure_is_documented() -> None:
+    limits = (ROOT / "docs/limits.md").read_text()
+    known = titles(limits.partition("\n## Known issues\n")[2].partition("\n## ")[0])
     expected = {
         ast.literal_eval(call.args[0])
         for file in ROOT.glob("tests/test_*.py")
@@ -90,4 +101,5 @@ def test_the_known_issues_are_exactly_the_bugs_that_tests_expect() -> None:
     }
     for file in ROOT.glob("crates/*/tests/**/*.rs"):
         expected.update(re.findall(r"/// Open bug: (.*)\.", file.read_text()))
-    assert set(re.findall(r"^- \*\*(.*?)\.\*\*", section, re.MULTILINE)) == expected
+    assert known and known - expected == set()
+    assert expected - titles(limits + (ROOT / "SECURITY.md").read_text()) == set()

@@ -3,7 +3,7 @@
 # Each open bug: its title, the promises that it breaks, and the scenarios that can show it.
 BUGS = [
     (
-        "Former members on old disks that nobody can reach form a second cluster",
+        "Removed nodes that return on old disks can form a second cluster",
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
         ["former-members-cut", "former-two-left"],
     ),

@@ -66,7 +66,7 @@ fn former_members_that_have_left_the_map_are_found_before_they_serve() {
     );
 }
 
-/// Open bug: Former members on old disks that nobody can reach form a second cluster.
+/// Open bug: Removed nodes that return on old disks can form a second cluster.
 #[test]
 #[should_panic(expected = "an old state is served")]
 fn former_members_that_are_cut_off_serve_nothing() {

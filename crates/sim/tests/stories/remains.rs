@@ -56,7 +56,7 @@ pub(crate) fn end_a_second_cluster(world: &mut World) {
     world.mend(cut);
 }
 
-/// Open bug: Former members' pushes that nobody can check halt nothing.
+/// Open bug: Pushes that removed nodes saved can be lost without an alarm.
 #[test]
 #[should_panic(expected = "the shard serves without a push")]
 fn former_members_that_can_read_nothing_of_their_pushes_halt_the_shard() {
@@ -182,7 +182,7 @@ fn checkpoints_of_former_members_without_a_push_halt_nothing() {
     });
 }
 
-/// Open bug: Pushes that old disks have lost are not missed after 1,024 leaders.
+/// Open bug: A rollback goes unnoticed after 1,024 changes of leader.
 #[test]
 #[should_panic(expected = "a push is given up in silence")]
 fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
@@ -251,7 +251,7 @@ fn former_members_that_have_outgrown_a_shards_log_give_way() {
     elect_leaders_apart(130, return_without_a_job);
 }
 
-/// Open bug: Former members with a longer log can halt an idle shard.
+/// Open bug: Removed nodes that return on old disks can halt an idle shard.
 #[test]
 #[should_panic(expected = "a sound group halts")]
 fn former_members_that_have_outgrown_an_idle_shards_log_give_way() {

@@ -165,7 +165,7 @@ fn a_sole_seed_that_returns_empty_listens_for_its_cluster_before_init() {
     }
 }
 
-/// Open bug: `init` on empty seeds makes a second cluster if the first is out of reach.
+/// Open bug: A second `init` makes a second cluster if the seeds are empty and the first is out of reach.
 #[test]
 // The referee sees it first, since both clusters have the same shards.
 #[should_panic(expected = "a term has two leaders")]

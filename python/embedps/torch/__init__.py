@@ -12,10 +12,12 @@
 import torch  # noqa: F401
 
 from embedps.torch._checkpoint import load, save
-from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection, KeyedTensor
+from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection
 from embedps.torch._loop import accumulate, prefetch
 from embedps.torch._modules import Embedding, EmbeddingBag
 from embedps.torch._optimizer import attach
+from embedps.torch._state_dict import keep_rows
+from embedps.torch._torchrec import KeyedTensor
 
 __all__ = [
     "Embedding",
@@ -25,6 +27,7 @@ __all__ = [
     "KeyedTensor",
     "accumulate",
     "attach",
+    "keep_rows",
     "load",
     "prefetch",
     "save",

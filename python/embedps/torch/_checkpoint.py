@@ -24,9 +24,10 @@ from embedps._errors import Error, SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
-from embedps.torch._dense import Dense, is_stand_in, unwrap
+from embedps.torch._dense import Dense, unwrap
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
+from embedps.torch._state_dict import is_stand_in
 
 # That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v3-"

@@ -4,8 +4,6 @@ It reads TorchRec's `KeyedJaggedTensor` through its public methods alone, so Tor
 """
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
-from functools import partial
 from typing import Any, NamedTuple
 
 import torch
@@ -14,54 +12,26 @@ from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
-from embedps._definitions import Uniform
 from embedps._table import Table
 from embedps.torch._devices import to_device
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule, check_mode, pool, signed_ids
 from embedps.torch._pulling import Lookup
-
-
-class KeyedTensor:
-    """The features' pooled rows side by side. It is read as TorchRec's class of this name is."""
-
-    def __init__(self, pooled: Mapping[str, Tensor], dtype: torch.dtype | None = None) -> None:
-        self._dims = {feature: tensor.shape[1] for feature, tensor in pooled.items()}
-        self._values = torch.cat(list(pooled.values()), dim=1).to(dtype=dtype)
-
-    def values(self) -> Tensor:
-        """Returns `[bags, the sum of the features' dims]`."""
-        return self._values
-
-    def keys(self) -> list[str]:
-        return list(self._dims)
-
-    def length_per_key(self) -> list[int]:
-        return list(self._dims.values())
-
-    def to_dict(self) -> dict[str, Tensor]:
-        return dict(zip(self._dims, self._values.split(self.length_per_key(), dim=1), strict=True))
-
-    def __getitem__(self, feature: str) -> Tensor:
-        return self.to_dict()[feature]
+from embedps.torch._torchrec import (
+    Configured,
+    KeyedTensor,
+    TableConfig,
+    bags_of_samples,
+    open_tables,
+    select_bags,
+    side_by_side,
+)
 
 
 class _Bags(NamedTuple):
     ids: Tensor
     offsets: Tensor | None = None
     weights: Tensor | None = None
-
-
-@dataclass
-class TableConfig:
-    """What models read of TorchRec's `EmbeddingBagConfig` and `EmbeddingConfig`."""
-
-    name: str
-    embedding_dim: int
-    feature_names: list[str]
-
-    def num_features(self) -> int:
-        return len(self.feature_names)
 
 
 class _Collection(RemoteModule):
@@ -72,6 +42,12 @@ class _Collection(RemoteModule):
         self._configs: list[Any] = [
             TableConfig(table.name, table.dim, keys) for table, keys in self._keys_by_table().items()
         ]
+        self._configured: list[Configured] = []
+
+    def _configure(self, outputs: Mapping[str, tuple[str, Configured]]) -> None:
+        self._features = {key: feature for key, (feature, _) in outputs.items()}
+        self._configured = list(dict.fromkeys(it for _, it in outputs.values()))
+        self._configs = [it.config for it in self._configured]
 
     @property
     def tables(self) -> dict[str, Table]:
@@ -124,34 +100,6 @@ def _join(ids: Mapping[str, Tensor], keys: list[str]) -> Tensor:
     return ids[keys[0]] if len(keys) == 1 else torch.cat([ids[key].reshape(-1) for key in keys])
 
 
-class _Output(NamedTuple):
-    feature: str
-    table: Table
-    config: Any
-
-
-def _open(client: Client, configs: list[Any], definition: Mapping[str, Any]) -> dict[str, _Output]:
-    """By the keys that TorchRec gives them: "feature@table" for a feature that several tables read."""
-    for config in configs:
-        config.feature_names = config.feature_names or [config.name]
-    features = [feature for config in configs for feature in config.feature_names]
-    outputs = {}
-    for config in configs:
-        init: dict[str, Any] = {} if "init" in definition else {"init": _init_of(config)}
-        table = client.table(config.name, config.embedding_dim, **init, **definition)
-        for feature in config.feature_names:
-            key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"
-            outputs[key] = _Output(feature, table, config)
-    return outputs
-
-
-def _init_of(config: Any) -> Uniform:
-    init = config.init_fn
-    if not (isinstance(init, partial) and init.func is torch.nn.init.uniform_ and not init.args):
-        raise ValueError(f"the servers cannot run the init_fn of {config.name!r}; give init= instead")
-    return Uniform(init.keywords.get("a", 0.0), init.keywords.get("b", 1.0))
-
-
 class EmbeddingBagCollection(_Collection):
     """An `EmbeddingBag` for each feature, for the price of one: a step makes one pull and one push.
 
@@ -163,7 +111,8 @@ class EmbeddingBagCollection(_Collection):
     Args:
         tables: Each feature's table. Features may share one, and then a row that both use is pulled once.
         mode: "sum", "mean" or "max", for all features or by feature.
-        is_weighted: Multiply each row by its weight in the `KeyedJaggedTensor`.
+        is_weighted: Requires weights in a `KeyedJaggedTensor`. Those that it has are applied either way, as
+            in TorchRec's sharded collection.
 
     Examples:
         >>> import torch, embedps.torch
@@ -192,7 +141,7 @@ class EmbeddingBagCollection(_Collection):
         if set(modes) != set(tables):
             raise ValueError(f"mode must name the features {list(tables)}, not {list(modes)}")
         self.modes = {feature: check_mode(modes[feature]) for feature in tables}
-        self.is_weighted = is_weighted
+        self._is_weighted = is_weighted
 
     @classmethod
     def from_configs(
@@ -200,6 +149,7 @@ class EmbeddingBagCollection(_Collection):
         client: Client,
         configs: Iterable[Any],
         *,
+        prefix: str = "",
         is_weighted: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
@@ -211,42 +161,50 @@ class EmbeddingBagCollection(_Collection):
         range of those values, and `data_type` is ignored.
 
         Args:
+            prefix: Comes before each config's name in the name of its table. Collections whose configs have
+                the same names need different ones.
             definition: For `Client.table`, such as `optimizer=`.
         """
-        configs = list(configs)
-        outputs = _open(client, configs, definition)
-        tables = {key: output.table for key, output in outputs.items()}
-        modes = {key: output.config.pooling.name.lower() for key, output in outputs.items()}
+        outputs = open_tables(client, list(configs), prefix, definition)
+        tables = {key: it.table for key, (_, it) in outputs.items()}
+        modes = {key: it.config.pooling.name.lower() for key, (_, it) in outputs.items()}
         new = cls(tables, modes, is_weighted=is_weighted, gradient_scale=gradient_scale, timeout=timeout)
-        new._features, new._configs = {key: output.feature for key, output in outputs.items()}, configs
+        new._configure(outputs)
         return new
 
     def embedding_bag_configs(self) -> list[Any]:
         """For each table, at least its `name`, `embedding_dim` and `feature_names`, as in TorchRec."""
         return self._configs
 
+    def is_weighted(self) -> bool:
+        return self._is_weighted
+
     @torch.compiler.disable
     def forward(self, features: Any) -> KeyedTensor:
-        inputs, pooled = self._inputs(features), {}
-        bags = {key: self._read(value) for key, value in inputs.items()}
+        inputs, samples, pooled = self._inputs(features), bags_of_samples(features), {}
+        bags = {key: self._read(key, value) for key, value in inputs.items()}
         for key, (places, rows) in self._rows(inputs).items():
             _, offsets, weights = bags[key]
             pooled[key] = pool(places, rows, offsets, weights, self.modes[key])
-        # A deduplicated batch has each bag once, and says which one each sample has.
-        if inverse := getattr(features, "inverse_indices_or_none", lambda: None)():
-            bags_of_samples = dict(zip(*inverse, strict=True))
-            for key, it in pooled.items():
-                pooled[key] = it.index_select(0, bags_of_samples[self._features[key]].to(it.device))
-        return KeyedTensor(pooled, self.stand_in.dtype)
+            if samples:
+                chosen = to_device(samples[self._features[key]], rows.device)
+                pooled[key] = pooled[key].index_select(0, chosen)
+        return side_by_side(pooled, self.stand_in.dtype, features)
 
-    def _read(self, value: Any) -> _Bags:
+    def _read(self, key: str, value: Any) -> _Bags:
         if isinstance(value, Tensor):
             return _Bags(value)
         if isinstance(value, tuple | list):
             return _Bags(*value)
-        weights = value.weights_or_none() if self.is_weighted else None
-        if self.is_weighted and weights is None:
+        weights = value.weights_or_none()
+        if self._is_weighted and weights is None:
             raise ValueError("is_weighted is set, but the KeyedJaggedTensor has no weights")
+        if weights is not None and self.modes[key] != "sum":
+            # TorchRec divides by the number of IDs or by the sum of the weights, depending on the sharding.
+            raise ValueError(
+                f"the KeyedJaggedTensor has weights, but {key!r} is pooled by {self.modes[key]}; pool it by "
+                "sum and normalize the weights, or give this collection a batch without weights"
+            )
         return _Bags(value.values(), value.offsets()[:-1], weights)
 
 
@@ -255,6 +213,9 @@ class EmbeddingCollection(_Collection):
 
     It takes what `EmbeddingBagCollection` takes, and returns a dict. A `KeyedJaggedTensor`'s feature gives a
     `JaggedTensor` of rows, as in TorchRec, and one whose IDs are a tensor gives `[*shape, dim]`.
+
+    Args:
+        need_indices: Each `JaggedTensor` has its IDs as its weights, as in TorchRec.
 
     Examples:
         >>> import torch, embedps.torch
@@ -268,10 +229,12 @@ class EmbeddingCollection(_Collection):
         self,
         tables: Mapping[str, Table],
         *,
+        need_indices: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
         super().__init__(tables, gradient_scale, timeout)
+        self._need_indices = need_indices
 
     @classmethod
     def from_configs(
@@ -279,29 +242,54 @@ class EmbeddingCollection(_Collection):
         client: Client,
         configs: Iterable[Any],
         *,
+        prefix: str = "",
+        need_indices: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
         **definition: Any,
     ) -> "EmbeddingCollection":
         """As `EmbeddingBagCollection.from_configs`, for TorchRec's `EmbeddingConfig`s."""
-        configs = list(configs)
-        outputs = _open(client, configs, definition)
-        tables = {key: output.table for key, output in outputs.items()}
-        new = cls(tables, gradient_scale=gradient_scale, timeout=timeout)
-        new._features, new._configs = {key: output.feature for key, output in outputs.items()}, configs
+        outputs = open_tables(client, list(configs), prefix, definition)
+        tables = {key: it.table for key, (_, it) in outputs.items()}
+        new = cls(tables, need_indices=need_indices, gradient_scale=gradient_scale, timeout=timeout)
+        new._configure(outputs)
         return new
 
     def embedding_configs(self) -> list[Any]:
         """As `EmbeddingBagCollection.embedding_bag_configs`."""
         return self._configs
 
+    def embedding_dim(self) -> int:
+        """That of all its tables, as in TorchRec."""
+        dims = {table.dim for table in self.tables.values()}
+        if len(dims) > 1:
+            raise ValueError(f"the tables have the dims {sorted(dims)}; read each in embedding_configs()")
+        return dims.pop()
+
+    def need_indices(self) -> bool:
+        return self._need_indices
+
     @torch.compiler.disable
     def forward(self, features: Any) -> dict[str, Any]:
-        inputs, outputs = self._inputs(features), {}
+        inputs, samples, outputs = self._inputs(features), bags_of_samples(features), {}
         for key, (places, rows) in self._rows(inputs).items():
-            given, values = inputs[key], functional.embedding(places, rows).to(self.stand_in.dtype)
-            if isinstance(given, Tensor | tuple | list):
-                outputs[key] = values
+            if isinstance(inputs[key], Tensor | tuple | list):
+                outputs[key] = self._expand(places, rows)
             else:
-                outputs[key] = type(given)(values=values, lengths=to_device(given.lengths(), values.device))
+                bags = samples[self._features[key]] if samples else None
+                outputs[key] = self._jagged(inputs[key], bags, places, rows)
         return outputs
+
+    def _expand(self, places: Tensor, rows: Tensor) -> Tensor:
+        return functional.embedding(places, rows).to(self.stand_in.dtype)
+
+    def _jagged(self, given: Any, bags: Tensor | None, places: Tensor, rows: Tensor) -> Any:
+        ids, lengths = given.values(), given.lengths()
+        if bags is not None:
+            lengths, chosen = select_bags(lengths, bags)
+            ids, places = signed_ids(ids)[chosen], places[to_device(chosen, rows.device)]
+        return type(given)(
+            values=self._expand(places, rows),
+            lengths=to_device(lengths, rows.device),
+            weights=to_device(ids, rows.device) if self._need_indices else None,
+        )

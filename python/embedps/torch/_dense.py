@@ -22,6 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 from embedps._errors import SnapshotError
 from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
+from embedps.torch._state_dict import is_stand_in, keep_rows
 from embedps.torch._unpickling import read_metadata, read_plain
 
 # Written last, so it also says that the dense half is complete.
@@ -39,10 +40,6 @@ def unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
     return {
         key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
     }
-
-
-def is_stand_in(key: object) -> bool:
-    return str(key).rpartition(".")[2] == "stand_in"
 
 
 class Dense:
@@ -68,7 +65,7 @@ class Dense:
                 return data
 
         def write() -> None:
-            with warnings.catch_warnings():
+            with keep_rows(), warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "torch.distributed is disabled")
                 try:
                     save(state, checkpoint_id=self._location, planner=Planner(), process_group=ranks.group)
@@ -107,12 +104,10 @@ class Dense:
                 else:
                     state_dict[key] = loaded
 
-        with warnings.catch_warnings():
-            warnings.filterwarnings(
-                "ignore", "torch.distributed is disabled|load_state_dict restores no rows"
-            )
+        with keep_rows(), warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "torch.distributed is disabled")
             try:
-                state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader(weights_only)))
+                state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader()))
                 ranks.together(read)
                 if not is_trial:
                     ranks.together(hand_over)
@@ -122,18 +117,21 @@ class Dense:
                     failure = "nothing was restored: the dense half does not fit"
                 raise SnapshotError(f"{failure}: {error}") from error
 
-    def _reader(self, weights_only: bool) -> Any:
-        from torch.distributed.checkpoint._fsspec_filesystem import FsspecReader
-        from torch.distributed.checkpoint.filesystem import FileSystemReader
+    def _reader(self) -> Any:
+        from torch.distributed.checkpoint.filesystem import FileSystem, FileSystemReader
 
-        if weights_only and torch.__version__ < "2.6":
-            raise SnapshotError(
-                "before 2.6, PyTorch cannot load safely; upgrade it, or give weights_only=False"
-            )
-        metadata = read_metadata(self._files.cat_file(f"{self._folder}/.metadata"))
-        is_local = isinstance(self._files, LocalFileSystem)
-        reader: Any = FileSystemReader(self._folder) if is_local else FsspecReader(self._location)
-        reader.read_metadata = lambda: metadata
+        files, folder = self._files, self._folder
+        metadata = read_metadata(files.cat_file(f"{folder}/.metadata"))
+
+        class Files(FileSystem):
+            def concat_path(self, _: object, name: str) -> str:
+                return f"{folder}/{name}"
+
+            def create_stream(self, path: str, mode: str) -> Any:
+                return files.open(path, mode)
+
+        reader = FileSystemReader(folder)
+        reader.fs, reader.read_metadata = Files(), lambda: metadata
         return reader
 
     def _seal(self, ranks: Ranks) -> None:

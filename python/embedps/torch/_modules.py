@@ -5,7 +5,6 @@ network once each way.
 """
 
 import operator
-import warnings
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -20,6 +19,7 @@ from embedps.torch._link import Link
 from embedps.torch._optimizer import register
 from embedps.torch._pulling import Found, Lookup
 from embedps.torch._stand_in import untied
+from embedps.torch._state_dict import WithoutRows
 
 MODES = ("sum", "mean", "max")
 
@@ -48,7 +48,7 @@ def pool(
     return functional.embedding_bag(places, rows, offsets, mode=mode, per_sample_weights=weights, **options)
 
 
-class RemoteModule(nn.Module):
+class RemoteModule(WithoutRows):
     """A module whose rows are on the servers.
 
     Its one parameter stands in for them, so that `requires_grad_`, `to` and an optimizer have something to
@@ -71,18 +71,6 @@ class RemoteModule(nn.Module):
     def _apply(self, *args: Any, **options: Any) -> Any:
         with untied(self.stand_in):
             return super()._apply(*args, **options)
-
-    def _load_from_state_dict(
-        self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
-    ) -> None:
-        super()._load_from_state_dict(state, prefix, metadata, strict, missing, *rest)
-        missing[:] = [key for key in missing if key != f"{prefix}stand_in"]
-        warnings.warn(
-            "load_state_dict restores no rows of embedps: they are on the servers, as the last push left "
-            "them; to take them back too, use embedps.torch.save and embedps.torch.load, or "
-            "table.load(weight)",
-            stacklevel=1,
-        )
 
     def train(self, mode: bool = True) -> Any:
         if mode != self.training:

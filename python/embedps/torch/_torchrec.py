@@ -1,0 +1,143 @@
+"""Reads TorchRec's configs and batches, and makes its outputs. TorchRec itself need not be installed.
+
+Where its sharded modules differ from the plain ones, the sharded ones count, since real jobs run those.
+"""
+
+import gc
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+from weakref import WeakSet
+
+import torch
+from torch import Tensor
+
+from embedps._client import Client
+from embedps._definitions import Uniform
+from embedps._table import Table
+
+
+class KeyedTensor:
+    """The features' pooled rows side by side. It is read as TorchRec's class of this name is."""
+
+    def __init__(self, keys: list[str], length_per_key: list[int], values: Tensor) -> None:
+        self._dims = dict(zip(keys, length_per_key, strict=True))
+        self._values = values
+
+    def values(self) -> Tensor:
+        """Returns `[bags, the sum of the features' dims]`."""
+        return self._values
+
+    def keys(self) -> list[str]:
+        return list(self._dims)
+
+    def length_per_key(self) -> list[int]:
+        return list(self._dims.values())
+
+    def to_dict(self) -> dict[str, Tensor]:
+        return dict(zip(self._dims, self._values.split(self.length_per_key(), dim=1), strict=True))
+
+    def __getitem__(self, feature: str) -> Tensor:
+        return self.to_dict()[feature]
+
+
+def side_by_side(pooled: Mapping[str, Tensor], dtype: torch.dtype, batch: Any) -> KeyedTensor:
+    """A batch of TorchRec's gets TorchRec's own class, since its other modules read the private parts."""
+    jagged = sys.modules.get("torchrec.sparse.jagged_tensor")
+    kind = jagged.KeyedTensor if jagged and isinstance(batch, jagged.KeyedJaggedTensor) else KeyedTensor
+    parts = list(pooled.values())
+    return kind(list(pooled), [it.shape[1] for it in parts], torch.cat(parts, dim=1).to(dtype))
+
+
+def bags_of_samples(batch: Any) -> dict[str, Tensor]:
+    """A deduplicated batch has each bag once, and says for each feature which one each sample has."""
+    inverse = getattr(batch, "inverse_indices_or_none", lambda: None)()
+    return dict(zip(*inverse, strict=True)) if inverse else {}
+
+
+def select_bags(lengths: Tensor, bags: Tensor) -> tuple[Tensor, Tensor]:
+    """Returns the lengths of those bags, and where their IDs are among all IDs."""
+    bags = bags.to(lengths.device)
+    chosen = lengths[bags]
+    shifts = (lengths.cumsum(0)[bags] - chosen.cumsum(0)).repeat_interleave(chosen)
+    return chosen, shifts + torch.arange(len(shifts), device=shifts.device)
+
+
+@dataclass
+class TableConfig:
+    """What models read of TorchRec's `EmbeddingBagConfig` and `EmbeddingConfig`."""
+
+    name: str
+    embedding_dim: int
+    feature_names: list[str]
+
+    def num_features(self) -> int:
+        return len(self.feature_names)
+
+
+@dataclass(eq=False)
+class Configured:
+    """A table that a collection has opened for a config. It lives as long as that collection."""
+
+    table: Table
+    config: Any
+
+    def shares_rows(self, other: "Configured") -> bool:
+        one, two = self.table, other.table
+        return one._connection.cluster == two._connection.cluster and one._native.shares_origin(two._native)
+
+
+_configured: WeakSet[Configured] = WeakSet()
+
+
+def open_tables(
+    client: Client, configs: list[Any], prefix: str, definition: Mapping[str, Any]
+) -> dict[str, tuple[str, Configured]]:
+    """For each key of the output, its feature and table. A feature of several tables is "feature@table"."""
+    names = [config.name for config in configs]
+    if repeated := sorted({name for name in names if names.count(name) > 1}):
+        raise ValueError(f"several configs are named {repeated}; give each table one config")
+    for config in configs:
+        config.feature_names = config.feature_names or [config.name]
+    features = [feature for config in configs for feature in config.feature_names]
+    outputs = {}
+    for config in configs:
+        init: dict[str, Any] = {} if "init" in definition else {"init": _init_of(config)}
+        table = client.table(prefix + config.name, config.embedding_dim, **init, **definition)
+        _claim(opened := Configured(table, config))
+        for feature in config.feature_names:
+            key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"
+            outputs[key] = feature, opened
+    return outputs
+
+
+def _claim(new: Configured) -> None:
+    """In TorchRec a name belongs to its collection. The same features again are the same model built anew."""
+
+    def is_taken() -> bool:
+        features = set(new.config.feature_names)
+        return any(it.shares_rows(new) and set(it.config.feature_names) != features for it in _configured)
+
+    if is_taken():
+        # A model that is no longer in use may linger in a cycle.
+        gc.collect()
+    if is_taken():
+        raise ValueError(name_clash(new.table))
+    _configured.add(new)
+
+
+def name_clash(table: Table) -> str:
+    return (
+        f"two collections have a config for the table {table.name!r}. TorchRec would give each its own rows, "
+        "but in a cluster one name is one table. To keep them apart, give from_configs a prefix= for each; "
+        "to share the rows, give one collection the table itself, as in {feature: client.table(name)}"
+    )
+
+
+def _init_of(config: Any) -> Uniform:
+    init = config.init_fn
+    if not (isinstance(init, partial) and init.func is torch.nn.init.uniform_ and not init.args):
+        raise ValueError(f"the servers cannot run the init_fn of {config.name!r}; give init= instead")
+    return Uniform(init.keywords.get("a", 0.0), init.keywords.get("b", 1.0))

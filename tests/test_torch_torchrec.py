@@ -62,7 +62,9 @@ def shard(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[
         is_pooled = isinstance(module, torchrec.EmbeddingBagCollection)
         kind = EmbeddingBagCollectionSharder if is_pooled else EmbeddingCollectionSharder
         sharder = kind(fused_params={"learning_rate": LR})
-        tables = dict.fromkeys(module.embedding_bags if is_pooled else module.embeddings, table_wise(0, compute_kernel="fused"))
+        tables = dict.fromkeys(
+            module.embedding_bags if is_pooled else module.embeddings, table_wise(0, compute_kernel="fused")
+        )
         plan = construct_module_sharding_plan(module, tables, sharder, 1, 1, "cpu")
         rows = copy.deepcopy((model := nn.Sequential(module)).state_dict())
         model = DistributedModelParallel(
@@ -173,7 +175,9 @@ def test_a_weighted_mean_is_refused(twins: Twins, device: str) -> None:
 def test_sequences(
     client: embedps.Client, twins: Twins, shard: Any, device: str, batch: str, need_indices: bool
 ) -> None:
-    ours, theirs = twins(["user"], ["shown", "watched"], ["watched", "user"], pooled=False, need_indices=need_indices)
+    ours, theirs = twins(
+        ["user"], ["shown", "watched"], ["watched", "user"], pooled=False, need_indices=need_indices
+    )
     assert (ours.embedding_dim(), ours.need_indices()) == (theirs.embedding_dim(), theirs.need_indices())
     assert_same_steps(client, ours, shard(theirs), BATCHES[batch](), device)
 

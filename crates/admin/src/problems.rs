@@ -54,6 +54,11 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         "the disk is full or does not answer. Free some space, or replace the node",
     );
     note(
+        &|node| node.disk_is_outgrown,
+        "the disk is too small for more rows, and a shard with a majority of such disks refuses new ones. Free some space \
+         until it holds four times the node's rows, or add nodes",
+    );
+    note(
         &|node| node.copy_lacks_room,
         "a new replica waits, because the disk has no room for its checkpoint. Free some space, or replace the node",
     );

@@ -74,6 +74,8 @@ pub struct NodeStatus {
     pub disk_trouble: bool,
     /// Whether a new replica waits there, because the disk has no room for its checkpoint.
     pub copy_lacks_room: bool,
+    /// Whether its disk is too small for more rows.
+    pub disk_is_outgrown: bool,
     /// Whether it has given up replicas after an error of the disk, and nothing has replaced them yet.
     pub unreadable: bool,
     /// Whether it keeps a replica that is no member, and older than the members remember.
@@ -249,6 +251,7 @@ impl NodeStatus {
             out_of_memory: report.is_some_and(|report| report.out_of_memory),
             log_bytes: report.map_or(0, |report| report.log_bytes),
             disk_trouble: report.is_some_and(|report| report.disk_trouble),
+            disk_is_outgrown: report.is_some_and(|report| report.disk_is_outgrown),
             copy_lacks_room: report.is_some_and(|report| report.copy_lacks_room),
             unreadable: report.is_some_and(|report| !report.unreadable.is_empty()),
             keeps_unjudged: report.is_some_and(|report| report.keeps_unjudged),

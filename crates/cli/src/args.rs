@@ -182,8 +182,8 @@ pub(crate) struct Serve {
     /// container's or machine's]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_MEMORY_LIMIT))]
     pub(crate) memory_limit: Option<u64>,
-    /// The most log to keep on disk; less means more checkpoints and quicker restarts [default: a sixth of
-    /// the free space, or half on a small disk]
+    /// The most log to keep on disk; less means quicker restarts, but more checkpoints, and pushes that are slowed
+    /// to their pace [default: a sixth of the free space, or half on a small disk, but at least twice the node's rows]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_LOG_LIMIT))]
     pub(crate) log_limit: Option<u64>,
     /// Serve a status page, /metrics, /healthz and /readyz here

@@ -53,10 +53,12 @@ impl Error {
         matches!(self, Self::UnfitCopy { .. } | Self::Occupied(_))
     }
 
-    /// Whether the destination has refused a push for lack of memory.
+    /// Whether the destination has refused a push for lack of memory or disk space.
     pub(crate) fn is_lack_of_room(&self) -> bool {
         let Self::Client(embedps_client::Error::Push(reports)) = self else { return false };
         let mut outcomes = reports.iter().flat_map(|report| &report.shards);
-        outcomes.any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::OutOfMemory))
+        outcomes.any(|(_, outcome)| {
+            matches!(outcome, Outcome::Refused(Refusal::OutOfMemory | Refusal::OutOfDisk))
+        })
     }
 }

@@ -198,7 +198,8 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         }
     };
 
-    let limits = Limits { threads, ..budget.limits(log_bytes) };
+    let log_grows_with_rows = options.log_limit_bytes.is_none();
+    let limits = Limits { threads, log_grows_with_rows, ..budget.limits(log_bytes) };
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);

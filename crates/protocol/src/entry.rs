@@ -68,6 +68,11 @@ pub enum Refusal {
         unlisted = WriterState::UNLISTED
     )]
     UnknownPosition,
+    #[error(
+        "the shard's disks are too small for new rows, since a node needs about four times the size of its rows; free some \
+         space, add nodes or delete rows, or set --log-limit and accept slower pushes"
+    )]
+    OutOfDisk,
 }
 
 /// What an entry does.

@@ -462,6 +462,19 @@ pub struct Status {
     pub want: Option<Want>,
     /// The entries that the sender keeps waiting for its disk and its rows. It drops appends beyond that.
     pub backlog_bytes: u32,
+    /// `None` while its disk does not work.
+    pub log_rate: Option<LogRate>,
+    /// Whether its disk is too small for more rows.
+    pub disk_is_outgrown: bool,
+}
+
+/// How fast a node's checkpoints free its log. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRate {
+    /// In the long run, for all its shards together.
+    pub node_bytes_per_s: Option<u64>,
+    /// What this shard may log now.
+    pub shard_bytes_per_s: Option<u64>,
 }
 
 /// The memory that a replica gives its leader for new rows.

@@ -34,6 +34,8 @@ pub struct NodeReport {
     pub log_bytes: u64,
     /// Whether a write has been waiting for the disk for too long.
     pub disk_trouble: bool,
+    /// Whether the disk is too small for more rows.
+    pub disk_is_outgrown: bool,
     /// Whether a copy cannot end, because the disk has no room for its checkpoint.
     pub copy_lacks_room: bool,
     /// The shards whose replicas or checkpoints it has given up after an error of the disk. The next start tries them again.

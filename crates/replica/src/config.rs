@@ -120,6 +120,8 @@ pub struct Limits {
 
     /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
     pub log_bytes: u64,
+    /// Whether the log may pass that, up to twice the rows. It may unless the operator has set the limit.
+    pub log_grows_with_rows: bool,
     /// Each write to the log takes a multiple of this on the disk, however little it holds.
     pub log_block_bytes: u64,
     /// Each entry on the disk takes some memory too. Checkpoints keep them to about this many, however small they are.
@@ -222,6 +224,7 @@ impl Default for Limits {
             sessions: 65_536,
             session_bytes: usize::MAX,
             log_bytes: 16 << 30,
+            log_grows_with_rows: false,
             log_block_bytes: 1,
             log_entries: u64::MAX,
             log_directory_bytes: u64::MAX,

@@ -10,6 +10,8 @@ use super::{Env, Outbox};
 use crate::Output;
 use crate::directories::Directories;
 use crate::disk::{Found, LogOp, MarkedLife, Record, Ticket};
+use crate::grants::LogPace;
+use crate::transfer::CheckpointSpeed;
 
 pub(crate) struct Disk {
     /// The log is at its bound, so no push may be added until a checkpoint is done.
@@ -18,6 +20,10 @@ pub(crate) struct Disk {
     pub(crate) log_overrun_at: u64,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
+    pub(crate) checkpoint_speed: CheckpointSpeed,
+    pub(crate) log_pace: LogPace,
+    /// Whether it lacks the room for the log that the rows need.
+    pub(crate) is_outgrown: bool,
     pub(crate) directories: Directories,
     /// Records that will go to the disk in one write when the next turn begins.
     batch: Option<(Ticket, Vec<Record>)>,
@@ -38,6 +44,9 @@ impl Disk {
             log_full: false,
             log_overrun_at: u64::MAX,
             checkpoint_credit_bytes: 0,
+            checkpoint_speed: CheckpointSpeed::default(),
+            log_pace: LogPace::default(),
+            is_outgrown: false,
             directories: Directories::new(found),
             batch: None,
             is_batch_urgent: false,
@@ -80,6 +89,9 @@ impl Disk {
         };
         self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;
+        if let Record::Entry(shard, _) = &record {
+            self.log_pace.count(*shard, bytes);
+        }
         self.directories.add(&record, bytes);
         let (ticket, mut records) = self.batch.take().unwrap_or_else(|| (out.ticket(), Vec::new()));
         records.push(record);

@@ -3,11 +3,12 @@
 //! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every replica, in
 //! sockets and queues that know no priority. So only as much is let in as keeps a group busy ([`pipe`]), and each of its
 //! [`followers`]. A backlog waits where it costs nothing: in the leader's [`inbox`], and mostly at the clients.
-//! [`stragglers`] says when a majority is not enough to go on.
+//! [`stragglers`] says when a majority is not enough to go on, and [`log_pace`] how fast the logs can be freed.
 
 mod followers;
 mod inbox;
 mod line;
+mod log_pace;
 mod openings;
 mod pipe;
 mod stopwatch;
@@ -15,6 +16,7 @@ mod stragglers;
 
 pub(crate) use self::followers::Followers;
 pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
+pub(crate) use self::log_pace::{LogPace, Throttle, group_rate};
 pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};
 pub(crate) use self::stopwatch::Stopwatch;

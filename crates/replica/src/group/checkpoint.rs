@@ -32,6 +32,17 @@ impl Replica {
         self.row_bytes().saturating_sub(self.checkpoints.cut_bytes())
     }
 
+    /// What is left of the next checkpoint, and the whole of it. Its sync counts as one more piece.
+    pub(crate) fn checkpoint_work_bytes(&self, cx: &Context) -> (u64, u64) {
+        let sync_bytes = cx.limits.piece_bytes as u64;
+        (self.unwritten_row_bytes() + sync_bytes, self.row_bytes() + sync_bytes)
+    }
+
+    /// About what its finished checkpoint takes on the disk.
+    pub(crate) fn checkpoint_bytes(&self) -> u64 {
+        self.checkpoints.covered_bytes().unwrap_or(self.row_bytes())
+    }
+
     /// If a checkpoint is due, the log it would free and how long ago the last was begun.
     pub(crate) fn checkpoint_due(
         &self,
@@ -144,6 +155,9 @@ impl Replica {
             }
             None => {}
         }
+        if let Some(is_working) = self.checkpoints.is_working() {
+            cx.disk.checkpoint_speed.note_work(cx.now, self.shard, is_working);
+        }
     }
 
     pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, mut piece: Piece) {
@@ -156,6 +170,7 @@ impl Replica {
         }
         let ticket = cx.out.ticket();
         cx.disk.checkpoint_credit_bytes -= self.checkpoints.add(ticket, &piece);
+        cx.disk.checkpoint_speed.count(piece.rows.len() as u64);
         cx.out.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
     }
 
@@ -163,10 +178,12 @@ impl Replica {
         if !self.checkpoints.is_writing(ticket) {
             return;
         }
+        let rest_bytes = self.checkpoint_work_bytes(cx).0;
         if !ok {
             cx.cover("checkpoint failed");
             self.checkpoints.fail(cx.now + cx.limits.checkpoint_backoff);
         } else if self.checkpoints.handle_written(ticket) {
+            cx.disk.checkpoint_speed.count(rest_bytes);
             tracing::debug!(shard = %self.shard, index = self.checkpoints.covered(), "checkpoint finished");
             cx.out.counters.checkpoints += 1;
         }

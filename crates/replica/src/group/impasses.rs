@@ -114,6 +114,10 @@ impl Replica {
     fn oldest_work(&self, cx: &Context) -> Option<(u64, u64)> {
         let leader = self.leader.as_ref()?;
         let index = leader.oldest_index().unwrap_or(u64::MAX).min(self.machine.applied() + 1);
+        // Any other leader would keep to the same rate.
+        if index > self.log().last().index && self.is_in_office() && self.is_throttled() {
+            return None;
+        }
         if index > self.log().last().index && self.is_in_office() && !leader.has_requests() {
             // Only offers can be left. They take turns at the reserve with those of the node's other shards.
             return (!leader.is_idle()).then(|| (index, cx.buffers.push_reserve.repayments()));

@@ -24,7 +24,7 @@ use super::tables::Descent;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::{Impasses, Stalls};
 use crate::context::Context;
-use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds, Stopwatch};
+use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds, Stopwatch, Throttle};
 use crate::memory::Charges;
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
@@ -67,6 +67,7 @@ pub(super) struct Leader {
     /// What is under way to a majority, and to each follower.
     pub(super) majority: Pipe,
     pub(super) followers: Followers,
+    pub(super) throttle: Throttle,
     /// Of the majority.
     pub(super) stopwatch: Stopwatch,
     /// When it was elected, or last tried to hand over.
@@ -107,6 +108,7 @@ impl Leader {
             descent: None,
             majority: Pipe::default(),
             followers: Followers::default(),
+            throttle: Throttle::default(),
             stopwatch: Stopwatch::default(),
             last_handover: now,
             heir: None,
@@ -370,6 +372,7 @@ impl Replica {
                     let adds_rows = matches!(command, Command::Push(_) | Command::Write(..));
                     let shows = matches!(command, Command::Writers { .. });
                     let index = self.propose(cx, command, payload);
+                    let entry_bytes = self.log().get(index).map_or(0, Entry::cost_bytes);
                     if let (true, Fit::Fits(bytes)) = (adds_rows, fit) {
                         logged = Some((index, bytes));
                         self.leader_mut().crowding.add(cx.ticks, index, crowding.unwrap_or(0));
@@ -378,6 +381,7 @@ impl Replica {
                     waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
                     leader.majority.send(cx.now, index, cost_bytes);
                     leader.stopwatch.send(cx.now, index);
+                    leader.throttle.charge(entry_bytes);
                     leader.unanswered.push(Pending {
                         index,
                         asker,
@@ -419,10 +423,11 @@ impl Replica {
     /// Whether something waits to be admitted that now could be.
     pub(super) fn has_admissible(&self, cx: &Context) -> bool {
         self.is_in_office()
-            && self
-                .leader
-                .as_ref()
-                .is_some_and(|leader| leader.has_requests() && leader.majority.has_room(self.pipe_bounds(cx)))
+            && self.leader.as_ref().is_some_and(|leader| {
+                leader.has_requests()
+                    && leader.throttle.is_open()
+                    && leader.majority.has_room(self.pipe_bounds(cx))
+            })
             && !cx.congestion.is_waiting()
     }
 

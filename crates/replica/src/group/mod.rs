@@ -29,6 +29,7 @@ mod journal;
 mod leader;
 mod lives;
 mod load;
+mod log_room;
 mod members;
 mod notes;
 mod peers;
@@ -277,6 +278,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
+        self.throttle_pushes(cx);
         self.watch_leader(cx);
         self.try_lane_to_leader(cx);
         self.probe_links(cx);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Headway, Prospects, Room};
+use embedps_protocol::peer::{Body, Headway, LogRate, Prospects, Room};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
 use super::handover::Bids;
@@ -33,6 +33,8 @@ pub(super) struct Peer {
     pub(super) map_version: u64,
     pub(super) prospects: Prospects,
     pub(super) room: Room,
+    pub(super) log_rate: Option<LogRate>,
+    pub(super) disk_is_outgrown: bool,
     /// When a push last waited in vain for its word on room.
     pub(super) ignored_want: Option<Time>,
     /// Of entries, as it last said.
@@ -152,6 +154,8 @@ impl Peers {
             map_version: 0,
             prospects: Prospects::default(),
             room: Room::default(),
+            log_rate: None,
+            disk_is_outgrown: false,
             ignored_want: None,
             backlog_bytes: None,
             awaits_status: false,

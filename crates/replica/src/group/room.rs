@@ -44,6 +44,8 @@ pub(super) enum Fit {
     TooMuch,
     /// Its rows could not be parted into pieces.
     Crowded,
+    /// It has new rows, and the disks are too small for more.
+    OutOfDisk,
 }
 
 impl Replica {
@@ -67,6 +69,8 @@ impl Replica {
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(crowding) => None,
+            Weight::Known(_) if self.has_outgrown_disks(cx) => Some(Fit::OutOfDisk),
+            _ if self.has_outgrown_disks(cx) => None,
             _ => self.ask_voters(cx, next, bytes),
         };
         if fit.is_some() && next.is_overdue(cx) {

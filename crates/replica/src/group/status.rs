@@ -40,6 +40,8 @@ impl Replica {
             fit: self.proofs.cover(cx.now) && self.is_able(cx),
             prospects: self.prospects(cx),
             room: self.promise.room(),
+            log_rate: self.log_rate(cx),
+            disk_is_outgrown: cx.disk.is_outgrown,
             want: self.want_of(to),
             backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }
@@ -75,6 +77,7 @@ impl Replica {
         peer.proofless_since = is_proofless.then(|| peer.proofless_since.unwrap_or(cx.now));
         (peer.prospects, peer.room) = (status.prospects, status.room);
         peer.backlog_bytes = Some(status.backlog_bytes as usize);
+        (peer.log_rate, peer.disk_is_outgrown) = (status.log_rate, status.disk_is_outgrown);
         if status.trusted {
             peer.note_progress(committed.index, cx.now);
             if let Some(round) = round.filter(|_| status.checked) {

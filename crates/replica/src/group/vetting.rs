@@ -133,6 +133,9 @@ impl Replica {
         if fit == Fit::Crowded {
             return Err(Refusal::Invalid(CROWDED.into()));
         }
+        if fit == Fit::OutOfDisk {
+            return Err(Refusal::OutOfDisk);
+        }
         let is_full = fit == Fit::TooMuch || self.has_full_voter(cx);
         let may_grow =
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);

@@ -5,6 +5,7 @@ mod discovery;
 mod hold_ups;
 mod init;
 mod lobby;
+mod log_bound;
 mod maps;
 mod orders;
 mod relay;
@@ -612,6 +613,7 @@ impl Node {
             out_of_memory: cx.memory.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
+            disk_is_outgrown: cx.disk.is_outgrown,
             copy_lacks_room: self.replicas.values().any(Replica::lacks_room_for_copy),
             unreadable: cx
                 .given_up

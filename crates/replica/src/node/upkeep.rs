@@ -8,15 +8,12 @@ use embedps_protocol::disk::DiskRoom;
 use embedps_protocol::peer::Note;
 
 use super::Node;
+use super::log_bound::{Usage, log_bound};
 use crate::grants::Need;
 use crate::group::{Replica, clear_useless_records, repeat_failed_reads};
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
 
-/// What the log leaves free on its disk besides the checkpoints' room, for writes that are under way.
-const DISK_SLACK_BYTES: u64 = 256 << 20;
-/// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
-const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
@@ -147,15 +144,39 @@ impl Node {
         self.disk_room = room;
     }
 
-    /// The limit, or less if the log would take the room of the checkpoints that free it. Those may need all rows
-    /// anew and one shard twice, but that is a guess on the safe side, so it costs the log at most half of its room.
-    fn log_bound_bytes(&self) -> u64 {
-        let (limit_bytes, room) = (self.cx.limits.log_bytes, self.disk_room);
-        let largest_bytes = self.replicas.values().map(Replica::row_bytes).max().unwrap_or(0);
-        let room_bytes = room.free_bytes.saturating_add(self.log_bytes());
-        let wanted_bytes = self.row_bytes() + largest_bytes + DISK_SLACK_BYTES;
-        let on_disk_bytes = (room_bytes - wanted_bytes.min(room_bytes / 2)).max(MIN_LOG_BOUND_BYTES);
-        on_disk_bytes.min(limit_bytes - room.summary_bytes.min(limit_bytes / 2))
+    /// Returns the log's [bound](super::log_bound).
+    fn measure_disk(&mut self) -> u64 {
+        let mut usage = Usage { log_bytes: self.log_bytes(), ..Usage::default() };
+        for replica in self.replicas.values().filter(|replica| replica.is_durable()) {
+            usage.row_bytes += replica.row_bytes();
+            usage.largest_bytes = usage.largest_bytes.max(replica.row_bytes());
+            usage.checkpoint_bytes += replica.checkpoint_bytes();
+        }
+        let bound = log_bound(&self.cx.limits, self.disk_room, &usage);
+        match (std::mem::replace(&mut self.cx.disk.is_outgrown, bound.is_outgrown), bound.is_outgrown) {
+            (false, true) => tracing::error!(
+                row_bytes = usage.row_bytes,
+                "the disk is too small for more rows, since it needs about four times their size; free some space or add nodes"
+            ),
+            (true, false) => tracing::info!("the disk has room for more rows again"),
+            _ => {}
+        }
+        bound.bytes
+    }
+
+    /// See [`crate::grants::LogPace`].
+    fn pace_log(&mut self, bound_bytes: u64) {
+        let (cx, replicas) = (&mut self.cx, &self.replicas);
+        let debt = |replica: &Replica| {
+            let (row_bytes, whole_bytes) = replica.checkpoint_work_bytes(cx);
+            (Debt { log_bytes: replica.uncovered_log_bytes(cx), row_bytes }, whole_bytes)
+        };
+        let debts: Vec<_> = replicas.values().map(debt).collect();
+        let round_bytes = debts.iter().map(|(_, whole_bytes)| whole_bytes).sum();
+        let is_checkpointing = |shard: &ShardId| replicas.get(shard).is_some_and(Replica::is_checkpointing);
+        let speed = cx.disk.checkpoint_speed.tick(cx.now, round_bytes, is_checkpointing);
+        cx.disk.log_pace.fade(cx.disk.log_offset() - self.log_offset_at_tick);
+        cx.disk.log_pace.plan(speed, bound_bytes, debts.into_iter());
     }
 
     /// What the log should stay within: its bound, or less while its entries are so small that their number matters.
@@ -198,7 +219,7 @@ impl Node {
         if !self.cx.stopping && self.replicas.values().any(Replica::is_durable) {
             self.cx.disk.probe(&self.cx.env, &mut self.cx.out);
         }
-        let bound_bytes = self.log_bound_bytes();
+        let bound_bytes = self.measure_disk();
         let (directory_bytes, room_bytes) = self.measure_directories();
         let room_bytes = self.log_room_bytes(bound_bytes).min(room_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
@@ -249,6 +270,10 @@ impl Node {
             self.cx.cover("log at its bound");
         }
         self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
+        self.pace_log(bound_bytes);
+        if self.cx.disk.log_full || self.replicas.values().any(Replica::is_throttled) {
+            self.cx.cover("pushes wait for checkpoints");
+        }
         self.pace_checkpoints(span_bytes);
         // A pass over the shards that starts late has to hurry. Small ones cost little either way.
         self.start_checkpoints(
@@ -312,11 +337,12 @@ impl Node {
         let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
         let earned_bytes = if strain > 1.0 { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
-        self.cx.disk.checkpoint_credit_bytes = if cx.disk.log_full || cx.saving {
-            i64::MAX
-        } else {
-            cx.disk.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
-        };
+        self.cx.disk.checkpoint_credit_bytes =
+            if cx.disk.log_full || cx.saving || cx.disk.log_pace.is_binding(cx.limits.tick) {
+                i64::MAX
+            } else {
+                cx.disk.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
+            };
         self.log_offset_at_tick = self.cx.disk.log_offset();
     }
 

@@ -20,6 +20,8 @@ pub(crate) struct Checkpoints {
     draft: Option<Draft>,
     /// The index at which this replica's finished checkpoint began, or 0.
     covered: u64,
+    /// Of the rows in that one, if this process has written it.
+    covered_bytes: Option<u64>,
     last_begun: Time,
     /// When the one that is being written was begun, or the first of those that were given up before it.
     owed_since: Option<Time>,
@@ -60,6 +62,7 @@ impl Checkpoints {
         Self {
             draft: None,
             covered,
+            covered_bytes: None,
             last_begun: now,
             owed_since: None,
             retry_at: None,
@@ -75,6 +78,15 @@ impl Checkpoints {
 
     pub(crate) fn covered(&self) -> u64 {
         self.covered
+    }
+
+    pub(crate) fn covered_bytes(&self) -> Option<u64> {
+        if self.covered == 0 { Some(0) } else { self.covered_bytes }
+    }
+
+    /// Of the one that is being written: whether it waits for anything but credit.
+    pub(crate) fn is_working(&self) -> Option<bool> {
+        self.draft.as_ref().map(|it| it.cutting.is_some() || !it.writing.is_empty() || it.next == Cursor::END)
     }
 
     pub(crate) fn count(&self) -> u64 {
@@ -210,10 +222,12 @@ impl Checkpoints {
     /// Returns whether that has finished the checkpoint.
     pub(crate) fn handle_written(&mut self, write: Ticket) -> bool {
         self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
-        let Some(Draft { head, .. }) = self.draft.take_if(|draft| draft.finishing) else { return false };
+        let Some(Draft { head, cut_bytes, .. }) = self.draft.take_if(|draft| draft.finishing) else {
+            return false;
+        };
         self.count += 1;
         (self.owed_since, self.retry_at) = (None, None);
-        self.covered = head.position.index;
+        (self.covered, self.covered_bytes) = (head.position.index, Some(cut_bytes));
         self.finished = Some(head);
         true
     }

@@ -27,16 +27,23 @@ pub(crate) struct Debt {
 pub(crate) fn pace(mut debts: Vec<Debt>, span_bytes: u64, strain: f64) -> f64 {
     let is_disk_busy = strain > 1.0;
     debts.retain(|debt| debt.log_bytes > 0);
-    debts.sort_unstable();
     let deadline_bytes = span_bytes + if is_disk_busy { span_bytes / OVERDRAFT } else { 0 };
+    let needed = needed_pace(&mut debts, deadline_bytes);
+    let owed_bytes: u64 = debts.iter().map(|debt| debt.row_bytes).sum();
+    let usual = owed_bytes as f64 / span_bytes.max(1) as f64;
+    let can_wait = needed < (CATCH_UP * strain).min(MAX_CATCH_UP) * usual;
+    if is_disk_busy && can_wait { 0.0 } else { needed.min(MAX_HURRY * usual) }
+}
+
+/// The slowest even pace at which no shard holds on to more log than `deadline_bytes`.
+pub(crate) fn needed_pace(debts: &mut [Debt], deadline_bytes: u64) -> f64 {
+    debts.sort_unstable();
     let (mut owed_bytes, mut needed) = (0, 0.0f64);
     for debt in debts.iter().rev() {
         owed_bytes += debt.row_bytes;
         needed = needed.max(owed_bytes as f64 / deadline_bytes.saturating_sub(debt.log_bytes).max(1) as f64);
     }
-    let usual = owed_bytes as f64 / span_bytes.max(1) as f64;
-    let can_wait = needed < (CATCH_UP * strain).min(MAX_CATCH_UP) * usual;
-    if is_disk_busy && can_wait { 0.0 } else { needed.min(MAX_HURRY * usual) }
+    needed
 }
 
 #[cfg(test)]

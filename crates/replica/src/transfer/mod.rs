@@ -7,8 +7,10 @@ pub(crate) mod deadlines;
 mod intake;
 mod pace;
 mod source;
+mod speed;
 
 pub(crate) use self::checkpoints::{CheckpointStep, Checkpoints};
 pub(crate) use self::copy::Copy;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::source::{Fetch, Source};
+pub(crate) use self::speed::CheckpointSpeed;

@@ -240,6 +240,7 @@ impl World {
                             let was_limited = self.coverage.contains_key("fault: new memory limit");
                             ("worker: push refused for memory", was_limited)
                         }
+                        Refusal::OutOfDisk => ("worker: push refused for the disk", false),
                         Refusal::Halted => ("worker: push to a halted shard", self.has_rolled_back),
                         Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
                             ("worker: push given up", worker.closed)

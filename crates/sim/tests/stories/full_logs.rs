@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{DiskHealth, Plan, World, ms};
 
-use crate::{short_log, tell};
+use crate::{SHARD, cast, short_log, tell};
 
 const WORKERS: usize = 8;
 
@@ -30,7 +30,8 @@ fn are_all_fresh(world: &World) -> bool {
 
 /// Returns how many pushes were sent and saved in this time.
 fn run_with_full_logs(world: &mut World, span: Duration) -> usize {
-    let full_ticks = |world: &World| world.coverage().get("log at its bound").copied().unwrap_or(0);
+    let full_ticks =
+        |world: &World| world.coverage().get("pushes wait for checkpoints").copied().unwrap_or(0);
     let (since, before) = (world.now(), full_ticks(world));
     world.run_for(span);
     let full = u128::from(full_ticks(world) - before);
@@ -38,9 +39,7 @@ fn run_with_full_logs(world: &mut World, span: Duration) -> usize {
     (0..WORKERS).map(|worker| world.acknowledgements(worker, since).len()).sum()
 }
 
-/// Open bug: Nodes whose logs are full most of the time copy their shards again and again.
 #[test]
-#[should_panic(expected = "replicas go from one copy into the next")]
 fn equal_nodes_whose_logs_are_full_by_turns_heal_and_need_no_more_copies() {
     tell(full_logs, |world| {
         world.run_for(ms(10_000));
@@ -52,5 +51,64 @@ fn equal_nodes_whose_logs_are_full_by_turns_heal_and_need_no_more_copies() {
         assert!(run_with_full_logs(world, ms(30_000)) > 0);
         assert_eq!(copies(world) - before, 0, "replicas go from one copy into the next");
         assert!(world.run_until(ms(10_000), are_all_fresh));
+    });
+}
+
+/// Some of five nodes have more replicas than others, and so need longer for a round of checkpoints.
+#[test]
+fn nodes_with_unequal_loads_keep_all_their_replicas_fresh() {
+    let stage = |plan: &mut Plan| {
+        full_logs(plan);
+        plan.nodes = 5;
+    };
+    tell(stage, |world| {
+        world.run_for(ms(10_000));
+        assert!(run_with_full_logs(world, ms(20_000)) > 0);
+        assert_eq!(copies(world), 0);
+    });
+}
+
+#[test]
+fn one_follower_that_cannot_free_its_log_does_not_stop_its_shard() {
+    let faults: [fn(&mut World, usize); 6] = [
+        |world, node| world.slow_down(node, 3),
+        |world, node| world.slow_down(node, 10),
+        |world, node| world.slow_disk(node, ms(500)),
+        |world, node| world.set_disk(node, DiskHealth::Hung),
+        |world, node| world.set_disk(node, DiskHealth::Cramped),
+        |world, node| world.narrow(cast(world)[0], node, 200.0),
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        let mut plan = Plan::calm(seed);
+        full_logs(&mut plan);
+        let world = &mut World::found(plan);
+        world.run_for(ms(10_000));
+        let [leader, follower, _] = cast(world);
+        fault(world, follower);
+        for _ in 0..10 {
+            let before = world.replica(leader, SHARD).unwrap().applied;
+            world.run_for(ms(2500));
+            assert!(world.replica(leader, SHARD).unwrap().applied > before, "fault {seed} stops the shard");
+        }
+        world.finish();
+    }
+}
+
+#[test]
+fn a_log_that_may_grow_with_the_rows_slows_no_push_for_long() {
+    let stage = |plan: &mut Plan| {
+        full_logs(plan);
+        plan.limits.log_grows_with_rows = true;
+    };
+    tell(stage, |world| {
+        world.run_for(ms(20_000));
+        let since = world.now();
+        world.run_for(ms(10_000));
+        let slowest = (0..WORKERS).flat_map(|worker| world.acknowledgements(worker, since)).max().unwrap();
+        assert!(slowest < ms(3000), "pushes pile up: one has waited for {slowest:?}");
+        assert_eq!(copies(world), 0);
+        for report in (0..3).map(|node| world.report(node).unwrap()) {
+            assert!(report.log_bytes <= 2 * report.row_bytes, "the log has no bound");
+        }
     });
 }

@@ -109,7 +109,8 @@ fn a_log_that_is_full_most_of_the_time_starves_no_worker() {
     plan.weather.rows_delay = ms(5);
     let mut world = World::found(plan);
     world.run_for(ms(5000));
-    let full_ticks = |world: &World| world.coverage().get("log at its bound").copied().unwrap_or(0);
+    let full_ticks =
+        |world: &World| world.coverage().get("pushes wait for checkpoints").copied().unwrap_or(0);
     let before = full_ticks(&world);
     assert_fair_service(&mut world);
     let (full, all) = (full_ticks(&world) - before, 3 * 20_000 / 25);

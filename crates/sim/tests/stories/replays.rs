@@ -8,9 +8,7 @@ fn demand(outcome: Result<Success, Failure>) {
     }
 }
 
-/// Open bug: With a tiny log, replicas can take turns at lagging for as long as pushes come.
 #[test]
-#[should_panic(expected = "a voter does not catch up")]
 fn five_nodes_with_tiny_logs_are_all_fresh_at_some_time() {
     demand(run(61_013_287));
 }
@@ -45,9 +43,7 @@ fn a_log_keeps_its_bound_beside_a_lasting_fault() {
     demand(run_lasting(61_039_781));
 }
 
-/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
 #[test]
-#[should_panic(expected = "a voter does not catch up")]
 fn voters_catch_up_after_a_lasting_fault() {
     demand(run_lasting(61_039_940));
 }

@@ -7,15 +7,12 @@ so the two halves of different saves are never taken for a pair, and no rows are
 import json
 import os
 import re
-import sys
 import uuid
-import warnings
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import fsspec
-from torch import Tensor
 
 from embedps import _native, _snapshots
 from embedps._arguments import as_seconds
@@ -25,9 +22,9 @@ from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
 from embedps.torch._dense import Dense, unwrap
-from embedps.torch._optimizer import living_modules
+from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
-from embedps.torch._state_dict import is_stand_in
+from embedps.torch._state_dict import keeps_rows
 
 # That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v3-"
@@ -54,20 +51,21 @@ def save(
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.save`.
-        tables: By default those of the embedps modules in any rank's `state_dict`, so that `load` takes back
-            no table of another job. If no rank's has any, those of this client's modules. Only the tables
-            of frozen modules may be left out.
+        tables: By default those that the embedps modules in any rank's `state_dict` train, so that `load`
+            takes back no table of another job. If no rank's has any modules, this client's count. Name more
+            to have frozen tables saved too. None that the model trains may be left out.
         metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
     ranks.together(lambda: client.flush(timeout))
     state_dict = ranks.together(lambda: unwrap(state_dict))
-    names = _tables_of(state_dict, client, ranks) if tables is None else _snapshots.names_of(tables)
+    model = ModelTables(state_dict, client, ranks)
+    names = sorted(model.trained) if tables is None else _snapshots.names_of(tables)
     if not names:
-        raise ValueError("the state_dict has no module of embedps.torch; name what to save with `tables=`")
+        raise ValueError("the state_dict has no module that trains a table; name what to save with `tables=`")
 
     def prepare() -> str:
-        if lacking := _lacking(state_dict, client, names):
+        if lacking := model.lacking(names):
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
         return _folder_to_save_in(os.fspath(path))
 
@@ -88,7 +86,7 @@ def save(
             dense.discard()
 
     try:
-        dense.save(state_dict, ranks)
+        dense.save(state_dict, model.frozen_clusters(), ranks)
     except Exception:
         discard()
         raise
@@ -100,6 +98,7 @@ def load(
     path: Location,
     client: Client,
     *,
+    tables: Iterable[Table | str] | None = None,
     weights_only: bool = True,
     process_group: Any = None,
     timeout: float = PATIENCE_S,
@@ -107,39 +106,39 @@ def load(
     """Loads `state_dict` in place and restores the rows. Returns the metadata. Every rank must call it.
 
     Rank 0 restores, and needs the cluster's secret. If either half is damaged, or does not fit, both
-    `state_dict` and the tables stay as they were.
-
-    A checkpoint of 0.2.0 may hold other jobs' tables. So of those that exist, only the ones that `save` would
-    now choose are restored, and a warning names the rest.
+    `state_dict` and the tables stay as they were. Inside `keep_rows` it loads only the dense half.
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.
+        tables: Those to restore, which must include all that the model trains. By default those that were
+            saved. But a table that this model has frozen may be another job's, so its rows are replaced only
+            if it is named here, or was frozen and named in `save`.
         weights_only: As for `torch.load`. If it is false, whoever can write to the folder can run code here.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
 
-    def prepare() -> tuple[str, str, list[str]]:
+    def prepare() -> tuple[str, Dense, set[str]]:
         native, left_s = client._connection.in_order(timeout)
         native.settle(left_s)
-        metadata, dense, tables = _native.snapshot_notes(folder)
-        if dense is None:
+        metadata, name, held = _native.snapshot_notes(folder)
+        if name is None:
             raise SnapshotError(f"the snapshot at {folder} has no dense parameters; use client.restore")
-        if lacking := _lacking(state, client, tables):
-            raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
-        Dense(os.path.join(folder, dense)).check(ranks)
-        return metadata, dense, tables
+        dense = Dense(os.path.join(folder, name))
+        dense.check(ranks)
+        return metadata, dense, set() if keeps_rows() else choose(set(held), dense, name)
 
-    def restore(doubtful: set[str]) -> None:
-        spared = sorted(doubtful.intersection(client.tables(timeout)))
-        if len(spared) < len(tables):
-            _snapshots.restore(client._connection, folder, timeout, {*tables} - {*spared})
-        if spared:
-            print(
-                f"embedps: WARNING: the tables {spared} were not restored. A checkpoint of 0.2.0 holds other "
-                "jobs' tables too, and your model lacks these. If all are yours, call client.restore(path)",
-                file=sys.stderr,
-                flush=True,
-            )
+    def choose(held: set[str], dense: Dense, name: str) -> set[str]:
+        """The tables that this rank restores."""
+        named = held if tables is None else set(_snapshots.names_of(tables))
+        if lacking := model.lacking(held):
+            raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
+        if tables is not None and (lacking := model.lacking(named)):
+            raise ValueError(f"nothing was restored, since that would leave out {lacking}")
+        if ranks.own != 0:
+            return set()
+        if tables is not None:
+            return named
+        return model.to_restore(held, dense.frozen(), not name.startswith("dense-v"), timeout)
 
     def renew_all() -> None:
         for table in client.tables(timeout).values():
@@ -147,12 +146,11 @@ def load(
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
-    metadata, name, tables = ranks.together(prepare)
-    meant = tables if name.startswith("dense-v") else _tables_of(state, client, ranks)
+    model = ModelTables(state, client, ranks)
+    metadata, dense, chosen = ranks.together(prepare)
     # Neither half can be undone. The dense one can be tried out, and so comes last.
-    dense = Dense(os.path.join(folder, name))
     dense.load(state_dict, ranks, weights_only, is_trial=True)
-    ranks.together(lambda: restore({*tables} - {*meant}) if ranks.own == 0 else None)
+    ranks.together(lambda: client.restore(folder, timeout, tables=sorted(chosen)) if chosen else None)
     dense.load(state_dict, ranks, weights_only, is_trial=False)
     ranks.together(renew_all)
     return json.loads(metadata)
@@ -188,43 +186,3 @@ def _folder_to_save_in(path: str) -> str:
 
 def _folder_to_load(path: str) -> str:
     return [path, *(folder for folder, is_finished in _attempts(path) if is_finished)][-1]
-
-
-def _stand_ins(state: Any) -> Iterator[Tensor]:
-    if isinstance(state, Mapping | list | tuple):
-        for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
-            if is_stand_in(key) and isinstance(value, Tensor):
-                yield value
-            else:
-                yield from _stand_ins(value)
-
-
-def _tables_of(state_dict: dict[str, Any], client: Client, ranks: Ranks) -> list[str]:
-    """A module is known by the memory of its stand-in. A copy of that could be any module's."""
-    modules = living_modules()
-    places = {it.data_ptr() for it in _stand_ins(state_dict)}
-    chosen = [it for it in modules if it.stand_in.data_ptr() in places]
-    if not any(ranks.gather(bool(places))) or places != {it.stand_in.data_ptr() for it in chosen}:
-        chosen += [it for it in modules if it._link.connection is client._connection]
-    return sorted(set().union(*ranks.gather({table.name for it in chosen for table in it._link.tables})))
-
-
-def _lacking(state_dict: dict[str, Any], client: Client, held: list[str]) -> str | None:
-    """Says which tables the model trains that would not go back with it. Of a doubtful one it only warns."""
-
-    def of(modules: Iterable[Any]) -> list[str]:
-        tables = [table for it in modules if it.stand_in.requires_grad for table in it._link.tables]
-        cluster = client._connection.cluster
-        return sorted({it.name for it in tables if it.name not in held or it._connection.cluster != cluster})
-
-    modules, places = living_modules(), {it.data_ptr() for it in _stand_ins(state_dict)}
-    if names := of(it for it in modules if it.stand_in.data_ptr() in places):
-        return (
-            f"the tables {names}, which the model trains. Name them in `tables=`; give a module of another "
-            "cluster a checkpoint of its own; or, if the model only reads them, call requires_grad_(False) "
-            "on their modules"
-        )
-    has_copies = not places <= {it.stand_in.data_ptr() for it in modules}
-    if has_copies and (names := of(it for it in modules if it._link.connection is client._connection)):
-        warnings.warn(f"the checkpoint lacks the tables {names}, which may be this model's", stacklevel=1)
-    return None

@@ -27,6 +27,8 @@ from embedps.torch._unpickling import read_metadata, read_plain
 
 # Written last, so it also says that the dense half is complete.
 CHECKSUMS = "_sha256.json"
+# The model's frozen tables, each with its cluster.
+_FROZEN = "_frozen.json"
 _TO_TRUST = (
     "allow its classes with torch.serialization.add_safe_globals, or, if you trust everybody who can write "
     "to the folder, give load weights_only=False"
@@ -47,7 +49,7 @@ class Dense:
         self._location = location
         self._files, self._folder = fsspec.url_to_fs(location)
 
-    def save(self, state: dict[str, Any], ranks: Ranks) -> None:
+    def save(self, state: dict[str, Any], frozen: dict[str, str], ranks: Ranks) -> None:
         # They take a second to import.
         from torch.distributed.checkpoint.api import CheckpointException
         from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
@@ -71,6 +73,8 @@ class Dense:
                     save(state, checkpoint_id=self._location, planner=Planner(), process_group=ranks.group)
                 except CheckpointException as error:
                     raise SnapshotError(f"the dense half could not be saved: {error}") from error
+            if ranks.own == 0:
+                self._files.pipe_file(f"{self._folder}/{_FROZEN}", json.dumps(frozen).encode())
             if objects:
                 warnings.warn(
                     f"load will refuse {objects}, which are not plain data; {_TO_TRUST}", stacklevel=1
@@ -78,6 +82,11 @@ class Dense:
 
         ranks.together(write)
         self._seal(ranks)
+
+    def frozen(self) -> Any:
+        """What `save` was given, or None if an older release wrote the folder."""
+        path = f"{self._folder}/{_FROZEN}"
+        return json.loads(self._files.cat_file(path)) if self._files.exists(path) else None
 
     def discard(self) -> None:
         """For one that no snapshot names. It only takes room."""
@@ -148,7 +157,8 @@ class Dense:
         if isinstance(self._files, LocalFileSystem):
             # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
             seal = Path(self._folder, CHECKSUMS)
-            for path in seal, *(it for it in seal.parents if os.access(it, os.R_OK | os.W_OK)):
+            folders = (it for it in seal.parents if os.access(it, os.R_OK | os.W_OK))
+            for path in seal.with_name(_FROZEN), seal, *folders:
                 descriptor = os.open(path, os.O_RDONLY)
                 try:
                     os.fsync(descriptor)

@@ -29,7 +29,7 @@ def keep_rows() -> Iterator[None]:
 
     That suits a worker that restarts while the others train on. Outside the block `load_state_dict` reports
     each module's `rows` as a missing key, and `torch.distributed.checkpoint.load` raises. All other keys are
-    checked as usual.
+    checked as usual. Inside it, `embedps.torch.load` too loads only the dense half.
 
     Examples:
         >>> import torch, embedps.torch
@@ -44,6 +44,10 @@ def keep_rows() -> Iterator[None]:
         yield
     finally:
         _keeps_rows.reset(before)
+
+
+def keeps_rows() -> bool:
+    return _keeps_rows.get()
 
 
 def is_stand_in(key: object) -> bool:
@@ -67,7 +71,7 @@ class WithoutRows(nn.Module):
         # With `assign=True` the module takes the saved device and dtype.
         state = {**state, key: own.to(state.get(key, own))}
         super()._load_from_state_dict(state, prefix, metadata, strict, missing, *rest)
-        if not _keeps_rows.get():
+        if not keeps_rows():
             missing.append(f"{prefix}rows")
             # PyTorch's error only names the key.
             warnings.warn(_NOT_LOADED, stacklevel=1)
@@ -85,7 +89,7 @@ class _Placeholder(Tensor):
         return self._to_save().__reduce_ex__(protocol)
 
     def _to_save(self) -> Tensor:
-        if not _keeps_rows.get():
+        if not keeps_rows():
             warnings.warn(_NOT_SAVED, stacklevel=1)
         return torch.detach(self)
 
@@ -97,6 +101,6 @@ class _Placeholder(Tensor):
         return create_default_local_save_plan({key: self._to_save()}, is_coordinator=True).items
 
     def __create_chunk_list__(self) -> list[Any]:
-        if not _keeps_rows.get():
+        if not keeps_rows():
             raise RuntimeError(_NOT_LOADED)
         return []

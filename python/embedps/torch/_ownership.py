@@ -1,0 +1,119 @@
+"""Which tables go into a checkpoint, and which come back from it.
+
+A model owns the tables that it trains. Those always go with its dense layers, or it would be of two steps.
+A frozen table may be one that another job trains, so its rows are never replaced unless the caller names it.
+"""
+
+import sys
+import warnings
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any
+
+from torch import Tensor
+
+from embedps._client import Client
+from embedps._errors import SnapshotError
+from embedps._table import Table
+from embedps.torch._optimizer import living_modules
+from embedps.torch._ranks import Ranks
+from embedps.torch._state_dict import is_stand_in
+
+
+class ModelTables:
+    """The tables of the modules in all ranks' state. Every rank must make one at the same point."""
+
+    def __init__(self, state: dict[str, Any], client: Client, ranks: Ranks) -> None:
+        self._client, living = client, living_modules()
+        # A module is known by the memory of its stand-in. A copy of that could be any module's.
+        places = {it.data_ptr() for it in _stand_ins(state)}
+        self._certain = [it for it in living if it.stand_in.data_ptr() in places]
+        has_copies = places != {it.stand_in.data_ptr() for it in self._certain}
+        of_client = [it for it in living if it._link.connection is client._connection]
+        self._possible = of_client if has_copies else []
+        modules = self._certain + (self._possible if any(ranks.gather(bool(places))) else of_client)
+
+        def on_any_rank(tables: Iterable[Table]) -> set[str]:
+            return set().union(*ranks.gather({it.name for it in tables if self._is_here(it)}))
+
+        self.trained = on_any_rank(_trained_by(modules))
+        self.frozen = on_any_rank(table for it in modules for table in it._link.tables) - self.trained
+
+    def _is_here(self, table: Table) -> bool:
+        return table._connection.cluster == self._client._connection.cluster
+
+    def frozen_clusters(self) -> dict[str, str]:
+        """What a checkpoint notes of the frozen tables: the cluster that each is in."""
+        return dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
+
+    def lacking(self, held: Collection[str]) -> str | None:
+        """Says which tables the model trains that would not go back with it. If in doubt, it only warns."""
+
+        def of(modules: list[Any]) -> list[str]:
+            return sorted(
+                {it.name for it in _trained_by(modules) if it.name not in held or not self._is_here(it)}
+            )
+
+        if names := of(self._certain):
+            return (
+                f"the tables {names}, which the model trains. Name them in `tables=`; give a module of "
+                "another cluster a checkpoint of its own; or, if the model only reads them, call "
+                "requires_grad_(False) on their modules"
+            )
+        if names := of(self._possible):
+            warnings.warn(f"the checkpoint lacks the tables {names}, which may be this model's", stacklevel=1)
+        return None
+
+    def to_restore(
+        self, held: set[str], were_frozen: Mapping[str, str] | None, holds_all_jobs: bool, timeout: float
+    ) -> set[str]:
+        """For a caller who names none. Older checkpoints do not say which `were_frozen`."""
+        existing = self._client.tables(timeout)
+
+        def with_rows(names: set[str]) -> set[str]:
+            return {it for it in names if it in existing and _has_rows(existing[it], timeout)}
+
+        noted, cluster = were_frozen or {}, self._client._connection.cluster
+        left_behind = {it for it in self.frozen - held if noted.get(it, cluster) != cluster}
+        if empty := sorted(left_behind - with_rows(left_behind)):
+            raise SnapshotError(
+                f"nothing was restored: the frozen tables {empty} were not saved, and have no rows "
+                f"in this cluster. Restore or import them first, or give tables={sorted(held)} to do without"
+            )
+        spared = with_rows((held & self.frozen) - noted.keys())
+        # Only the older checkpoints of a model in training hold such tables without anyone having meant it.
+        if spared and (were_frozen is not None or not self.trained):
+            raise SnapshotError(
+                f"nothing was restored: the checkpoint has the tables {sorted(spared)}, which this model has "
+                f"frozen and another job may be training. Give tables={sorted(held)} to take them back too, "
+                f"or tables={sorted(held - spared)} to keep their rows"
+            )
+        if holds_all_jobs:
+            spared |= (held - self.trained - self.frozen) & existing.keys()
+        if spared:
+            print(
+                f"embedps: WARNING: the tables {sorted(spared)} were not restored, since this model does not "
+                f"train them. If they are yours too, give load tables={sorted(held)}",
+                file=sys.stderr,
+                flush=True,
+            )
+        return held - spared
+
+
+def _trained_by(modules: Iterable[Any]) -> list[Table]:
+    return [table for it in modules if it.stand_in.requires_grad for table in it._link.tables]
+
+
+def _has_rows(table: Table, timeout: float) -> bool:
+    page = table.changes(timeout=timeout)
+    while page.more and not len(page.ids):
+        page = table.changes(page.cursor, timeout=timeout)
+    return len(page.ids) > 0
+
+
+def _stand_ins(state: Any) -> Iterator[Tensor]:
+    if isinstance(state, Mapping | list | tuple):
+        for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
+            if is_stand_in(key) and isinstance(value, Tensor):
+                yield value
+            else:
+                yield from _stand_ins(value)

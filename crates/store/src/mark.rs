@@ -127,12 +127,8 @@ impl Note {
         self.seed = checksum(disk_id, &fs::read(BOOT_ID)?);
         let (mut file, mut bytes) = (open_private(&self.path)?, Vec::new());
         file.read_to_end(&mut bytes)?;
-        let facts = file.metadata()?;
-        // Release 0.2.0 bound a mark to no file. A copy that has kept its times was last written before it was made.
-        let is_copy = facts.created().is_ok_and(|born| facts.modified().is_ok_and(|written| written < born));
-        let mut seeds = [bind(self.seed, &facts)].into_iter().chain((!is_copy).then_some(self.seed));
-        if let Some((seed, [sequence, checksum])) = seeds.find_map(|it| Some((it, decode_words(it, &bytes)?)))
-        {
+        let seed = bind(self.seed, &file.metadata()?);
+        if let Some([sequence, checksum]) = decode_words(seed, &bytes) {
             let decode = |bytes| {
                 let [shard, replica, life] = decode_words(seed, bytes)?;
                 Some(MarkedLife { shard: ShardId(shard.try_into().ok()?), replica: ReplicaId(replica), life })

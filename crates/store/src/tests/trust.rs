@@ -254,28 +254,19 @@ fn a_mark_is_kept_though_no_new_file_can_be_made() {
     assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
 }
 
+/// Release 0.2.0 bound a mark to no file, so a copy of one would vouch for an old disk.
 #[test]
-fn a_mark_of_the_last_release_counts_unless_its_times_show_a_copy() {
+fn a_mark_that_is_bound_to_no_file_counts_as_a_reboot() {
     use crate::checksum::{checksum, encode_words};
-    for (is_copy, expected) in [(false, Trust::Current), (true, Trust::Unproven)] {
-        let machine = Machine::new();
-        write_term(&machine, 1);
-        let disk_id = crate::folder::disk_id(&machine.data(), &"node:1".into()).unwrap();
-        let seed = checksum(disk_id, &fs::read("/proc/sys/kernel/random/boot_id").unwrap());
-        let (name, bytes) = image(&machine.marks()).pop_first().unwrap();
-        let batch = [0, 1].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
-        let path = machine.marks().join(name);
-        fs::write(&path, [encode_words(seed, &batch), encode_words(seed, &[0, 9, 2])].concat()).unwrap();
-        if is_copy {
-            let Ok(born) = path.metadata().unwrap().created() else { continue };
-            fs::File::open(&path).unwrap().set_modified(born - Duration::from_secs(1)).unwrap();
-        }
-        for _ in 0..2 {
-            let meta = machine.open().1.replicas.remove(&A).unwrap().0;
-            let life = meta.lives.of(embedps_protocol::ReplicaId(9));
-            assert_eq!((meta.trust, life), (expected, if is_copy { 0 } else { 2 }));
-        }
-    }
+    let machine = Machine::new();
+    write_term(&machine, 1);
+    let disk_id = crate::folder::disk_id(&machine.data(), &"node:1".into()).unwrap();
+    let seed = checksum(disk_id, &fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+    let (name, bytes) = image(&machine.marks()).pop_first().unwrap();
+    let batch = [0, 1].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
+    fs::write(machine.marks().join(name), encode_words(seed, &batch)).unwrap();
+    let meta = machine.open().1.replicas.remove(&A).unwrap().0;
+    assert_eq!((meta.trust, meta.term), (Trust::Unproven, 1));
 }
 
 #[test]

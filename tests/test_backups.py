@@ -597,7 +597,7 @@ def test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows(
                 lost = cluster.leader(0 if cluster.status()["shards"][0]["rows"] else 1)
                 lost.wipe()
                 lost.start()
-                cluster.run("recover", "--yes")
+                cluster.run("recover", "--yes", "--empty")
         finally:
             s3.wake.set()
         said, _ = importing.communicate(timeout=PATIENCE_S)

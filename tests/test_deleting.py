@@ -150,7 +150,7 @@ def test_the_log_of_an_unreadable_replica_is_kept_while_other_shards_go_on(
     node.wrapper = failing_reads(node, when)
     node.start()
     eventually(lambda: "restart the node" in cluster.run("status", check=False).stdout, "status to say so")
-    assert "ERASED UNREAD" in cluster.run("recover", check=False).stdout
+    assert "ERASED UNREAD" in cluster.run("recover", "--empty", check=False).stdout
     overrun_the_log(cluster, 1)
 
     node.wrapper = []

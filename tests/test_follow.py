@@ -353,7 +353,7 @@ def test_it_starts_over_when_a_shard_of_the_copy_is_lost(start_cluster: StartClu
     lost = next(node for node in destination.nodes if node not in keep)
     lost.wipe()
     lost.start()
-    destination.run("recover", "--yes")
+    destination.run("recover", "--yes", "--empty")
     assert_level(follow(source, destination), source, destination)
 
 

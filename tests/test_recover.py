@@ -35,7 +35,8 @@ def test_a_shard_that_the_operator_cannot_reach_refuses_recover(start_cluster: S
     shard = min(status["shards"], key=lambda it: len({*it["replicas"]} & {*status["catalog"]["replicas"]}))
     network.hide(cluster.node(address) for address in shard["replicas"])
 
-    done = cluster.run("recover", "--yes", check=False)
+    assert "LEFT CLOSED" in cluster.run("recover", "--yes", check=False).stdout
+    done = cluster.run("recover", "--yes", "--empty", check=False)
     assert done.returncode == 1 and f"cannot recover {shard['id']}: it still serves" in done.stderr, done
     network.heal()
     assert_rows_are_kept(cluster)

@@ -281,7 +281,8 @@ def test_a_damaged_checkpoint_is_used_only_once_the_plan_has_said_so(start_clust
 
     first = cluster.run("recover", "--yes", check=False)
     assert first.returncode and "found its checkpoint damaged" in first.stderr, "the order is not refused"
-    assert "DAMAGED" in cluster.run("recover", "--yes").stdout
+    assert "LEFT CLOSED" in cluster.run("recover", "--yes", check=False).stdout
+    assert "DAMAGED" in cluster.run("recover", "--yes", "--empty").stdout
     with cluster.connect() as client:
         assert set(client.table("counts").pull(ids, timeout=PATIENCE_S).flat) == {0, 1}
 

@@ -564,7 +564,7 @@ def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
             lost.start()
             for node in catalog:
                 node.resume()
-            cluster.run("recover", "--yes")
+            cluster.run("recover", "--yes", "--empty")
         finally:
             s3.wake.set()
         _, said = restore.communicate(timeout=PATIENCE_S)

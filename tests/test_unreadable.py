@@ -118,7 +118,7 @@ def test_recover_has_room_on_a_disk_that_an_unreadable_replica_would_have_filled
     node.wrapper = failing_reads(node, "1+")
     node.start()
     assert not fills_the_disk(cluster, node), "the disk is full"
-    cluster.run("recover", "--yes", "--timeout", "30")
+    cluster.run("recover", "--yes", "--empty", "--timeout", "30")
     with cluster.connect() as client:
         counts(client).push(IDS, np.ones((len(IDS), 1), np.float32)).result(30)
 
@@ -209,7 +209,7 @@ def test_only_force_starts_a_shard_anew_over_what_its_node_cannot_read(
     # So that the checkpoint has pieces.
     overrun_the_log(cluster, 0)
     unreadable, _ = leave_only_an_unreadable_replica(cluster, when)
-    done = cluster.run("recover", "--yes", *["--force", "0"] * is_forced, check=False)
+    done = cluster.run("recover", "--yes", "--empty", *["--force", "0"] * is_forced, check=False)
     unreadable.kill()
     unreadable.wrapper = []
 
@@ -224,7 +224,7 @@ def test_an_empty_shard_starts_beside_the_node_that_cannot_read_it(start_cluster
     unreadable, others = leave_only_an_unreadable_replica(cluster, "1+")
     others[-1].start()
     eventually(lambda: sum(it["up"] for it in cluster.status().get("nodes", [])) == 2, "the empty node")
-    plan = cluster.run("recover", "--yes").stdout
+    plan = cluster.run("recover", "--yes", "--empty").stdout
     assert f"start anew on {others[-1].address}, EMPTY" in plan, plan
     others[-1].wipe()
     unreadable.kill()

@@ -254,7 +254,7 @@ def test_a_replay_gives_a_recovered_shard_what_it_lost(start_cluster: StartClust
     victim = cluster.leader(1)
     victim.wipe()
     victim.start()
-    eventually(lambda: cluster.run("recover", "--yes", check=False).returncode == 0, "recover")
+    eventually(lambda: cluster.run("recover", "--yes", "--empty", check=False).returncode == 0, "recover")
     cluster.wait_healthy()
     with writer(cluster, "w") as worker:
         table = worker.table("t")

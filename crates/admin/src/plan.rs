@@ -4,32 +4,58 @@
 //! alone: one that led or served at any time while it was watched, and one that is still busy starting.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, ClusterMap, History, HistoryId, NodeState, Op, Order, Phase, ReplicaId, ShardId, Source,
+    Address, ClusterMap, History, HistoryId, NodeState, Op, Order, OrderStep, Phase, ReplicaId, ShardId,
+    Source,
 };
 use embedps_table::{Table, TableSet};
 
 use crate::group::{Group, groups, sorted};
-use crate::remains::{Remains, remains};
-use crate::text::{group_names, listed};
-use crate::{Reports, rival_maps};
+use crate::remains::{Remains, lacks_rows, remains};
+use crate::{RateDispute, Reports, rates, rival_maps};
 
 /// What `embedps recover` would do.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RecoveryPlan {
     /// The catalog first, if it is among them.
     pub restarts: Vec<Restart>,
-    /// The nodes that those groups lack and that do not answer. They are given up, to start the rebuild.
+    /// The shards whose rows no node has. They are not started without [`RecoveryOptions::empty`].
+    pub closed: Vec<Restart>,
+    /// The nodes that the restarted groups lack and that do not answer. They are given up, to start the rebuild.
     pub dead: Vec<Address>,
     /// Groups that do not serve now, but may by themselves.
     pub waiting: Vec<ShardId>,
     /// The names of the tables that only one of two contradicting maps has, whose rate changes, or that must share their name.
     pub kept_tables: Vec<String>,
+    /// The tables on whose learning rate contradicting maps disagree.
+    pub rates: Vec<RateDispute>,
     /// The nodes whose disks gave an error for what they hold of those groups. That may be better than any source.
     pub unreadable: Vec<Address>,
+}
+
+/// What the operator has decided beforehand.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RecoveryOptions {
+    /// `--force`
+    pub force: Force,
+    /// `--empty`: whether a shard whose rows are gone may serve initial values in their place.
+    pub empty: bool,
+    /// `--lr`, by the name of the table.
+    pub rates: BTreeMap<String, f32>,
+}
+
+impl RecoveryOptions {
+    /// Only `--force`, for this group.
+    pub fn forcing(group: ShardId) -> Self {
+        Self { force: Force::Groups(vec![group]), ..Self::default() }
+    }
+
+    /// Only `--empty`.
+    pub fn emptying() -> Self {
+        Self { empty: true, ..Self::default() }
+    }
 }
 
 /// The groups that are to be started anew even if they serve, or might by themselves.
@@ -39,6 +65,12 @@ pub enum Force {
     Groups(Vec<ShardId>),
     /// Every shard, and the catalog.
     All,
+}
+
+impl Default for Force {
+    fn default() -> Self {
+        Self::Groups(Vec::new())
+    }
 }
 
 impl Force {
@@ -67,6 +99,8 @@ pub struct Restart {
     pub above: u64,
     /// The histories that anyone reports, or knows of.
     pub replaces: Vec<HistoryId>,
+    /// The nodes of the newest voters.
+    pub voters: Vec<Address>,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
     pub missing: Vec<Address>,
     /// Those of them that do not answer, and a silent majority of the voters that the chosen node still goes by.
@@ -90,12 +124,12 @@ pub struct Restart {
 impl RecoveryPlan {
     /// `watch` holds the nodes' reports, oldest first, over several times the length of an election.
     pub fn draw(map: &ClusterMap, watch: &[Reports]) -> Self {
-        Self::draw_with(map, watch, &Force::Groups(Vec::new()))
+        Self::draw_with(map, watch, &RecoveryOptions::default())
     }
 
-    /// As [`Self::draw`], but with the groups that are forced, whatever their state.
-    pub fn draw_with(map: &ClusterMap, watch: &[Reports], force: &Force) -> Self {
-        let mut plan = Self::default();
+    /// As [`Self::draw`], with the operator's options.
+    pub fn draw_with(map: &ClusterMap, watch: &[Reports], options: &RecoveryOptions) -> Self {
+        let (mut plan, force) = (Self::default(), &options.force);
         let views: Vec<_> = watch.iter().map(|reports| groups(map, reports)).collect();
         let (Some(reports), Some(latest)) = (watch.last(), views.last()) else { return plan };
         for group in latest.values().filter(|group| !is_alive(group) || force.covers(group.id)) {
@@ -105,6 +139,9 @@ impl RecoveryPlan {
             let loading = group.replicas.iter().any(|(_, replica)| replica.phase == Phase::Loading);
             let is_due = !loading && (forced || is_stuck(group, &history, reports));
             match restart(map, group, reports).filter(|_| is_due) {
+                Some(restart) if !options.empty && lacks_rows(group.id, &restart.remains) => {
+                    plan.closed.push(Restart { forced, ..restart })
+                }
                 Some(restart) => plan.restarts.push(Restart { forced, ..restart }),
                 None => plan.waiting.push(group.id),
             }
@@ -119,23 +156,41 @@ impl RecoveryPlan {
     }
 
     /// Has the catalog, if it is started anew from `map`, keep the tables of those `others` that contradict that.
-    pub fn keep_tables(&mut self, map: &ClusterMap, others: &[Arc<ClusterMap>], reports: &Reports) {
+    pub fn keep_tables(
+        &mut self,
+        map: &ClusterMap,
+        others: &[Arc<ClusterMap>],
+        reports: &Reports,
+        options: &RecoveryOptions,
+    ) {
         let Some(catalog) = self.restarts.iter_mut().find(|it| it.shard == ShardId::CATALOG) else { return };
         catalog.tables = rival_maps::tables_to_keep(map, others, reports);
         let mut all = TableSet::clone(&map.tables);
         catalog.tables.iter().for_each(|table| all.keep(table.clone()));
         self.kept_tables = map.tables.changes_to(&all).defined.into_iter().map(|table| table.name).collect();
+        self.rates = rates::disputes(&all, map, others, reports, &options.rates);
+        for settled in self.rates.iter().filter_map(RateDispute::settled) {
+            catalog.tables.retain(|table| table.id != settled.id);
+            catalog.tables.push(settled);
+        }
     }
 }
 
 impl Restart {
-    /// The request for [`Restart::node`], which every retry must repeat. `random` names the new replica and its history.
+    /// The request for [`Restart::node`] that begins the new history. See [`Self::step`].
     pub fn op(&self, random: u64, map: Arc<ClusterMap>) -> Op {
+        self.step(OrderStep::Begin, random, map)
+    }
+
+    /// A request for [`Restart::node`], which every retry must repeat. `random` names the new replica and its history.
+    pub fn step(&self, step: OrderStep, random: u64, map: Arc<ClusterMap>) -> Op {
         let (replica, id) = (ReplicaId(random.max(1)), HistoryId(random.max(1)));
         let history = History::after(id, self.above, self.replaces.iter().copied());
         let (shard, source, force) = (self.shard, self.source, self.forced);
-        let (tables, given_up) = (self.tables.clone(), self.given_up.clone());
-        Op::Recover(Order { shard, replica, history, source, map, tables, given_up, force }.into())
+        let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
+        Op::Recover(
+            Order { shard, step, replica, history, source, map, tables, voters, given_up, force }.into(),
+        )
     }
 
     /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
@@ -152,84 +207,6 @@ impl Restart {
                 && pushes(self) >= pushes(accepted)
                 && self.given_up.iter().all(|node| accepted.given_up.contains(node));
         self == accepted || (self.forced && has_only_gone_on)
-    }
-
-    /// As "a has 103, b 3 (checkpoint)".
-    fn counts(&self) -> String {
-        let count = |it: &Remains| {
-            let kind = match it.source {
-                Source::Relic(_) => " (checkpoint)",
-                Source::DamagedRelic(_) => " (damaged checkpoint)",
-                Source::Replica(_) | Source::Nothing => "",
-            };
-            format!(
-                "{} has {}{kind}{}",
-                it.node,
-                it.pushes,
-                if it.is_apart { " (perhaps of another history)" } else { "" }
-            )
-        };
-        self.remains.iter().map(count).collect::<Vec<_>>().join(", ")
-    }
-
-    fn consequence(&self) -> String {
-        let (node, missing) = (&self.node, listed(&self.missing));
-        if let Some(intact) =
-            self.intact.as_ref().filter(|_| !self.alive && !self.alone && !self.missing.is_empty())
-        {
-            return format!(
-                "start anew from the replica on {node}.\n    \
-                 LOSES NOTHING if the disks of {} are current.\n    \
-                 MAY LOSE: if one was restored from an older copy, acknowledged writes that were saved on {missing}.",
-                listed(intact)
-            );
-        }
-        match self.source {
-            _ if self.shard == ShardId::CATALOG => format!(
-                "start anew on {node}, from the newest map that a node holds.\n    \
-                 MAY LOSE: tables created, restored or dropped since that map, with their rows."
-            ),
-            Source::Replica(_) if self.forked => format!(
-                "start anew from the replica on {node}.\n    \
-                 LOSES: acknowledged pushes that it lacks, even if they are in another history on another node."
-            ),
-            Source::Replica(_) if self.alive => format!(
-                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
-                 MAY LOSE: pushes that are acknowledged until its other replicas have heard of that."
-            ),
-            Source::Replica(_) if self.halted => format!(
-                "start anew from the replica on {node}.\n    \
-                 LOSES: the acknowledged pushes that were made after its disk was saved."
-            ),
-            Source::Replica(_) if self.forgetful.contains(node) && self.missing.is_empty() => format!(
-                "start anew from the replica on {node}.\n    \
-                 MAY LOSE: acknowledged pushes that its disk has forgotten."
-            ),
-            Source::Replica(_) if self.alone => format!(
-                "start anew from the replica on {node}.\n    \
-                 MAY LOSE: if that disk was restored from an older copy, every push since; otherwise nothing."
-            ),
-            Source::Replica(_) if self.missing.is_empty() => format!(
-                "start anew from the replica on {node}.\n    \
-                 MAY LOSE: acknowledged pushes that it lacks, and that the other disks have forgotten."
-            ),
-            Source::Replica(_) => format!(
-                "start anew from the replica on {node}.\n    \
-                 MAY LOSE: acknowledged pushes that it lacks, and that were saved on {missing}."
-            ),
-            Source::Relic(_) => format!(
-                "start anew from the last checkpoint on {node}.\n    \
-                 LOSES: every push since that checkpoint; those made while it was written, in part."
-            ),
-            Source::DamagedRelic(_) => format!(
-                "start anew from a DAMAGED checkpoint on {node}, as no sound one with any push is left.\n    \
-                 LOSES: every row that comes after the damage, however old, and every push since that checkpoint."
-            ),
-            Source::Nothing => format!(
-                "start anew on {node}, EMPTY: no replica and no checkpoint is left.\n    \
-                 LOSES: every row. All are back at their initial values."
-            ),
-        }
     }
 }
 
@@ -283,7 +260,7 @@ fn given_up(map: &ClusterMap, group: &Group, chosen: &Address, reports: &Reports
 }
 
 /// `None` if no node is left to start on.
-fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
+pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
     let remains = remains(group);
     let (node, source) = match remains.first() {
         Some(best) => (&best.node, best.source),
@@ -314,6 +291,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         source,
         above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
         replaces: histories.chain(losses.chain(maps).map(|claim| claim.history)).collect(),
+        voters: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
         given_up: given_up(map, group, node, reports),
         missing,
         intact: group
@@ -329,60 +307,4 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         tables: Vec::new(),
         remains,
     })
-}
-
-impl fmt::Display for RecoveryPlan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.restarts.is_empty() {
-            writeln!(f, "Nothing needs to be recovered.")?;
-        } else {
-            let forced =
-                if self.restarts.iter().any(|restart| restart.forced) { ", or are forced" } else { "" };
-            writeln!(f, "These cannot go on by themselves{forced}:")?;
-            let mut alike = BTreeMap::<String, Vec<ShardId>>::new();
-            for restart in &self.restarts {
-                alike.entry(restart.consequence()).or_default().push(restart.shard);
-            }
-            alike.iter().try_for_each(|(what, ids)| writeln!(f, "  {}: {what}", group_names(ids)))?;
-            if !self.kept_tables.is_empty() {
-                let names = self.kept_tables.join(", ");
-                writeln!(
-                    f,
-                    "The nodes' maps and checkpoints differ in their tables, so those of all are kept. Look at: {names}."
-                )?;
-            }
-            let mut counted =
-                self.restarts.iter().filter(|it| it.shard != ShardId::CATALOG && !it.remains.is_empty());
-            if counted.clone().next().is_some() {
-                writeln!(f, "The pushes that each is known to hold, beginning with what is kept:")?;
-            }
-            counted.try_for_each(|it| writeln!(f, "  shard {} - {}", it.shard, it.counts()))?;
-            writeln!(f, "Pushes to them that are still unanswered will be reported as in doubt.")?;
-            if self.restarts.iter().any(|it| it.shard != ShardId::CATALOG && it.intact.is_none()) {
-                writeln!(
-                    f,
-                    "A push that only the lost replicas knew to be refused may be applied after all."
-                )?;
-            }
-        }
-        if !self.unreadable.is_empty() {
-            let nodes = listed(&self.unreadable);
-            writeln!(
-                f,
-                "ERASED UNREAD: what the disk gave an error for on {nodes}. It may be sound, so try to mend that disk first."
-            )?;
-        }
-        if !self.dead.is_empty() {
-            let dead = listed(&self.dead);
-            writeln!(f, "Given up for dead: {dead}. If any of them can be brought back, do that instead.")?;
-        }
-        if !self.waiting.is_empty() {
-            let waiting = group_names(&self.waiting);
-            writeln!(
-                f,
-                "Left alone, as still loading, copying or electing: {waiting}. See `embedps status`."
-            )?;
-        }
-        Ok(())
-    }
 }

@@ -6,18 +6,21 @@ use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
 
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
-use crate::remains::remains;
+use crate::remains::{lacks_rows, remains};
 use crate::text::{group_names, listed};
 
 /// One survey cannot tell whether a repair advances, so it promises nothing.
 const WAIT: &str = "Wait while that advances, and take no other node down meanwhile";
 const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/recovery.md";
+const CLOSED: &str = ". No node that answers has the rows, so they stay CLOSED unless `recover` is given --empty, \
+                      which puts initial values in their place";
 
 /// The gravest first.
 pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
     let mut causes = BTreeMap::<(bool, String), Vec<ShardId>>::new();
     for group in groups.values().filter(|group| !group.is_healthy()) {
-        causes.entry((group.leader().is_some(), cause(group, nodes))).or_default().push(group.id);
+        let closed = if lacks_rows(group.id, &remains(group)) { CLOSED } else { "" };
+        causes.entry((group.leader().is_some(), cause(group, nodes) + closed)).or_default().push(group.id);
     }
     // First, because it puts all that follows in doubt.
     let mut problems: Vec<_> = silent(nodes, |node| node.turned_away)

@@ -5,56 +5,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, HistoryId, NodeState, Op, ShardId, Source};
-use futures_util::stream::{self, StreamExt};
+use embedps_protocol::{Address, ClusterMap, HistoryId, NodeState, Op, ShardId};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse};
+use crate::ask::SLOW;
 use crate::group::groups;
+use crate::orders::{AGAIN, Orders, announce_choice};
 use crate::plan::has_failed_since;
 use crate::text::group_names;
 use crate::{
-    Admin, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryPlan, Restart, Silences, Status, Survey,
-    rival_maps, without_repeats,
+    Admin, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryOptions, RecoveryPlan, Restart, Silences, Status,
+    Survey, rival_maps, without_repeats,
 };
 
 /// Together, several times the longest election.
 const WATCH_SURVEYS: usize = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(750);
-/// Each may take two seconds, while its node waits for word from the dead.
-const PARALLEL_RESTARTS: usize = 128;
-/// Time for a chosen node to be restarted. After that, another plan is better than waiting.
-const MAX_SILENCE: Duration = Duration::from_secs(20);
 /// A group that has needed `recover` again for so long is not just electing. Nor is one that was left alone.
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 
-const AGAIN: &str = "run `embedps recover` again";
-
-/// The orders of one wave are given together, and only if none before was refused.
-#[derive(Clone, Copy, PartialEq)]
-enum Wave {
-    /// Shards that may be serving out of sight, with tables that nobody in sight knows. A new catalog would drop those.
-    Unseen,
-    Catalog,
-    Rest,
-}
-
-impl Wave {
-    fn of(restart: &Restart, has_catalog: bool) -> Self {
-        let is_unseen = !matches!(restart.source, Source::Replica(_)) && !restart.given_up.is_empty();
-        match restart.shard {
-            ShardId::CATALOG => Self::Catalog,
-            _ if has_catalog && is_unseen && !restart.forced => Self::Unseen,
-            _ => Self::Rest,
-        }
-    }
-}
-
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
-    pub async fn plan_recovery(&self, force: &Force) -> Result<RecoveryPlan, Error> {
+    pub async fn plan_recovery(&self, options: &RecoveryOptions) -> Result<RecoveryPlan, Error> {
         let mut survey = self.survey().await?;
-        if let Force::Groups(ids) = force
+        if let Force::Groups(ids) = &options.force
             && let Some(id) = ids.iter().find(|&&id| survey.map.placement(id).is_none())
         {
             return Err(Error::Invalid(format!("there is no shard {id}; `embedps status` lists them")));
@@ -67,9 +41,9 @@ impl Admin {
         let mut watch = Vec::new();
         loop {
             watch.push(survey.reports.clone());
-            let mut plan = RecoveryPlan::draw_with(&survey.map, &watch, force);
+            let mut plan = RecoveryPlan::draw_with(&survey.map, &watch, options);
             if watch.len() == WATCH_SURVEYS || plan == RecoveryPlan::default() {
-                self.complete(&mut plan, force, &survey).await?;
+                self.complete(&mut plan, options, &survey).await?;
                 return Ok(plan);
             }
             sleep(WATCH_PAUSE).await;
@@ -78,10 +52,15 @@ impl Admin {
     }
 
     /// Adds what only the nodes' maps tell, and fails if the plan must not be carried out.
-    async fn complete(&self, plan: &mut RecoveryPlan, force: &Force, survey: &Survey) -> Result<(), Error> {
+    async fn complete(
+        &self,
+        plan: &mut RecoveryPlan,
+        options: &RecoveryOptions,
+        survey: &Survey,
+    ) -> Result<(), Error> {
         let Survey { map, reports, silences } = survey;
         spare_the_living(plan, silences)?;
-        let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| force.covers(*id)).collect();
+        let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| options.force.covers(*id)).collect();
         if !loading.is_empty() {
             return Err(Error::Invalid(format!(
                 "nothing was changed: a replica of {} is still loading, and may be the best. Wait until `embedps \
@@ -94,24 +73,26 @@ impl Admin {
             for node in rival_maps::holders(map, reports) {
                 others.push(self.map_of(node, Callee::Member(Some(map.cluster))).await?);
             }
-            plan.keep_tables(map, &others, reports);
+            plan.keep_tables(map, &others, reports, options);
         }
         Ok(())
     }
 
     /// Starts the plan's groups anew, and waits until they serve and the map says so. **It may lose acknowledged pushes.**
     ///
-    /// It fails unless all of them do, and those that the plan leaves alone too.
+    /// It fails unless all of them do, and those that the plan leaves alone too. `options` are those that it was drawn with.
     pub async fn recover(
         &self,
         plan: &RecoveryPlan,
+        options: &RecoveryOptions,
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
+        plan.check_rates(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Instant::now() + timeout;
         let (map, restarts, begun) =
-            self.in_turn(plan, self.give_orders(plan, deadline, &mut progress)).await?;
+            self.in_turn(plan, self.give_orders(plan, options, deadline, &mut progress)).await?;
         let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
         let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
         self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline, progress).await
@@ -121,78 +102,45 @@ impl Admin {
     async fn give_orders(
         &self,
         plan: &RecoveryPlan,
+        options: &RecoveryOptions,
         deadline: Instant,
         mut progress: impl FnMut(&str),
     ) -> Result<(Arc<ClusterMap>, Vec<Restart>, BTreeMap<ShardId, HistoryId>), Error> {
-        let (map, restarts) = self.look_again(plan).await?;
-        for (now, accepted) in restarts.iter().zip(&plan.restarts).filter(|(now, it)| now.node != it.node) {
-            let group = group_names(&[now.shard]);
-            progress(&format!(
-                "{group}: {} is now at least as far as {}, and takes its place",
-                now.node, accepted.node
-            ));
+        let (map, restarts) = self.look_again(plan, options).await?;
+        for (now, accepted) in restarts.iter().zip(&plan.restarts) {
+            announce_choice(now, accepted, &mut progress);
         }
-
         let begun: BTreeMap<_, _> =
             restarts.iter().map(|it| (it.shard, HistoryId(embedps_net::random().max(1)))).collect();
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
-        let has_catalog = ids.contains(&ShardId::CATALOG);
-        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest] {
-            let restarts = restarts.iter().filter(|restart| Wave::of(restart, has_catalog) == wave);
-            let starting: Vec<_> =
-                restarts.map(|it| self.restart(it, begun[&it.shard], &map, deadline)).collect();
-            // One group's refusal must not cut off the orders of others halfway.
-            let outcomes: Vec<_> = stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).collect().await;
-            outcomes.into_iter().collect::<Result<(), _>>()?;
-        }
+        let orders = Orders { admin: self, map: &map, histories: &begun, deadline };
+        let restarts = orders.give(restarts, &plan.closed, progress).await?;
         Ok((map, restarts, begun))
     }
 
     /// The operator may have thought for a long time. A node may have come back meanwhile, or a replica have moved.
-    async fn look_again(&self, plan: &RecoveryPlan) -> Result<(Arc<ClusterMap>, Vec<Restart>), Error> {
+    async fn look_again(
+        &self,
+        plan: &RecoveryPlan,
+        options: &RecoveryOptions,
+    ) -> Result<(Arc<ClusterMap>, Vec<Restart>), Error> {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
+        let options = RecoveryOptions { force, ..options.clone() };
         let survey = self.survey().await?;
-        let mut present = RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &force);
+        let mut present =
+            RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &options);
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
         spare_the_living(plan, &survey.silences)?;
-        self.complete(&mut present, &force, &survey).await?;
-        if present.restarts.len() < plan.restarts.len()
+        self.complete(&mut present, &options, &survey).await?;
+        if present.rates != plan.rates
+            || present.restarts.len() < plan.restarts.len()
             || !present.restarts.iter().zip(&plan.restarts).all(|(now, accepted)| now.is_covered_by(accepted))
         {
             let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
             return Err(Error::Invalid(why.into()));
         }
         Ok((survey.map, present.restarts))
-    }
-
-    async fn restart(
-        &self,
-        restart: &Restart,
-        history: HistoryId,
-        map: &Arc<ClusterMap>,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        let (op, mut heard) = (restart.op(history.0, map.clone()), Instant::now());
-        loop {
-            let reply = self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await;
-            match reply {
-                Ok(Ok(Answer::Done)) => return Ok(()),
-                Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                Ok(Err(Decline::Behind)) => heard = Instant::now(),
-                _ => {}
-            }
-            let why = format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, reply));
-            if Instant::now() >= deadline {
-                return Err(Error::TimedOut { what: "a group to start anew", why });
-            }
-            if heard.elapsed() >= MAX_SILENCE {
-                return Err(Error::Invalid(format!(
-                    "cannot recover {why}. Bring that node back if you can, and {AGAIN}"
-                )));
-            }
-            sleep(RETRY_PAUSE).await;
-        }
     }
 
     /// Gives up the `dead`, and waits until each group serves in the history that has been `begun` for it.
@@ -285,8 +233,8 @@ impl Admin {
 
 /// The groups check for themselves too, but a node with the wrong secret is turned away just as this command is.
 fn spare_the_living(plan: &RecoveryPlan, silences: &Silences) -> Result<(), Error> {
-    let mut given_up =
-        plan.restarts.iter().filter(|restart| !restart.forced).flat_map(|restart| &restart.given_up);
+    let concerned = plan.restarts.iter().chain(&plan.closed);
+    let mut given_up = concerned.filter(|restart| !restart.forced).flat_map(|restart| &restart.given_up);
     match given_up.find_map(|node| silences.get_key_value(node).filter(|(_, silence)| silence.turned_away)) {
         None => Ok(()),
         Some((node, silence)) => Err(Error::Invalid(format!(

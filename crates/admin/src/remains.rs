@@ -3,8 +3,11 @@
 //! Each counts the pushes that it has applied, but a log may hold more. So each is credited with the count of every other
 //! that it is known to contain. Only a history that another has replaced is out of the running, as the loss of its
 //! pushes has been accepted, and that of the other's has not.
+//!
+//! A replica that retires applies its whole log, so a deposed leader then counts pushes that were never committed. Its checkpoint
+//! looks like any other. So those give way to a log of a later term, as in an election, unless the group has halted.
 
-use embedps_protocol::{Address, History, Position, Source};
+use embedps_protocol::{Address, History, Position, ShardId, Source};
 
 use crate::group::Group;
 
@@ -28,6 +31,8 @@ struct Candidate<'a> {
     last: Position,
     applied: u64,
     updates: u64,
+    /// Whether all that it has applied was surely committed.
+    is_committed: bool,
 }
 
 impl Candidate<'_> {
@@ -45,6 +50,14 @@ impl Candidate<'_> {
         self.history.replaces(other.history.id) && !is_new && self.is_sound()
     }
 
+    /// Whether a later leader has left its last entries out, who had all that were committed.
+    fn is_overruled_by(&self, other: &Self) -> bool {
+        !self.is_committed
+            && other.is_sound()
+            && other.history.id == self.history.id
+            && other.last.term > self.last.term
+    }
+
     fn is_sound(&self) -> bool {
         !matches!(self.source, Source::DamagedRelic(_))
     }
@@ -59,12 +72,14 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         contained.map(|other| other.updates).fold(it.updates, u64::max)
     };
     let is_superseded = |it: &Candidate| all.iter().any(|other| other.supersedes(it, group));
+    let is_overruled = |it: &Candidate| !has_halted && all.iter().any(|other| it.is_overruled_by(other));
     let mut ranked: Vec<_> = all.iter().collect();
     ranked.sort_by_key(|it| {
         // A part of the rows is better than none.
         let (is_sound, is_replica) = (it.is_sound(), matches!(it.source, Source::Replica(_)));
         let most = (is_sound && pushes(it) > 0, pushes(it), is_sound);
-        (!is_superseded(it), most, it.history.id == group.members.history.id, it.last, is_replica, it.applied)
+        let stands = (!is_superseded(it), !is_overruled(it));
+        (stands, most, it.history.id == group.members.history.id, it.last, is_replica, it.applied)
     });
     let Some(&best) = ranked.last() else { return Vec::new() };
     let is_apart = |it: &Candidate| {
@@ -80,6 +95,16 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
     ranked.into_iter().rev().map(describe).collect()
 }
 
+/// Whether starting from the best of these would put initial values in the place of rows that a shard may have had.
+pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
+    let has_rows = |best: &Remains| match best.source {
+        Source::Replica(_) => true,
+        Source::Relic(_) => best.pushes > 0,
+        Source::DamagedRelic(_) | Source::Nothing => false,
+    };
+    shard != ShardId::CATALOG && !remains.first().is_some_and(has_rows)
+}
+
 fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
     let replicas = whole().map(|&(node, replica)| Candidate {
@@ -89,6 +114,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         last: replica.last,
         applied: replica.applied,
         updates: replica.updates,
+        is_committed: !replica.retiring,
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
     let relics = relics.map(|&(node, relic)| Candidate {
@@ -102,6 +128,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         last: relic.position,
         applied: relic.position.index,
         updates: relic.updates,
+        is_committed: false,
     });
     replicas.chain(relics).collect()
 }

@@ -80,8 +80,10 @@ impl Admin {
                 }
             }
 
-            if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| report.map_version)
-                && report.map_version > map.version
+            // After a rollback two maps can have one version. Every survey must take the same, whoever answers first.
+            let rank = |report: &NodeReport| (report.map_version, report.map_claim.position);
+            if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| rank(report))
+                && rank(report) > (map.version, map.claim().position)
                 && let Ok(newer) = self.map_of(node, Callee::Member(Some(map.cluster))).await
             {
                 map = newer;

@@ -4,7 +4,7 @@ mod fixtures;
 
 use std::sync::Arc;
 
-use embedps_admin::{RecoveryPlan, Reports, Source, Status};
+use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
     Address, History, HistoryId, Holder, Loss, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
     ReplicaReport, ShardId,
@@ -40,7 +40,7 @@ fn relic(index: u64, updates: u64) -> Relic {
 }
 
 fn restart_of_shard(watch: &[Reports]) -> Option<(String, Source, u64)> {
-    let plan = RecoveryPlan::draw(&map(NODES), watch);
+    let plan = RecoveryPlan::draw_with(&map(NODES), watch, &RecoveryOptions::emptying());
     let restart = plan.restarts.into_iter().find(|restart| restart.shard == SHARD)?;
     Some((restart.node.to_string(), restart.source, restart.above))
 }
@@ -275,7 +275,7 @@ fn the_tables_of_contradicting_maps_are_all_kept_and_a_name_goes_with_the_rows()
     let older = [branch(7, 300, &[(4, "dropped")]), branch(8, 300, &[(4, "dropped")])];
     let reports = stalled(&["a"]);
     let mut plan = RecoveryPlan::draw(&newest, std::slice::from_ref(&reports));
-    plan.keep_tables(&newest, &[&older[..], &[rival]].concat(), &reports);
+    plan.keep_tables(&newest, &[&older[..], &[rival]].concat(), &reports, &RecoveryOptions::default());
     assert_eq!(plan.kept_tables, ["both", "empty.2", "one", "both.5"], "a table is given up");
 }
 

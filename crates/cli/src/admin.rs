@@ -1,8 +1,9 @@
 //! The commands that talk to a running cluster: what they print, and when they fail.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 
-use embedps_admin::Force;
+use embedps_admin::RecoveryOptions;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
@@ -77,25 +78,30 @@ pub(crate) async fn repairs(args: args::Repairs) -> Outcome {
 
 pub(crate) async fn recover(args: args::Recover) -> Outcome {
     Credentials::from_env()?.require_owner()?;
+    let mut rates = BTreeMap::new();
+    for (table, rate) in args.lr {
+        if rates.insert(table.clone(), rate).is_some() {
+            return Err(format!("--lr names the table {table:?} twice; give it one rate").into());
+        }
+    }
+    let options = RecoveryOptions { force: args.force.unwrap_or_default(), empty: args.empty, rates };
     let admin = args.cluster.admin()?;
-    let force = args.force.unwrap_or(Force::Groups(Vec::new()));
-    let plan = admin.plan_recovery(&force).await?;
+    let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
-    if plan.restarts.is_empty() {
-        return if plan.waiting.is_empty() {
-            Ok(())
-        } else {
-            Err("some shards do not serve; try again soon".into())
-        };
+    plan.check_rates(&options)?;
+    if !plan.restarts.is_empty() {
+        if !args.yes {
+            confirm()?;
+        }
+        admin.recover(&plan, &options, args.timeout, tell).await?;
+        show(
+            "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
+             `embedps status` shows how far that is.\n",
+        )?;
+    } else if !plan.waiting.is_empty() {
+        return Err("some shards do not serve; try again soon".into());
     }
-    if !args.yes {
-        confirm()?;
-    }
-    admin.recover(&plan, args.timeout, tell).await?;
-    show(
-        "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
-         `embedps status` shows how far that is.\n",
-    )
+    plan.closed_text().map_or(Ok(()), |closed| Err(format!("some shards stay closed: {closed}").into()))
 }
 
 fn confirm() -> Outcome {

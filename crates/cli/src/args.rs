@@ -295,6 +295,12 @@ pub(crate) struct Recover {
     /// Start these anew even if they still serve: shard numbers or `catalog`, with commas, or `all`
     #[arg(long, value_name = "SHARDS", value_parser = forced)]
     pub(crate) force: Option<Force>,
+    /// Also start the shards whose rows no node has. They then serve initial values in the place of those rows
+    #[arg(long)]
+    pub(crate) empty: bool,
+    /// The learning rate of a table for which the plan shows several; may be repeated
+    #[arg(long, value_name = "TABLE=RATE", value_parser = table_rate)]
+    pub(crate) lr: Vec<(String, f32)>,
     /// How long to wait for the shards to serve again
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = duration)]
     pub(crate) timeout: Duration,
@@ -338,6 +344,11 @@ impl Shape {
             grace: self.grace.unwrap_or(Settings::DEFAULT_GRACE),
         }
     }
+}
+
+fn table_rate(text: &str) -> Result<(String, f32), String> {
+    let parsed = text.rsplit_once('=').and_then(|(table, rate)| Some((table.into(), rate.parse().ok()?)));
+    parsed.ok_or_else(|| "give a table's name and a learning rate, as in users=0.05".into())
 }
 
 fn forced(text: &str) -> Result<Force, String> {

@@ -195,6 +195,7 @@ impl<'a> Attack<'a> {
         let relic = report.relics.iter().find(|it| it.shard == shard);
         let op = Op::Recover(Box::new(Order {
             shard,
+            step: embedps_protocol::OrderStep::Begin,
             replica: forge(&mut self.dice)?,
             history: History::after(HistoryId(self.dice.number()), self.dice.number(), [HistoryId(0)]),
             source: match (replica, relic) {
@@ -204,6 +205,7 @@ impl<'a> Attack<'a> {
             },
             map,
             tables: Vec::new(),
+            voters: Vec::new(),
             given_up: Vec::new(),
             force: !self.dice.one_in(4),
         }));

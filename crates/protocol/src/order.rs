@@ -16,6 +16,7 @@ pub const TURN_LEASE: Duration = Duration::from_secs(3);
 #[allow(missing_docs)]
 pub struct Order {
     pub shard: ShardId,
+    pub step: OrderStep,
     pub replica: ReplicaId,
     pub history: History,
     /// What the operator has accepted. A node that has less refuses the order.
@@ -24,10 +25,23 @@ pub struct Order {
     pub map: Arc<ClusterMap>,
     /// For the catalog: tables to keep besides those of `map`, from maps that contradict it.
     pub tables: Vec<Table>,
+    /// The nodes of the newest voters that the asker has seen. The node that gets the order may know only earlier ones.
+    pub voters: Vec<Address>,
     /// The nodes that the asker does not hear.
     pub given_up: Vec<Address>,
     /// Without this it is refused if the group still serves, or if a node that is given up runs and holds a part of it.
     pub force: bool,
+}
+
+/// How far an order goes. Each step includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderStep {
+    /// Asks the group whether it objects, and changes nothing.
+    Ask,
+    /// Has the other replicas retire. The asker then checks that the source is still the best.
+    Stop,
+    /// Begins the new history.
+    Begin,
 }
 
 /// What a group is started anew from.
@@ -41,4 +55,14 @@ pub enum Source {
     DamagedRelic(Position),
     /// Nothing is left.
     Nothing,
+}
+
+impl Source {
+    /// The entry up to which it holds every push, unless rows are missing from it.
+    pub fn whole_through(self) -> Option<Position> {
+        match self {
+            Self::Replica(last) | Self::Relic(last) => Some(last),
+            Self::DamagedRelic(_) | Self::Nothing => None,
+        }
+    }
 }

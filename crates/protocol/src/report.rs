@@ -113,6 +113,8 @@ pub struct ReplicaReport {
     pub fresh: bool,
     /// Whether it holds every row, as of some index. If not, `recover` has nothing to start from here.
     pub whole: bool,
+    /// Whether it has left its group for good. It then applies its whole log, even entries that were never committed.
+    pub retiring: bool,
     pub term: u64,
     /// The end of its log.
     pub last: Position,

@@ -1,7 +1,9 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
-use embedps_admin::{Force, RecoveryPlan, Restart};
-use embedps_protocol::{Durability, Phase, ShardId};
+use std::sync::Arc;
+
+use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Restart, Review};
+use embedps_protocol::{ClusterMap, Durability, OrderStep, Phase, ShardId};
 use tracing::info;
 
 use crate::dice::ms;
@@ -113,7 +115,7 @@ impl World {
         true
     }
 
-    /// As `embedps recover`, whose plan must name exactly the groups that lost their majority. For each of them
+    /// As `embedps recover --empty`, whose plan must name exactly the groups that lost their majority. For each of them
     /// `status` must have named the command, or no operator would think of it.
     pub fn recover(&mut self) {
         self.start_anew(true);
@@ -128,7 +130,7 @@ impl World {
     pub fn recover_by_force(&mut self, node: usize, shard: ShardId) {
         let (map, report) = (self.map().expect("a node runs"), self.report(node).expect("it runs"));
         let surveys = [[(report.address.clone(), report)].into()];
-        let plan = RecoveryPlan::draw_with(&map, &surveys, &Force::Groups(vec![shard]));
+        let plan = RecoveryPlan::draw_with(&map, &surveys, &RecoveryOptions::forcing(shard));
         let restart = plan.restarts.iter().find(|it| it.shard == shard).expect("it is forced");
         self.give_order(node, restart);
     }
@@ -138,11 +140,51 @@ impl World {
         self.recovered.insert(shard);
     }
 
-    /// Repeats the order to its node until it is done. That must lose no acknowledged push.
+    /// Carries out one restart, beginning with its node. That must lose no acknowledged push.
     pub fn give_order(&mut self, node: usize, restart: &Restart) {
+        assert_eq!(node, self.numbers[&restart.node]);
+        self.restart_group(restart.clone(), &self.map().expect("a node runs"));
+    }
+
+    /// Takes the command's steps. The nodes that are given up stay out of the operator's sight.
+    pub fn restart_group(&mut self, mut restart: Restart, map: &Arc<ClusterMap>) {
         self.expect_recover_of(restart.shard);
-        let op = restart.op(self.dice.bits(), self.map().expect("a node runs"));
-        self.insist("recover", |_| Some(node), &op);
+        let random = self.dice.bits();
+        let tell = |world: &mut Self, restart: &Restart, step| {
+            let node = world.numbers[&restart.node];
+            world.insist("recover", |_| Some(node), &restart.step(step, random, map.clone()));
+        };
+        tell(self, &restart, OrderStep::Stop);
+        self.eventually(|world| {
+            let mut reports = world.reports();
+            reports.retain(|node, _| !restart.given_up.contains(node));
+            match Review::of([&restart], map, &reports).remove(0) {
+                Review::Begin => Ok(()),
+                Review::StopAgain(better) => {
+                    world.count("disaster: another source is chosen after the stop");
+                    restart = *better;
+                    tell(world, &restart, OrderStep::Stop);
+                    Err("recover keeps choosing again".into())
+                }
+                Review::Wait(why) => Err(why),
+                Review::Abandon(why) => panic!("recover is abandoned: {why}"),
+            }
+        });
+        tell(self, &restart, OrderStep::Begin);
+    }
+
+    /// The plan of `embedps recover --empty` after these surveys. Of the rates that it shows for a table, the operator takes the lowest.
+    fn plan_recovery(&self, map: &ClusterMap, surveys: &[Reports]) -> RecoveryPlan {
+        let held = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
+        let held: Vec<_> = held.cloned().collect();
+        let draw = |options: &RecoveryOptions| {
+            let mut plan = RecoveryPlan::draw_with(map, surveys, options);
+            plan.keep_tables(map, &held, &self.reports(), options);
+            plan
+        };
+        let disputes = draw(&RecoveryOptions::emptying()).rates;
+        let rates = disputes.into_iter().map(|it| (it.table.name, it.rates[0])).collect();
+        draw(&RecoveryOptions { rates, ..RecoveryOptions::emptying() })
     }
 
     fn start_anew(&mut self, may_lose: bool) {
@@ -155,9 +197,7 @@ impl World {
             };
             let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
             let map = world.map().ok_or("no node has a map")?;
-            let mut plan = RecoveryPlan::draw(&map, &surveys);
-            let held = world.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
-            plan.keep_tables(&map, &held.cloned().collect::<Vec<_>>(), &world.reports());
+            let plan = world.plan_recovery(&map, &surveys);
             let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
             named.sort();
             drawn = Some((plan, map));
@@ -175,12 +215,10 @@ impl World {
             let (shard, node) = (restart.shard, self.numbers[&restart.node]);
             info!(%shard, "RECOVERS on n{node}");
             self.referee.doomed.remove(&shard);
-            self.recovered.insert(shard);
             if may_lose && shard != ShardId::CATALOG {
                 self.begin_epoch(shard);
             }
-            let op = restart.op(self.dice.bits(), map.clone());
-            self.insist("recover", |_| Some(node), &op);
+            self.restart_group(restart.clone(), &map);
             self.count("disaster: group recovered");
         }
         plan.dead.into_iter().for_each(|node| self.give_up(node));

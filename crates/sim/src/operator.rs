@@ -96,7 +96,8 @@ impl World {
         maps.max_by_key(|map| map.version).cloned()
     }
 
-    pub(crate) fn reports(&self) -> BTreeMap<Address, NodeReport> {
+    /// Of every running node.
+    pub fn reports(&self) -> BTreeMap<Address, NodeReport> {
         let reports = (0..self.machines.len()).filter_map(|node| self.report(node));
         reports.map(|report| (report.address.clone(), report)).collect()
     }

@@ -11,6 +11,7 @@ from machines import PROGRAM, terminate
 from run import SERVE_S
 
 from .common import STEPS, ballast, each, harm, rounds, scenario
+from .plans import recover_until_healthy
 
 
 @scenario()
@@ -559,7 +560,8 @@ def moves(run, **options):
         harm(run, nodes, kinds, seconds=rng.choice([(0.1, 0.7), (0.5, 2), (2, 5)]))
         run.sleep(0.1, 1.5)
     each(commands, "kill")
-    run.must_serve("the faults ended")
+    if not run.must_serve("the faults ended"):
+        recover_until_healthy(run)  # the outage still counts, and no loss is excused
     for node in cluster.nodes:
         cluster.command("drain", "--undo", node.address, limit=10)
     run.finish()

@@ -145,7 +145,7 @@ def recover_interrupted(run, durability):
                 commands[-1].chosen(4)
                 run.sleep(0, 0.2)
             commands[-1].end()
-        if not settle(run, ledger, commands, "an interrupted recover", commands[0].began):
+        if not settle(run, ledger, commands, "an interrupted recover"):
             break
     run.finish()
 
@@ -178,7 +178,7 @@ def recover_doubled(run, forced):
             commands.append(Recover(run, "--force", "all"))
         if not forced:
             dead.wipe()
-        if not settle(run, ledger, commands, "two runs of recover", forced and commands[0].began):
+        if not settle(run, ledger, commands, "two runs of recover"):
             break
     run.finish()
 
@@ -188,8 +188,9 @@ def recover_doubled(run, forced):
 @scenario("recover-chosen-memory", {"faults": ["kill"], "durability": "memory"}, **RECOVERS)
 def recover_chosen(run, faults, **options):
     """The node that a forced `recover` has chosen fails before the others have its rows. They had all, and
-    are unharmed."""
+    are unharmed. If it keeps its own rows too, nothing may be lost, whatever a plan warns of."""
     ledger, cluster = begin(run, **options), run.cluster
+    is_harmless = cluster.durability == "disk" and "wipe" not in faults
     for _ in rounds(40):
         run.network.cut(cluster.nodes, cluster.nodes, "slow", both=False)
         command = Recover(run, "--force", "all")
@@ -197,7 +198,8 @@ def recover_chosen(run, faults, **options):
         chosen = cluster.first_to_log(ORDERED, run.rng.choice([0.05, 3, 3])) or chosen
         run.sleep(0, run.rng.choice([0.01, 0.5, 2]))
         harm(run, [chosen], faults, seconds=(0, 2))
-        if not settle(run, ledger, [command], f"{chosen}, which recover had chosen, failed", command.began):
+        since = None if is_harmless else command.began
+        if not settle(run, ledger, [command], f"{chosen}, which recover had chosen, failed", since):
             break
     run.finish()
 

@@ -286,6 +286,18 @@ impl Context {
                 (None, None) => format!("{node}: no answer yet"),
             }
         };
-        Outage { shard, reason: self.replicas(shard).iter().map(describe).collect::<Vec<_>>().join("; ") }
+        let is_gone = |node: &Address| {
+            let has_none = |why: &Decline| matches!(why, Decline::NotHere | Decline::Uninitialized);
+            self.nodes.failure(node).is_some()
+                || declines.iter().any(|(from, _, why)| from == node && has_none(why))
+        };
+        let nodes = self.replicas(shard);
+        let mut reasons: Vec<_> = nodes.iter().map(describe).collect();
+        if shard != ShardId::CATALOG && nodes.iter().all(is_gone) {
+            reasons.push(
+                "it stays closed while no replica is left, and `embedps status` says what to do".into(),
+            );
+        }
+        Outage { shard, reason: reasons.join("; ") }
     }
 }

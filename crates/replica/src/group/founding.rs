@@ -200,7 +200,7 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{History, Placement, Reign};
+    use embedps_protocol::{History, OrderStep, Placement, Reign};
     use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec};
 
     use super::*;
@@ -211,11 +211,13 @@ mod tests {
     fn order(map: ClusterMap, tables: Vec<Table>) -> Order {
         Order {
             shard: ShardId::CATALOG,
+            step: OrderStep::Begin,
             replica: ReplicaId(1),
             history: History::default(),
             source: Source::Nothing,
             map: map.into(),
             tables,
+            voters: Vec::new(),
             given_up: Vec::new(),
             force: false,
         }

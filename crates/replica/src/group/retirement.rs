@@ -11,7 +11,7 @@
 //! A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
 
 use embedps_protocol::peer::Headway;
-use embedps_protocol::{HistoryId, Member, Membership, ShardId};
+use embedps_protocol::{HistoryId, Member, Membership, Position, ShardId};
 use embedps_table::Cursor;
 
 use super::{Fate, Replica, Stage};
@@ -64,6 +64,15 @@ impl Replica {
             self.meta.origin = Origin::Retiring(self.meta.origin.position());
             (self.meta.halted, self.recovery) = (None, None);
             self.save_meta(cx);
+        }
+    }
+
+    /// The end of its log, or of the part that it will leave in its last checkpoint.
+    pub(super) fn last_kept(&self) -> Position {
+        if self.is_retiring() && self.shard == ShardId::CATALOG {
+            self.committed_position()
+        } else {
+            self.log().last()
         }
     }
 

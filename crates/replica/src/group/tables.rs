@@ -83,13 +83,17 @@ impl Replica {
         (!map.succeeds(&claim)).then_some(claim)
     }
 
-    /// Those on which the node's map [is behind](TableSet::is_behind), unless it is known to be the later. `recover` keeps them.
+    /// Those on which the node's map [is behind](TableSet::is_behind) or has another rate, unless it is known to be the later.
+    /// `recover` keeps them, and asks about the rates.
     pub(crate) fn stray_tables<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
         let claim = self.machine.state().tables_claim.filter(|claim| !map.succeeds(claim));
-        let lacking = || self.machine.state().tables.visible().filter(|table| map.tables.is_behind(table));
+        let differs = |table: &&Table| {
+            map.tables.is_behind(table) || map.tables.get(table.id).is_some_and(|it| it.rate != table.rate)
+        };
+        let lacking = move || self.machine.state().tables.visible().filter(differs);
         claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 

@@ -599,7 +599,8 @@ impl Node {
         let cx = &self.cx;
         let replicas = self.replicas.values().filter(|replica| replica.fate().is_none());
         let strays = cx.map.iter().flat_map(|map| replicas.clone().flat_map(|it| it.stray_tables(map)));
-        let strays: BTreeMap<_, _> = strays.map(|(claim, it)| ((it.id, it.version), (claim, it))).collect();
+        let strays: BTreeMap<_, _> =
+            strays.map(|(claim, it)| ((it.id, it.version, it.rate.lr.to_bits()), (claim, it))).collect();
         NodeReport {
             address: cx.address.clone(),
             zone: self.zone.clone(),

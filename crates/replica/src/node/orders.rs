@@ -5,8 +5,8 @@
 
 use embedps_protocol::peer::{Holding, Note};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, History, HistoryId, Membership, Order, Phase, Refusal, Relic,
-    ReplicaId, ShardId, Source,
+    Address, Answer, ClusterMap, Decline, History, HistoryId, Membership, Order, OrderStep, Phase, Refusal,
+    Relic, ReplicaId, ShardId, Source,
 };
 
 use super::Node;
@@ -69,7 +69,7 @@ impl Node {
             self.cx.cover("recover refused for its source");
             return refuse(&format!("{} {why}; run `embedps recover` again", self.cx.address));
         }
-        if !order.force && self.would_erase_unread(&order) {
+        if !order.force && order.step != OrderStep::Ask && self.would_erase_unread(&order) {
             return refuse(&format!("{} {UNREAD}", self.cx.address));
         }
         match self.call_the_roll(&order) {
@@ -86,6 +86,7 @@ impl Node {
                 self.cx.cover("recover refused by the group");
                 return refuse(&format!("{} cannot have it stopped on {nodes}. {UNHEARD}", self.cx.address));
             }
+            Verdict::GoAhead if order.step != OrderStep::Begin => return Ok(Answer::Done),
             Verdict::GoAhead => {}
         }
         if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
@@ -157,10 +158,15 @@ impl Node {
         }
         // Another order waits its turn. If each began afresh, no roll call would ever end.
         let earlier = self.roll_calls.get(&shard).filter(|call| call.is_recent(&self.cx));
-        if earlier.is_some_and(|call| !call.is_for(order.replica)) {
+        if earlier.is_some_and(|call| !call.is_for(order.replica) && !call.is_over()) {
             return Verdict::Pending;
         }
-        let earlier = self.roll_calls.remove(&shard).filter(|call| call.is_recent(&self.cx));
+        let counts = |call: &RollCall| {
+            call.is_recent(&self.cx)
+                && call.is_for(order.replica)
+                && (order.step == OrderStep::Begin || !call.is_over())
+        };
+        let earlier = self.roll_calls.remove(&shard).filter(counts);
         let mut call = earlier.unwrap_or_else(|| {
             let own = self.replicas.get(&shard).map(|replica| replica.report(&self.cx).members);
             let map = self.cx.map.clone();
@@ -169,10 +175,11 @@ impl Node {
             let voters = known.clone().max_by_key(|it| it.index).into_iter().flat_map(|it| &it.voters);
             let members = known.flat_map(|it| it.members()).map(|member| &member.node);
             let nodes = members.chain(placement.iter().flat_map(|it| &it.target));
-            RollCall::new(&mut self.cx, order, voters.map(|voter| voter.node.clone()), nodes.cloned())
+            let voters = voters.map(|voter| &voter.node).chain(&order.voters);
+            RollCall::new(&mut self.cx, order, voters.cloned(), nodes.cloned())
         });
         let verdict = call.poll(&mut self.cx);
-        if matches!(verdict, Verdict::Pending) {
+        if matches!(verdict, Verdict::Pending) || (call.is_over() && order.step == OrderStep::Stop) {
             self.roll_calls.insert(shard, call);
         }
         verdict

@@ -8,11 +8,14 @@
 //! If nobody objects, those that could still save a push retire, even a replica that its disk does not read just now. If they
 //! went on, and this node fell silent with its new history on the disk, its return would undo all that they had saved meanwhile.
 //! A forced order meets no objection, and begins with that second round.
+//!
+//! The others may have saved pushes that this node lacks, up to the moment at which they retired. So the command first asks only
+//! for the roll call, and then looks at what they hold. If it comes back promptly, the roll is not called again.
 
 use std::collections::BTreeSet;
 
 use embedps_protocol::peer::{Holding, Note};
-use embedps_protocol::{Address, HistoryId, Order, ReplicaId, ShardId, Time};
+use embedps_protocol::{Address, HistoryId, Order, OrderStep, ReplicaId, ShardId, Time};
 
 use crate::context::Context;
 
@@ -35,6 +38,10 @@ pub(super) struct RollCall {
     ending: Vec<HistoryId>,
     /// Whether this is the round in which they retire.
     is_ending: bool,
+    /// Whether it ends before that round.
+    only_asks: bool,
+    /// Whether it has ended with no objection.
+    is_over: bool,
     unheard: BTreeSet<Address>,
     /// Those that have no objection, and are called again to retire.
     active: BTreeSet<Address>,
@@ -76,7 +83,9 @@ impl RollCall {
             given_up: order.given_up.clone(),
             is_forced: order.force,
             ending: order.history.replaced.clone(),
-            is_ending: order.force,
+            is_ending: order.force && order.step != OrderStep::Ask,
+            only_asks: order.step == OrderStep::Ask,
+            is_over: false,
             active: BTreeSet::new(),
             is_answered: false,
             calls: 0,
@@ -92,6 +101,10 @@ impl RollCall {
 
     pub(super) fn is_ending(&self) -> bool {
         self.is_ending
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.is_over
     }
 
     /// Its order, if that is forced.
@@ -135,11 +148,15 @@ impl RollCall {
                 Verdict::Refuse(why.clone())
             };
         }
+        if self.is_over {
+            return Verdict::GoAhead;
+        }
         let is_due = self.last_call.is_none_or(|at| cx.now - at >= cx.limits.tick * CALL_TICKS);
         let unstopped = self.unheard.iter().filter(|node| self.is_ending || self.living.contains(*node));
         let could_go_on = unstopped.clone().count() >= cx.majority();
         if self.unheard.is_empty() || (is_due && self.silent_calls >= CALLS && !could_go_on) {
-            if self.active.is_empty() {
+            if self.active.is_empty() || self.only_asks {
+                (self.is_over, self.last_call) = (true, Some(cx.now));
                 return Verdict::GoAhead;
             }
             self.active.extend(unstopped.cloned());

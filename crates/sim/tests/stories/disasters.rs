@@ -1,6 +1,6 @@
 //! More is lost than the cluster promises to survive. It must say so, and make nothing up.
 
-use embedps_admin::RecoveryPlan;
+use embedps_admin::{RecoveryOptions, RecoveryPlan};
 use embedps_protocol::{Answer, Durability, MAX_STALENESS, ShardId};
 use embedps_sim::{Moment, Plan, World, ms};
 
@@ -140,7 +140,7 @@ fn a_majority_loses_its_memory() {
 fn order_blindly(world: &mut World, unseen: [usize; 3]) -> String {
     let seen = (0..6).filter(|node| !unseen.contains(node)).filter_map(|node| world.report(node));
     let (map, reports) = (world.map().unwrap(), seen.map(|it| (it.address.clone(), it)).collect());
-    let plan = RecoveryPlan::draw(&map, &[reports]);
+    let plan = RecoveryPlan::draw_with(&map, &[reports], &RecoveryOptions::emptying());
     let restart = plan.restarts.iter().find(|it| it.shard == SHARD).expect("the shard seems lost");
     let node = (0..6).find(|node| world.report(*node).is_some_and(|it| it.address == restart.node)).unwrap();
     let order = restart.op(77, map);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_admin::{Force, RecoveryPlan, Restart};
+use embedps_admin::{RecoveryOptions, RecoveryPlan, Restart};
 use embedps_protocol::peer::Lane;
 use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
 use embedps_sim::{Host, Plan, World, ms};
@@ -13,9 +13,10 @@ use crate::snapshots::insist;
 use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// The chosen node, and what `recover --force` has it do.
-fn forced(world: &World, shard: ShardId) -> (usize, Restart) {
+pub(crate) fn forced(world: &World, shard: ShardId) -> (usize, Restart) {
     let reports = (0..3).filter_map(|node| world.report(node)).map(|it| (it.address.clone(), it)).collect();
-    let mut plan = RecoveryPlan::draw_with(&world.map().unwrap(), &[reports], &Force::Groups(vec![shard]));
+    let mut plan =
+        RecoveryPlan::draw_with(&world.map().unwrap(), &[reports], &RecoveryOptions::forcing(shard));
     let restart = plan.restarts.remove(0);
     ((0..3).find(|node| world.report(*node).is_some_and(|it| it.address == restart.node)).unwrap(), restart)
 }
@@ -40,9 +41,7 @@ fn a_forced_order_that_nobody_repeats_changes_nothing() {
     );
 }
 
-/// Open bug: `recover --force` of a shard that still serves can lose the pushes that are acknowledged while it runs.
 #[test]
-#[should_panic(expected = "OwnPushMissing")]
 fn a_forced_order_keeps_the_pushes_that_its_node_has_missed_since_the_plan() {
     tell(
         |plan| plan.settings.shards = 1,

@@ -205,27 +205,37 @@ fn recover_keeps_a_learning_rate_that_only_the_shards_know() {
     }
 }
 
-/// Open bug: `recover` can keep the earlier of two learning rates if the catalog was rolled back between them.
-#[test]
-#[should_panic(expected = "the earlier rate is kept")]
-fn recover_keeps_the_rate_that_was_set_after_a_rollback() {
+/// The line of maps that sets `0.5` gives it the higher version. The operator is shown both rates, and takes `0.25`.
+fn set_a_rate_on_each_side_of_a_rollback(earlier: f32, later: f32) {
     tell(five_nodes, |world| {
         let table = create(world, "slowed");
         let set = |world: &mut World, lr| {
+            if lr == 0.5 {
+                create(world, "between");
+            }
             let op = Op::SetRate { id: table.id, version: table.version, rate: Rate::chosen(lr) };
             insist(world, ShardId::CATALOG, &op);
             world.run_for(ms(1000));
             assert_eq!(world.map().unwrap().tables.named("slowed").unwrap().rate, Rate::chosen(lr));
         };
         let before = |world: &mut World| {
-            create(world, "between");
-            set(world, 0.5);
+            set(world, earlier);
             table.clone()
         };
-        forget_table_and(world, before, |world| set(world, 0.25), 0);
+        forget_table_and(world, before, |world| set(world, later), 0);
         let kept = world.map().unwrap().tables.named("slowed").map(|table| table.rate);
-        assert_eq!(kept, Some(Rate::chosen(0.25)), "the earlier rate is kept");
+        assert_eq!(kept, Some(Rate::chosen(0.25)), "a rate is kept for its version");
     });
+}
+
+#[test]
+fn recover_keeps_the_rate_that_was_set_after_a_rollback() {
+    set_a_rate_on_each_side_of_a_rollback(0.5, 0.25);
+}
+
+#[test]
+fn recover_offers_the_rate_from_before_a_rollback_though_its_version_is_lower() {
+    set_a_rate_on_each_side_of_a_rollback(0.25, 0.5);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Replicas that were given up for a failed read, and come back after `recover` has replaced them.
 
-use embedps_admin::{Force, RecoveryPlan};
+use embedps_admin::{RecoveryOptions, RecoveryPlan};
 use embedps_protocol::{Op, Order, Phase};
 use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
@@ -27,7 +27,7 @@ fn lose_sight_of_the_followers(world: &mut World) -> ([usize; 3], Op) {
 fn order_in_spite_of_unreadable_replicas(world: &World) -> Op {
     let reports = [0, 1, 2].map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
     let map = world.map().unwrap();
-    let plan = RecoveryPlan::draw_with(&map, &[reports.into()], &Force::Groups(Vec::new()));
+    let plan = RecoveryPlan::draw_with(&map, &[reports.into()], &RecoveryOptions::emptying());
     plan.restarts[0].op(77, map)
 }
 

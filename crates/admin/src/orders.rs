@@ -1,0 +1,167 @@
+//! Gives the orders of an accepted plan: stops each group, [reviews](crate::review) its source, and begins its new history.
+//!
+//! The command keeps no state that matters. A replica that has stopped leaves all its pushes on its disk, so if the command dies at
+//! any point, the next run finds them there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{Answer, ClusterMap, Decline, HistoryId, OrderStep, ShardId, Source};
+use futures_util::stream::{self, StreamExt};
+use tokio::time::{Instant, sleep};
+
+use crate::ask::{SLOW, excuse};
+use crate::text::group_names;
+use crate::{Admin, Error, RETRY_PAUSE, Restart, Review};
+
+/// Each may take two seconds, while its node waits for word from the dead.
+const PARALLEL_ORDERS: usize = 128;
+/// Time for a node to be restarted. After that, another plan is better than waiting.
+const MAX_SILENCE: Duration = Duration::from_secs(20);
+
+pub(crate) const AGAIN: &str = "run `embedps recover` again";
+
+/// The orders of one wave are given together, and only if none before was refused.
+#[derive(Clone, Copy, PartialEq)]
+enum Wave {
+    /// Shards that may be serving out of sight, with tables that nobody in sight knows. A new catalog would drop those.
+    Unseen,
+    Catalog,
+    Rest,
+}
+
+impl Wave {
+    fn of(restart: &Restart, has_catalog: bool) -> Self {
+        let is_unseen = !matches!(restart.source, Source::Replica(_)) && !restart.given_up.is_empty();
+        match restart.shard {
+            ShardId::CATALOG => Self::Catalog,
+            _ if has_catalog && is_unseen && !restart.forced => Self::Unseen,
+            _ => Self::Rest,
+        }
+    }
+}
+
+/// What all the orders of one run share.
+pub(crate) struct Orders<'a> {
+    pub(crate) admin: &'a Admin,
+    pub(crate) map: &'a Arc<ClusterMap>,
+    /// The one that is to begin, for each group.
+    pub(crate) histories: &'a BTreeMap<ShardId, HistoryId>,
+    pub(crate) deadline: Instant,
+}
+
+impl Orders<'_> {
+    /// Returns the restarts as they were carried out. The `closed` shards are only asked whether they object to a new catalog.
+    pub(crate) async fn give(
+        &self,
+        restarts: Vec<Restart>,
+        closed: &[Restart],
+        mut progress: impl FnMut(&str),
+    ) -> Result<Vec<Restart>, Error> {
+        let has_catalog = self.histories.contains_key(&ShardId::CATALOG);
+        let of_wave = |restarts: &[Restart], wave| -> Vec<_> {
+            restarts.iter().filter(|it| Wave::of(it, has_catalog) == wave).cloned().collect()
+        };
+        self.tell_all(&of_wave(closed, Wave::Unseen), OrderStep::Ask).await?;
+        let mut done = Vec::new();
+        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest] {
+            done.extend(self.restart_all(of_wave(&restarts, wave), &mut progress).await?);
+        }
+        Ok(done)
+    }
+
+    /// One group's failure does not leave the others stopped.
+    async fn restart_all(
+        &self,
+        mut running: Vec<Restart>,
+        mut progress: impl FnMut(&str),
+    ) -> Result<Vec<Restart>, Error> {
+        let (mut stopped, mut done, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
+        loop {
+            let results = self.tell_each(&running, OrderStep::Stop).await;
+            for (restart, result) in running.drain(..).zip(results) {
+                stopped.extend(result.is_ok().then(|| (restart, Instant::now())));
+                outcome = outcome.and(result);
+            }
+            if stopped.is_empty() {
+                return outcome.map(|()| done);
+            }
+            let survey = self.admin.survey_from(self.map.clone()).await;
+            let reviews =
+                Review::of(stopped.iter().map(|(restart, _)| restart), &survey.map, &survey.reports);
+            let mut ready = Vec::new();
+            for ((restart, since), review) in std::mem::take(&mut stopped).into_iter().zip(reviews) {
+                let group = group_names(&[restart.shard]);
+                let fail =
+                    |why: String| Err(Error::Invalid(format!("cannot recover {group}: {why} {AGAIN}")));
+                let has_time = Instant::now() < self.deadline;
+                match review {
+                    Review::Begin => ready.push(restart),
+                    Review::StopAgain(better) if has_time => {
+                        announce_choice(&better, &restart, &mut progress);
+                        running.push(*better);
+                    }
+                    Review::StopAgain(_) => outcome = outcome.and(fail("its replicas keep changing;".into())),
+                    Review::Wait(_) if has_time && since.elapsed() < MAX_SILENCE => {
+                        stopped.push((restart, since))
+                    }
+                    Review::Wait(why) => {
+                        outcome = outcome.and(fail(format!("{why}. Wait for that node if you can, and")))
+                    }
+                    Review::Abandon(why) => outcome = outcome.and(fail(why + ";")),
+                }
+            }
+            outcome = outcome.and(self.tell_all(&ready, OrderStep::Begin).await);
+            done.extend(ready);
+            if !stopped.is_empty() {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    async fn tell_all(&self, restarts: &[Restart], step: OrderStep) -> Result<(), Error> {
+        self.tell_each(restarts, step).await.into_iter().collect()
+    }
+
+    async fn tell_each(&self, restarts: &[Restart], step: OrderStep) -> Vec<Result<(), Error>> {
+        let orders: Vec<_> = restarts.iter().map(|restart| self.tell(restart, step)).collect();
+        stream::iter(orders).buffered(PARALLEL_ORDERS).collect().await
+    }
+
+    /// Repeats the order until its node has taken that step.
+    async fn tell(&self, restart: &Restart, step: OrderStep) -> Result<(), Error> {
+        let random = self.histories.get(&restart.shard).map_or_else(embedps_net::random, |history| history.0);
+        let (op, mut heard) = (restart.step(step, random, self.map.clone()), Instant::now());
+        loop {
+            let reply = self.admin.links.ask(&restart.node, Some(self.map.cluster), op.clone(), SLOW).await;
+            match reply {
+                Ok(Ok(Answer::Done)) => return Ok(()),
+                Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
+                Ok(Err(Decline::Behind)) => heard = Instant::now(),
+                _ => {}
+            }
+            let why = format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, reply));
+            if Instant::now() >= self.deadline {
+                return Err(Error::TimedOut { what: "a group to start anew", why });
+            }
+            if heard.elapsed() >= MAX_SILENCE {
+                return Err(Error::Invalid(format!(
+                    "cannot recover {why}. Bring that node back if you can, and {AGAIN}"
+                )));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Says so if another node has taken the place of the one that was chosen `before`.
+pub(crate) fn announce_choice(now: &Restart, before: &Restart, mut progress: impl FnMut(&str)) {
+    if now.node != before.node {
+        let group = group_names(&[now.shard]);
+        progress(&format!(
+            "{group}: {} is now at least as far as {}, and takes its place",
+            now.node, before.node
+        ));
+    }
+}

@@ -1,0 +1,176 @@
+//! A [`RecoveryPlan`] in the words that the operator accepts it by.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use embedps_protocol::{ShardId, Source};
+
+use crate::text::{group_names, listed};
+use crate::{RecoveryPlan, Remains, Restart};
+
+impl RecoveryPlan {
+    /// Names the shards that stay closed, if there are any, and says what opens them.
+    pub fn closed_text(&self) -> Option<String> {
+        let ids: Vec<_> = self.closed.iter().map(|it| it.shard).collect();
+        let damaged = self.closed.iter().filter(|it| matches!(it.source, Source::DamagedRelic(_)));
+        let damaged: Vec<_> = damaged.map(|it| it.shard).collect();
+        let salvage = match &damaged[..] {
+            [] => String::new(),
+            _ => {
+                format!(". It keeps what can be read of the DAMAGED checkpoints of {}", group_names(&damaged))
+            }
+        };
+        (!ids.is_empty()).then(|| {
+            format!(
+                "no node that answers has the rows of {}. Bring such a node back if you can. Otherwise `embedps recover \
+                 --empty` puts initial values in their place{salvage}",
+                group_names(&ids)
+            )
+        })
+    }
+}
+
+impl Restart {
+    /// As "a has 103, b 3 (checkpoint)".
+    fn counts(&self) -> String {
+        let count = |it: &Remains| {
+            let kind = match it.source {
+                Source::Relic(_) => " (checkpoint)",
+                Source::DamagedRelic(_) => " (damaged checkpoint)",
+                Source::Replica(_) | Source::Nothing => "",
+            };
+            format!(
+                "{} has {}{kind}{}",
+                it.node,
+                it.pushes,
+                if it.is_apart { " (perhaps of another history)" } else { "" }
+            )
+        };
+        self.remains.iter().map(count).collect::<Vec<_>>().join(", ")
+    }
+
+    fn consequence(&self) -> String {
+        let (node, missing) = (&self.node, listed(&self.missing));
+        if let Some(intact) =
+            self.intact.as_ref().filter(|_| !self.alive && !self.alone && !self.missing.is_empty())
+        {
+            return format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES NOTHING if the disks of {} are current.\n    \
+                 MAY LOSE: if one was restored from an older copy, acknowledged writes that were saved on {missing}.",
+                listed(intact)
+            );
+        }
+        match self.source {
+            _ if self.shard == ShardId::CATALOG => format!(
+                "start anew on {node}, from the newest map that a node holds.\n    \
+                 MAY LOSE: tables created, restored or dropped since that map, with their rows."
+            ),
+            Source::Replica(_) if self.forked => format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES: acknowledged pushes that it lacks, even if they are in another history on another node."
+            ),
+            Source::Replica(_) if self.alive && self.intact.is_some() => format!(
+                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
+                 LOSES NOTHING that its replicas hold: they stop first, and one that is further by then is used instead."
+            ),
+            Source::Replica(_) if self.alive => format!(
+                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
+                 MAY LOSE: pushes that are acknowledged until its other replicas have heard of that."
+            ),
+            Source::Replica(_) if self.halted => format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES: the acknowledged pushes that were made after its disk was saved."
+            ),
+            Source::Replica(_) if self.forgetful.contains(node) && self.missing.is_empty() => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: acknowledged pushes that its disk has forgotten."
+            ),
+            Source::Replica(_) if self.alone => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: if that disk was restored from an older copy, every push since; otherwise nothing."
+            ),
+            Source::Replica(_) if self.missing.is_empty() => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: acknowledged pushes that it lacks, and that the other disks have forgotten."
+            ),
+            Source::Replica(_) => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: acknowledged pushes that it lacks, and that were saved on {missing}."
+            ),
+            Source::Relic(_) => format!(
+                "start anew from the last checkpoint on {node}.\n    \
+                 LOSES: every push since that checkpoint; those made while it was written, in part."
+            ),
+            Source::DamagedRelic(_) => format!(
+                "start anew from a DAMAGED checkpoint on {node}, as no sound one with any push is left.\n    \
+                 LOSES: every row that comes after the damage, however old, and every push since that checkpoint."
+            ),
+            Source::Nothing => format!(
+                "start anew on {node}, EMPTY: no replica and no checkpoint is left.\n    \
+                 LOSES: every row. All are back at their initial values."
+            ),
+        }
+    }
+}
+
+impl fmt::Display for RecoveryPlan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.restarts.is_empty() {
+            let verb = if self.closed.is_empty() { "needs to" } else { "can" };
+            writeln!(f, "Nothing {verb} be recovered.")?;
+        } else {
+            let forced =
+                if self.restarts.iter().any(|restart| restart.forced) { ", or are forced" } else { "" };
+            writeln!(f, "These cannot go on by themselves{forced}:")?;
+            let mut alike = BTreeMap::<String, Vec<ShardId>>::new();
+            for restart in &self.restarts {
+                alike.entry(restart.consequence()).or_default().push(restart.shard);
+            }
+            alike.iter().try_for_each(|(what, ids)| writeln!(f, "  {}: {what}", group_names(ids)))?;
+            if !self.kept_tables.is_empty() {
+                let names = self.kept_tables.join(", ");
+                writeln!(
+                    f,
+                    "The nodes' maps and checkpoints differ in their tables, so those of all are kept. Look at: {names}."
+                )?;
+            }
+            self.rates.iter().try_for_each(|rate| writeln!(f, "{rate}"))?;
+            let mut counted =
+                self.restarts.iter().filter(|it| it.shard != ShardId::CATALOG && !it.remains.is_empty());
+            if counted.clone().next().is_some() {
+                writeln!(f, "The pushes that each is known to hold, beginning with what is kept:")?;
+            }
+            counted.try_for_each(|it| writeln!(f, "  shard {} - {}", it.shard, it.counts()))?;
+            writeln!(f, "Pushes to them that are still unanswered will be reported as in doubt.")?;
+            if self.restarts.iter().any(|it| it.shard != ShardId::CATALOG && it.intact.is_none()) {
+                writeln!(
+                    f,
+                    "A push that only the lost replicas knew to be refused may be applied after all."
+                )?;
+            }
+        }
+        if let Some(closed) = self.closed_text() {
+            writeln!(f, "LEFT CLOSED: {closed}.")?;
+        }
+        if !self.unreadable.is_empty() {
+            let nodes = listed(&self.unreadable);
+            writeln!(
+                f,
+                "ERASED UNREAD: what the disk gave an error for on {nodes}. It may be sound, so try to mend that disk first."
+            )?;
+        }
+        if !self.dead.is_empty() {
+            let dead = listed(&self.dead);
+            writeln!(f, "Given up for dead: {dead}. If any of them can be brought back, do that instead.")?;
+        }
+        if !self.waiting.is_empty() {
+            let waiting = group_names(&self.waiting);
+            writeln!(
+                f,
+                "Left alone, as still loading, copying or electing: {waiting}. See `embedps status`."
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! Chooses again what a group starts from, once its other replicas have stopped.
+//!
+//! Until they stop, they may save pushes that the planned source lacks. Afterwards only that source's node can gain any. So a
+//! history begins only on a node that has had the others stop, and is then found to be the best. Nothing here gives up more
+//! than the operator has accepted.
+
+use embedps_protocol::{Address, ClusterMap, Phase, Source};
+
+use crate::group::{Group, groups};
+use crate::plan::restart;
+use crate::text::listed;
+use crate::{Remains, Reports, Restart};
+
+/// What follows from a look at a group that has been stopped.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Review {
+    /// The source is the best, so the new history may begin.
+    Begin,
+    /// Another node is better, or there are more replicas to stop. This takes the restart's place, and is reviewed in its turn.
+    StopAgain(Box<Restart>),
+    /// Why it cannot be told yet.
+    Wait(String),
+    /// Why the operator must see a new plan.
+    Abandon(String),
+}
+
+impl Review {
+    /// One for each. `reports` must have been taken after their nodes had the others [stop](embedps_protocol::OrderStep::Stop).
+    pub fn of<'a>(
+        stopped: impl IntoIterator<Item = &'a Restart>,
+        map: &ClusterMap,
+        reports: &Reports,
+    ) -> Vec<Self> {
+        let groups = groups(map, reports);
+        stopped.into_iter().map(|restart| restart.review(map, &groups[&restart.shard], reports)).collect()
+    }
+}
+
+impl Restart {
+    fn review(&self, map: &ClusterMap, group: &Group, reports: &Reports) -> Review {
+        let counted_on = self.remains.iter().map(|it| &it.node).chain(&self.voters).chain([&self.node]);
+        let mut silent = counted_on.filter(|&it| !reports.contains_key(it) && !self.given_up.contains(it));
+        if let Some(node) = silent.next() {
+            return Review::Wait(format!("{node} has fallen silent, and may hold the last pushes"));
+        }
+        let loading = group.replicas.iter().filter(|(_, replica)| replica.phase == Phase::Loading);
+        let loading: Vec<_> = loading.map(|(node, _)| node).collect();
+        if !loading.is_empty() {
+            return Review::Wait(format!("it is being loaded on {}", listed(&loading)));
+        }
+        let now = restart(map, group, reports).expect("its node has reported");
+        if !now.replaces.iter().all(|history| self.replaces.contains(history)) {
+            return Review::Abandon("another `embedps recover` has started it anew".into());
+        }
+        let own = now.remains.iter().find(|it| it.node == self.node);
+        if !self.is_still_in(own) {
+            return Review::Abandon(format!("{} no longer has what the plan starts from", self.node));
+        }
+        let reach = |it: &Remains| it.source.whole_through();
+        let better = now.remains.first().filter(|best| reach(best) != own.and_then(reach));
+        if let Some(Remains { node, .. }) = better.filter(|_| own.is_some_and(|it| it.is_apart)) {
+            return Review::Abandon(format!("{node} has more pushes, which may be of another history"));
+        }
+        let is_stopped = |node: &Address| self.voters.contains(node);
+        let given_up: Vec<_> =
+            self.given_up.iter().filter(|&it| !reports.contains_key(it)).cloned().collect();
+        if better.is_none() && given_up == self.given_up && now.voters.iter().all(is_stopped) {
+            return Review::Begin;
+        }
+        let (node, source) =
+            better.map_or((self.node.clone(), self.source), |it| (it.node.clone(), it.source));
+        let Self { remains, voters, .. } = now;
+        Review::StopAgain(Self { node, source, remains, voters, given_up, ..self.clone() }.into())
+    }
+
+    /// Whether the node's present remains are the source, or have gone on from it.
+    fn is_still_in(&self, own: Option<&Remains>) -> bool {
+        let present = own.map_or(Source::Nothing, |it| it.source);
+        match self.source {
+            Source::Replica(last) => present.whole_through() >= Some(last),
+            Source::Relic(_) | Source::DamagedRelic(_) | Source::Nothing => present == self.source,
+        }
+    }
+}

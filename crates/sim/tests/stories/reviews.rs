@@ -1,0 +1,118 @@
+//! `recover` stops a group first, and chooses afterwards. On sound disks it loses no acknowledged push, wherever it is killed.
+
+use embedps_admin::Review;
+use embedps_protocol::peer::Lane;
+use embedps_protocol::{Answer, Durability, Op, OrderStep, ShardId};
+use embedps_sim::{Host, Plan, World, ms};
+use embedps_table::{Init, Optimizer, TableSpec};
+
+use crate::orders::forced;
+use crate::snapshots::insist;
+use crate::{SHARD, cast, tell};
+
+fn one_shard(plan: &mut Plan) {
+    plan.settings.shards = 1;
+}
+
+/// The node misses what happens `meanwhile`. Then small notes get through to it again, and no entries.
+fn leave_behind(world: &mut World, node: usize, meanwhile: impl FnOnce(&mut World)) {
+    let cut = world.isolate(&[node]);
+    world.run_for(ms(2000));
+    meanwhile(world);
+    world.mend(cut);
+    (0..3).for_each(|other| world.cut_lane(other, node, Lane::Log));
+}
+
+/// Whether it was done by then.
+fn repeat(world: &mut World, node: usize, order: &Op, times: usize) -> bool {
+    (0..times).any(|_| {
+        world.run_for(ms(50));
+        world.ask(node, order.clone()) == Some(Ok(Answer::Done))
+    })
+}
+
+#[test]
+fn a_forced_recover_of_a_lagging_replica_can_be_killed_at_any_moment() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        for requests in 1..8 {
+            tell(
+                |plan| (plan.settings.shards, plan.settings.durability) = (1, durability),
+                |world| {
+                    let (node, restart) = forced(world, SHARD);
+                    leave_behind(world, node, |_| ());
+                    world.expect_recover_of(SHARD);
+                    repeat(world, node, &restart.step(OrderStep::Stop, 77, world.map().unwrap()), requests);
+                    if world.expect_refusal_if_stuck() {
+                        world.recover_without_loss();
+                    }
+                },
+            );
+        }
+    }
+}
+
+/// It has more pushes than any other, since it applies its whole log as it retires. The last of them were never committed.
+#[test]
+fn a_deposed_leader_that_has_retired_is_not_taken_for_the_best() {
+    let stage = |plan: &mut Plan| (plan.settings.shards, plan.workload.workers) = (1, 4);
+    tell(stage, |world| {
+        let [deposed, b, c] = cast(world);
+        let (one, rest) = ([Host::Worker(0)], [1, 2, 3].map(Host::Worker));
+        let others = [b, c].map(Host::Node);
+        let apart = world.cut(&[Host::Node(deposed)], &others, true, None);
+        world.cut(&rest, &others, true, None);
+        world.cut(&one, &[Host::Node(deposed)], true, None);
+        world.run_for(ms(300));
+        world.cut(&rest, &[Host::Node(deposed)], true, None);
+        let updates = |world: &World| world.replica(b, SHARD).unwrap().updates;
+        let (term, before) = (world.replica(b, SHARD).unwrap().last.term, updates(world));
+        assert!(world.run_until(ms(10_000), |world| {
+            world.replica(b, SHARD).unwrap().last.term > term && updates(world) > before + 1
+        }));
+        world.cut(&one, &others, false, None);
+        world.run_for(ms(200));
+        let (node, restart) = forced(world, SHARD);
+        world.mend(apart);
+        [b, c].into_iter().for_each(|other| world.cut_lane(other, deposed, Lane::Log));
+        world.expect_recover_of(SHARD);
+        assert!(repeat(world, node, &restart.step(OrderStep::Stop, 77, world.map().unwrap()), 100));
+        world.run_for(ms(2000));
+        let (_, again) = forced(world, SHARD);
+        let most = again.remains.iter().max_by_key(|it| it.pushes).unwrap();
+        assert_eq!(most.node, world.report(deposed).unwrap().address, "the story misses its point");
+        assert!(world.expect_refusal_if_stuck());
+        world.recover_without_loss();
+    });
+}
+
+#[test]
+fn a_forced_recover_of_the_catalog_keeps_a_table_that_its_node_has_missed_since_the_plan() {
+    tell(one_shard, |world| {
+        let (node, restart) = forced(world, ShardId::CATALOG);
+        let map = world.map().unwrap();
+        leave_behind(world, node, |world| {
+            let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+            insist(world, ShardId::CATALOG, &Op::CreateTable { name: "late".into(), spec });
+        });
+        world.restart_group(restart, &map);
+        world.mend_all();
+        world.settle();
+        assert!(world.map().unwrap().tables.named("late").is_some(), "the table is lost");
+    });
+}
+
+#[test]
+fn no_history_begins_while_a_stopped_replica_is_out_of_sight() {
+    tell(one_shard, |world| {
+        let (node, restart) = forced(world, SHARD);
+        let map = world.map().unwrap();
+        leave_behind(world, node, |_| ());
+        world.expect_recover_of(SHARD);
+        assert!(repeat(world, node, &restart.step(OrderStep::Stop, 77, map.clone()), 100));
+        (0..3).filter(|other| *other != node).for_each(|other| world.power_off(other));
+        assert!(matches!(Review::of([&restart], &map, &world.reports())[..], [Review::Wait(_)]));
+        (0..3).for_each(|other| world.start(other));
+        assert!(world.expect_refusal_if_stuck());
+        world.recover_without_loss();
+    });
+}

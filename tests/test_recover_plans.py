@@ -408,7 +408,9 @@ def test_recover_takes_no_checkpoint_of_another_cluster(start_cluster: StartClus
     assert values(cluster) == {3}, plan
 
 
-@pytest.mark.open_bug("`recover` from a deposed leader can apply a push that was refused", always=False)
+@pytest.mark.open_bug(
+    "`recover` can undo the last outcomes of a shard whose majority was destroyed", always=False
+)
 def test_recover_applies_no_push_that_a_later_leader_has_refused(start_cluster: StartCluster) -> None:
     """A leader crashes alone with a push in its log. The others are out of memory, and refuse it.
     They are destroyed, and `recover` starts from the first. A refused push is never applied."""

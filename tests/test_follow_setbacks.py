@@ -310,15 +310,18 @@ def test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source(
         count(trainer.table("t", 4)).result(PATIENCE_S)
     follower = follow(source, destination)
     follower.wait_until_level()
-    expected, (survivor, *lost) = contents(source), source.nodes
     server = destination.connect()
     with contextlib.suppress(embedps.PushError):
         fill(server.table("ballast", 256), 200_000)
+    eventually(lambda: is_full(destination), "a full destination")
+    with source.connect() as trainer:
+        count(trainer.table("t"), [1 << 40]).result(PATIENCE_S)
+    expected, (survivor, *lost) = contents(source), source.nodes
     eventually(lambda: is_full(destination) and "memory limit" in follower.log.read_text(), "a full copy")
     network.cut([survivor])
     with source.connect() as trainer:
         trainer.table("t").delete(np.arange(100)).result(PATIENCE_S)
-    eventually(lambda: len(contents(destination)) == len(expected) - 100, "the deletion to arrive")
+    eventually(lambda: len(contents(destination)) == len(expected) - 101, "the deletion to arrive")
     for node in lost:
         node.wipe()
     network.heal()
@@ -340,7 +343,7 @@ def test_rows_that_were_deleted_for_room_return_with_the_follower_of_their_sourc
     The first source has had no change since its bookmark."""
     source, standby = start_cluster(1, replicas=1), start_cluster(1, shards=2, replicas=1)
     destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
-    for cluster, ids in (source, np.arange(3000)), (standby, np.arange(100, 3000)):
+    for cluster, ids in (source, np.arange(3000)), (standby, np.arange(100, 3001)):
         with cluster.connect() as trainer:
             count(trainer.table("t", 4), ids).result(PATIENCE_S)
     first = follow(source, destination, "t")
@@ -348,9 +351,10 @@ def test_rows_that_were_deleted_for_room_return_with_the_follower_of_their_sourc
     server = destination.connect()
     with contextlib.suppress(embedps.PushError):
         fill(server.table("ballast", 256), 200_000)
-    eventually(lambda: is_full(destination) and "memory limit" in first.log.read_text(), "a full copy")
+    eventually(lambda: is_full(destination), "a full destination")
     first.kill()
     second = follow(standby, destination, "t")
+    eventually(lambda: "memory limit" in second.log.read_text(), "its new row to be refused")
     eventually(lambda: len(contents(destination)) == 2900, "the deletions for room")
     second.kill()
     server.drop_table("ballast")
@@ -388,10 +392,13 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         count(trainer.table("t", 4)).result(PATIENCE_S)
     follower = follow(source, destination)
     follower.wait_until_level()
-    expected, (survivor, *lost) = contents(source), source.nodes
     server = destination.connect()
     with contextlib.suppress(embedps.PushError):
         fill(server.table("ballast", 256), 200_000)
+    eventually(lambda: is_full(destination), "a full destination")
+    with source.connect() as trainer:
+        count(trainer.table("t"), [1 << 40]).result(PATIENCE_S)
+    expected, (survivor, *lost) = contents(source), source.nodes
     eventually(lambda: is_full(destination) and "memory limit" in follower.log.read_text(), "a full copy")
     network.cut([survivor])
     disks = [node.save_disk() for node in lost]
@@ -399,7 +406,7 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         node.start()
     with source.connect() as trainer:
         trainer.table("t").delete(np.arange(100)).result(PATIENCE_S)
-    eventually(lambda: len(contents(destination)) == len(expected) - 100, "the deletion to arrive")
+    eventually(lambda: len(contents(destination)) == len(expected) - 101, "the deletion to arrive")
     follower.kill()
     for node, disk in zip(lost, disks, strict=True):
         node.restore_disk(disk)

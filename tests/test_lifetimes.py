@@ -90,7 +90,7 @@ def test_a_node_at_its_memory_limit_accepts_deletions_and_then_pushes_again(
         for _ in range(2):
             eventually(lambda: not is_saved(), "a refusal")
             with pytest.raises(embedps.PushError, match="memory limit"):
-                table.load(gradients)
+                table.load(gradients, np.arange(500) + (1 << 40))
             table.delete(np.arange(pushed)).result()
             eventually(is_saved, "a push that is saved")
 
@@ -101,11 +101,18 @@ def test_refused_pushes_keep_their_rows_alive_while_other_rows_expire(start_clus
     with cluster.connect() as client:
         table = client.table("t", 2, lifetime=embedps.Lifetime(expire_after=5))
         ballast, blocks = client.table("ballast", 1024), itertools.count(step=500)
-        while not table.push(IDS, ONES).exception(PATIENCE_S):
-            ballast.push(next(blocks) + np.arange(500), np.ones((500, 1024), np.float32))
+
+        def push_with_new_ids(ids: np.ndarray) -> BaseException | None:
+            ids = np.r_[ids, len(IDS) + next(blocks) + np.arange(64)]
+            return table.push(ids, np.ones((len(ids), 2), np.float32)).exception(PATIENCE_S)
+
+        while not push_with_new_ids(IDS):
+            ballast.push(next(blocks) + np.arange(500), np.ones((500, 1024), np.float32)).exception(
+                PATIENCE_S
+            )
 
         def only_idle_rows_have_expired() -> bool:
-            assert "memory limit" in str(table.push(pushed, ONES[:1000]).exception(PATIENCE_S))
+            assert "memory limit" in str(push_with_new_ids(pushed))
             has_expired = not table.pull(idle).any()
             assert table.pull(pushed).all()
             return has_expired

@@ -372,7 +372,6 @@ def test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit(
     assert peak_mib(node) < 64
 
 
-@pytest.mark.open_bug("Large deletions can take a full node of 64 MiB past its memory limit", always=False)
 def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCluster) -> None:
     """Each is one part of 4.5 MB. A node that has restarted takes them from its disk and from its peers."""
     cluster = start_cluster(shards=32, serve_arguments=["--memory-limit", "64MiB"])
@@ -403,7 +402,6 @@ def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCl
             ended.set()
 
 
-@pytest.mark.open_bug("Large deletions can take a full node of 64 MiB past its memory limit", always=False)
 def test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two(
     start_cluster: StartCluster,
 ) -> None:

@@ -57,7 +57,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is at its memory limit, so its shards refuse pushes"
+          summary: "{{ $labels.instance }} is at its memory limit, so its shards refuse new rows"
 
       - alert: EmbedpsDiskTrouble
         expr: embedps_disk_trouble == 1

@@ -1,8 +1,8 @@
 # 1170: Large deletions took a full node past its limit in four ways
 
-The first fix below, with its waits, its tests and its planted bug, has been **undone** ([1171](1171-waits-that-outlasted-their-connections.md)). So [1043](1043-open-large-deletions-on-a-full-small-node.md) is open for all full nodes of 64 MiB.
+The first fix below, with its waits, its tests and its planted bug, has been **undone** ([1171](1171-waits-that-outlasted-their-connections.md)). So [1043](1043-large-deletions-on-a-full-small-node.md) is open for all full nodes of 64 MiB.
 
-**How it showed.** See [1043](1043-open-large-deletions-on-a-full-small-node.md): up to 76 MiB of 64, with parts of 4.5 MB and a node that restarts.
+**How it showed.** See [1043](1043-large-deletions-on-a-full-small-node.md): up to 76 MiB of 64, with parts of 4.5 MB and a node that restarts.
 
 **Cause.** The last was found with a build that listed each large block.
 1. After a second the gate let a message or a read pass, whatever the process held, and the next one a second later. Reads of the disk were not counted while under way.
@@ -19,7 +19,7 @@ The first fix below, with its waits, its tests and its planted bug, has been **u
 **Cost.** Near the limit a large message waits for up to 8 s in place of one, and so does what is behind it in its lane. In the test's case as many deletions get through as before, and the peak is 57 MiB.
 A large deletion is hashed once for each stripe. Under 1 GiB fewer checkpoints are written at once. Under 342 MiB, a node whose disk hangs while it loads can pass on fewer of its last entries.
 
-**What it does not cover.** A node without room for two parts, which [1043](1043-open-large-deletions-on-a-full-small-node.md) keeps open.
+**What it does not cover.** A node without room for two parts, which [1043](1043-large-deletions-on-a-full-small-node.md) keeps open.
 
 **Test.** `test_large_deletions_take_no_full_node_past_its_limit`, unchanged. In the order of the causes: `overdrafts_stay_within_the_limit_and_leave_room_for_peers_until_nothing_moves`,
 `a_large_deletion_takes_no_memory_and_does_what_small_ones_do`, and a further case in `a_start_leaves_the_longest_runs_of_uncommitted_entries_on_the_disk_if_they_are_much`. The fourth has no test of its own. Planted: `overdraft-past-the-limit`.

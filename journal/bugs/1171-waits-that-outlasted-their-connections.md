@@ -14,7 +14,7 @@ So the message was cut off before its turn, and its next try stood behind others
 **Fix.** The gate is as it was before 1170: a message waits for one second. The other three parts of 1170 stay.
 Shorter steps would not do, since the waits of all peers in the line add up. Lifting the kernel's deadline, as clients do, would change how nodes find dead connections, and could not be tested in the time left.
 
-**Cost.** [1043](1043-open-large-deletions-on-a-full-small-node.md) is open again for nodes that have room for two parts.
+**Cost.** [1043](1043-large-deletions-on-a-full-small-node.md) is open again for nodes that have room for two parts.
 
 **Test.** `without_room_peers_are_read_before_the_kernel_ends_their_connections`. The first case above passed ten times of ten, in 19 to 25 s with the start and the filling. With 1170 a second run of it took 94 s.
 

@@ -16,4 +16,4 @@ Clients and peers also stood in one line. So on a node without room an append, a
 **Attacked.** By reading only. A message takes its role's room first, then the front of its line, then the overdraft, whose holder waits only for its own socket. So there is no deadlock, and the gate changes no answer.
 One slow peer holds up the large messages of all other peers while there is no room, as the cost says.
 
-**Since shown.** A full node of 64 MiB does pass its limit. See [1043](1043-open-large-deletions-on-a-full-small-node.md).
+**Since shown.** A full node of 64 MiB does pass its limit. See [1043](1043-large-deletions-on-a-full-small-node.md).

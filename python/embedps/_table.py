@@ -204,7 +204,8 @@ class Table:
     ) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
-        It is a push in all else, except that a node at its memory limit accepts it.
+        It is a push in all else. But without a `batch`, a shard may apply a large one in several steps,
+        so that even a node at its memory limit can take it.
         """
         return self._edit(as_ids(ids), None, batch, timeout)
 

@@ -50,7 +50,7 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
     };
     note(
         &|node| node.out_of_memory,
-        "at the memory limit, so pushes are refused. Add nodes, drop a table or raise --memory-limit",
+        "at the memory limit, so pushes that need new rows are refused. Add nodes, drop a table or raise --memory-limit",
     );
     note(
         &|node| node.disk_trouble,

@@ -1,6 +1,6 @@
 //! Gets a copy out of a full destination, by deleting the rows that its source no longer has.
 //!
-//! A full node takes deletions and nothing else, not even a record. So no bookmark moves, and these deletions have no saved
+//! A full node takes no new row. So no bookmark moves, and these deletions have no saved
 //! claim. They are newer than all before them and older than all after, because every feed of a follower begins at a barrier.
 //! But the source may lose them, or the records may be another source's. So the table's [seal](crate::record) is deleted first,
 //! and whoever goes on starts over.

@@ -28,7 +28,7 @@ pub struct NodeReport {
     /// Held by the shards: their rows and indexes, sessions and tables.
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,
-    /// Whether the node's shards refuse pushes for lack of memory.
+    /// Whether the node's shards refuse new rows for lack of memory.
     pub out_of_memory: bool,
     /// The part of the log on disk that is still needed.
     pub log_bytes: u64,

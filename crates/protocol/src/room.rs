@@ -2,10 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::{ClusterMap, Membership, NodeState, ShardId};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
+/// Even a lone shard has several parts at once: in its socket, in its queue and in its log.
+const MIN_SMALL_PARTS: u64 = 4;
+const MIN_SMALL_PART_BYTES: u64 = 32 << 10;
 
 /// What rows may take of a node's `--memory-limit`. The rest is slack, for buffers and the allocator.
 pub fn row_limit_bytes(memory_limit_bytes: u64) -> u64 {
@@ -18,6 +21,22 @@ pub fn max_push_bytes(row_limit_bytes: u64) -> u64 {
     let row_bytes = row_limit_bytes.min(u64::MAX / 32);
     let share_bytes = (memory_limit_for(row_bytes) - row_bytes) / 8;
     share_bytes.max((share_bytes + MIB).clamp(5 * MIB, 17 * MIB))
+}
+
+impl ClusterMap {
+    /// The largest part of a push that these voters take. It must fit the smallest, whether that is up or not.
+    pub fn max_part_bytes(&self, members: &Membership) -> u64 {
+        let voters = members.voters.iter().filter_map(|voter| self.nodes.get(&voter.node));
+        let alive = voters.filter(|info| info.state != NodeState::Dead);
+        alive.map(|info| max_push_bytes(info.limit_bytes)).min().unwrap_or(u64::MAX)
+    }
+
+    /// The largest that they take however full they are, if it adds no row. All shards of a node may have one under way.
+    pub fn small_part_bytes(&self, members: &Membership) -> u64 {
+        let nodes = self.nodes.len().max(1) as u64;
+        let shards_each = (self.shards.len() as u64 * u64::from(self.settings.replicas)).div_ceil(nodes);
+        (self.max_part_bytes(members) / shards_each.max(MIN_SMALL_PARTS)).max(MIN_SMALL_PART_BYTES)
+    }
 }
 
 /// A `--memory-limit` that gives rows this much, in whole MiB.

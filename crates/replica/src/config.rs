@@ -85,7 +85,7 @@ pub struct Limits {
     /// How many work on the node's rows at once. A shard that has several to itself gets as many times the
     /// [`Self::apply_bytes`].
     pub threads: usize,
-    /// The memory that rows, sessions and tables may take before the node's shards refuse pushes.
+    /// The memory that rows, sessions and tables may take before the node's shards refuse new rows.
     pub row_bytes: u64,
     /// How far beyond that the pushes that are under way may take it.
     pub overdraft_bytes: u64,

@@ -5,6 +5,8 @@
 //! **weighed**: its IDs are looked up. If it needs more than the share even so, the leader says what it [`Want`]s,
 //! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
 //!
+//! A node at its limit is **full**. Its shards then weigh every push, and take those that add no row.
+//!
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
 //! as every replica does, and stays behind if there is none.
 //!
@@ -73,7 +75,7 @@ impl Memory {
         free_bytes == 0 && earlier_bytes == 0 && self.seen_cut_bytes == 0
     }
 
-    /// Whether the process is so near to refusing pushes that snapshots and restores must go.
+    /// Whether the process is so near to refusing new rows that snapshots and restores must go.
     pub(crate) fn is_process_tight(&self, limits: &Limits) -> bool {
         self.process_free_bytes.is_some_and(|bytes| bytes <= limits.overdraft_bytes / 2)
     }

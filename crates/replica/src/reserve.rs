@@ -32,6 +32,11 @@ impl Reserve {
         Self { account: Arc::default(), promises: Arc::default(), bound_bytes }
     }
 
+    /// Calls no loan in.
+    pub(crate) fn limit(&mut self, bound_bytes: usize) {
+        self.bound_bytes = bound_bytes;
+    }
+
     /// While this grows, those who wait for a loan are in a line that moves.
     pub(crate) fn repayments(&self) -> u64 {
         self.account.repayments.load(Relaxed) + self.promises.repayments.load(Relaxed)

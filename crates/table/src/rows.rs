@@ -55,6 +55,8 @@ pub struct Growth {
     pub bytes: u64,
     /// Whether it would take rows that no piece can part past [`crate::FULL_CROWD`].
     pub overcrowds: bool,
+    /// Whether any of its IDs has no row. Those that await admission add no bytes.
+    pub lacks_rows: bool,
 }
 
 /// Some rows of one table, and where the rest of the shard starts.
@@ -187,6 +189,7 @@ impl Rows {
         let mut growth = Growth::default();
         for (id, (updated, assigned)) in absent {
             let whole = self.tables[&id].whole();
+            growth.lacks_rows |= !(updated.is_empty() && assigned.is_empty());
             growth.overcrowds |= whole.would_overcrowd(updated.iter().chain(&assigned).copied(), node_bytes);
             growth.bytes += whole.new_rows(updated, assigned) as u64 * whole.spec().row_memory_bytes();
         }

@@ -23,6 +23,8 @@ pub(super) struct Pushes {
     shards: BTreeMap<u64, ShardId>,
     /// How many parts each push has, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
+    /// Of each part that goes in [pieces](PushPlan::pieces), how many are unanswered, and the outcome of the others.
+    pieces: BTreeMap<(CallId, ShardId), (usize, Option<Outcome>)>,
 }
 
 impl Pushes {
@@ -48,6 +50,10 @@ impl Pushes {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
+            } else if let Some(pieces) =
+                cx.map.current.as_ref().and_then(|map| plan.pieces(map, *shard, batch))
+            {
+                admitted.extend(pieces.into_iter().map(|piece| (*shard, piece)));
             } else {
                 admitted.push((*shard, batch.clone()));
             }
@@ -62,7 +68,9 @@ impl Pushes {
         let entries = Self::entry_nodes(cx, &admitted);
         let batch = writer.as_ref().and_then(|writer| writer.batch.clone());
         self.writer.iter_mut().zip(&batch).for_each(|(writer, batch)| writer.pushed(batch));
-        self.calls.insert(call, (admitted.len(), PushReport { batch, ..PushReport::default() }));
+        let shards = || admitted.chunk_by(|(one, _), (next, _)| one == next);
+        self.calls.insert(call, (shards().count(), PushReport { batch, ..PushReport::default() }));
+        self.pieces.extend(shards().filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
@@ -146,15 +154,35 @@ impl Pushes {
         }
     }
 
+    /// The outcome of the whole part, once all its pieces have theirs. If only some were saved, it is in doubt.
+    fn join_pieces(&mut self, part: (CallId, ShardId), outcome: Outcome) -> Option<Outcome> {
+        let Some((unanswered, earlier)) = self.pieces.remove(&part) else { return Some(outcome) };
+        let outcome = match (earlier, outcome) {
+            (Some(Outcome::Saved { index }), Outcome::Saved { index: next }) => {
+                Outcome::Saved { index: index.max(next) }
+            }
+            (None, outcome) | (Some(outcome @ Outcome::Refused(_)), Outcome::Refused(_)) => outcome,
+            _ => Outcome::InDoubt,
+        };
+        if unanswered == 1 {
+            return Some(outcome);
+        }
+        self.pieces.insert(part, (unanswered - 1, Some(outcome)));
+        None
+    }
+
     fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
         for (Part { serial, call, .. }, outcome) in ended {
             self.shards.remove(&serial);
             if let Outcome::Saved { index } = outcome {
                 cx.entries.saved(shard, index);
-                cx.outputs.push(Output::Saved { call, shard });
             }
             if outcome == Outcome::Refused(Refusal::Fenced) {
                 self.writer.iter_mut().for_each(|writer| writer.is_fenced = true);
+            }
+            let Some(outcome) = self.join_pieces((call, shard), outcome) else { continue };
+            if matches!(outcome, Outcome::Saved { .. }) {
+                cx.outputs.push(Output::Saved { call, shard });
             }
             let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");
             if outcome == Outcome::InDoubt && cx.halted_as_of(shard).is_some() {

@@ -29,7 +29,9 @@ pub(crate) struct Env {
     pub(crate) stopping: bool,
     /// The stop has got as far as writing the replicas that are in memory to the disk.
     pub(crate) saving: bool,
-    /// How many replicas share [`Limits::queue_bytes`].
+    /// [`Limits::queue_bytes`], or less while the process is full.
+    pub(crate) queue_bytes: usize,
+    /// How many replicas share that.
     pub(crate) replicas: usize,
 }
 
@@ -40,6 +42,7 @@ impl Env {
             now,
             ticks: 0,
             address,
+            queue_bytes: limits.queue_bytes,
             limits,
             map: None,
             claim_keys,
@@ -81,7 +84,7 @@ impl Env {
     /// The bound of one of a replica's queues. Each gets an equal share of the node's bound, rather than
     /// taking from a common pool, so that an overloaded shard cannot starve its neighbours.
     pub(crate) fn queue_bound(&self, at_most_bytes: usize) -> usize {
-        at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
+        at_most_bytes.min(self.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
     }
 
     /// The entries that a follower keeps waiting for its disk and its rows. It drops appends beyond that.

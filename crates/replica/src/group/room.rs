@@ -1,8 +1,9 @@
 //! A replica's part in [counting memory before it is taken](crate::memory): as a leader before it logs a push, and in any
 //! role before it hands an entry or a piece to its rows.
 
+use bytes::Bytes;
 use embedps_protocol::peer::{Body, Want};
-use embedps_protocol::{ClusterMap, Entry, NodeState, Position, Refusal, ReplicaId, Time, max_push_bytes};
+use embedps_protocol::{ClusterMap, Entry, Position, Refusal, ReplicaId, Time};
 use embedps_table::{FULL_CROWD, Growth, batch, most_crowding};
 
 use super::{Replica, Stage};
@@ -21,13 +22,23 @@ pub(super) struct Next {
     pub(super) loan: Loan,
     pub(super) since: Time,
     weight: Weight,
+    /// Whether it was weighed while earlier entries were still to be applied.
+    is_weighed_early: bool,
     /// The most that it adds to any crowd of rows, once that has been worked out.
     pub(super) crowding: Option<u64>,
 }
 
 impl Next {
     pub(super) fn new(asker: Asker, proposal: Proposal, loan: Loan, since: Time) -> Self {
-        Self { asker, proposal, loan, since, weight: Weight::Unknown, crowding: None }
+        Self {
+            asker,
+            proposal,
+            loan,
+            since,
+            weight: Weight::Unknown,
+            is_weighed_early: false,
+            crowding: None,
+        }
     }
 
     /// Whether it has waited for a minority for as long as it should.
@@ -39,7 +50,7 @@ impl Next {
 /// What the voters say to a push.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fit {
-    /// It adds at most so much.
+    /// It adds at most so much. A deletion is charged its own size, so only a push that leaves the same rows has no charge.
     Fits(u64),
     TooMuch,
     /// Its rows could not be parted into pieces.
@@ -53,14 +64,27 @@ impl Replica {
     pub(super) fn find_room(&mut self, cx: &mut Context, next: &mut Next) -> Option<Fit> {
         let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let most_bytes = batch::most_growth_bytes(batch, self.tables_at_end());
-        let bytes = if let Weight::Known(growth) = next.weight { growth.bytes } else { most_bytes };
-        if bytes == 0 {
-            return Some(Fit::Fits(0));
+        if most_bytes > 0 && cx.memory.unfit_restore.is_some_and(|key| self.is_of_restore(batch, key)) {
+            return Some(Fit::TooMuch);
         }
-        if self.has_full_voter(cx)
-            || cx.memory.unfit_restore.is_some_and(|key| self.is_of_restore(batch, key))
+        let is_full = self.has_full_voter(cx);
+        if !is_full && std::mem::take(&mut next.is_weighed_early) {
+            next.weight = Weight::Unknown;
+        }
+        if is_full
+            && most_bytes > 0
+            && self.adds_rows(cx, batch, &mut next.weight, &mut next.is_weighed_early)?
         {
             return Some(Fit::TooMuch);
+        }
+        // A full node has little left for buffers, so there a large push needs room for itself.
+        let is_large = |map: &ClusterMap| batch.len() as u64 > map.small_part_bytes(self.machine.members());
+        let own_bytes =
+            if is_full && cx.map.as_deref().is_some_and(is_large) { batch.len() as u64 } else { 0 };
+        let bytes =
+            own_bytes + if let Weight::Known(growth) = next.weight { growth.bytes } else { most_bytes };
+        if bytes == 0 {
+            return Some(Fit::Fits(if most_bytes == 0 { batch.len() as u64 } else { 0 }));
         }
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
         let crowding = *next
@@ -69,8 +93,8 @@ impl Replica {
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(crowding) => None,
-            Weight::Known(_) if self.has_outgrown_disks(cx) => Some(Fit::OutOfDisk),
-            _ if self.has_outgrown_disks(cx) => None,
+            Weight::Known(growth) if growth.bytes > 0 && self.has_outgrown_disks(cx) => Some(Fit::OutOfDisk),
+            Weight::Unknown | Weight::Asked(_) if self.has_outgrown_disks(cx) => None,
             _ => self.ask_voters(cx, next, bytes),
         };
         if fit.is_some() && next.is_overdue(cx) {
@@ -86,6 +110,34 @@ impl Replica {
             self.machine.members().others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
         }
         fit
+    }
+
+    /// `None` until the batch has been weighed.
+    ///
+    /// If each push waited for all earlier ones to be applied, a full shard would take one for each round trip. So it waits only
+    /// for those that add or delete rows, which are the ones with a charge. But any push may bring an ID nearer to admission.
+    fn adds_rows(
+        &self,
+        cx: &mut Context,
+        batch: &Bytes,
+        weight: &mut Weight,
+        is_early: &mut bool,
+    ) -> Option<bool> {
+        let is_next = self.machine.applied() == self.log().last().index;
+        match *weight {
+            Weight::Known(growth) if !*is_early || growth.bytes > 0 || !growth.lacks_rows => {
+                return Some(growth.bytes > 0);
+            }
+            Weight::Known(_) if is_next => *weight = Weight::Unknown,
+            _ => {}
+        }
+        let has_its_rows = self.leader.as_ref()?.charges.after(self.machine.applied()) == 0
+            && self.tables_at_end().version == self.machine.state().tables.version;
+        if *weight == Weight::Unknown && (is_next || has_its_rows) {
+            *is_early = !is_next;
+            weight.ask(&cx.env, &mut cx.out, self.shard, batch);
+        }
+        None
     }
 
     /// What earlier leaders have logged is known only once it has been measured.
@@ -143,7 +195,7 @@ impl Replica {
         .then_some(Fit::Fits(bytes))
     }
 
-    pub(super) fn has_full_voter(&self, cx: &Context) -> bool {
+    fn has_full_voter(&self, cx: &Context) -> bool {
         let mut voters = self.machine.members().voters.iter().filter_map(|voter| self.peers.get(voter.id));
         cx.memory.out_of_memory
             || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
@@ -206,14 +258,9 @@ impl Replica {
         bytes <= cx.backlog_bytes() || cx.buffers.large_appends.take(&cx.env.limits, bytes)
     }
 
-    /// A part must fit the buffers of the smallest voter, whether that is up or not.
     pub(super) fn check_size(&self, map: &ClusterMap, batch: &[u8]) -> Result<(), Refusal> {
-        let voters = self.machine.members().voters.iter().filter_map(|voter| map.nodes.get(&voter.node));
-        let alive = voters.filter(|info| info.state != NodeState::Dead);
-        match alive.map(|info| max_push_bytes(info.limit_bytes)).min() {
-            Some(max_bytes) if batch.len() as u64 > max_bytes => Err(Refusal::TooLarge { max_bytes }),
-            _ => Ok(()),
-        }
+        let max_bytes = map.max_part_bytes(self.machine.members());
+        if batch.len() as u64 > max_bytes { Err(Refusal::TooLarge { max_bytes }) } else { Ok(()) }
     }
 
     /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a

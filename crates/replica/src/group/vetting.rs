@@ -88,8 +88,8 @@ impl Replica {
         self.leader_mut().inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
         let verdict = verdict.and_then(|()| self.check_size(&map, &batch)).and_then(|()| match &writer {
-            Some(writer) => self.check_write(cx, writer, &batch, fit),
-            None => self.check_memory(cx, &batch, fit),
+            Some(writer) => self.check_write(writer, &batch, fit),
+            None => check_memory(fit),
         });
         match verdict {
             Ok(()) => Ok((writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer)), batch)),
@@ -114,32 +114,18 @@ impl Replica {
     }
 
     /// A batch that the shard has already needs no memory, and must be reported as saved.
-    fn check_write(&self, cx: &Context, writer: &WriterTag, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
+    fn check_write(&self, writer: &WriterTag, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
         writer
             .batch
             .iter()
             .try_for_each(|numbered| screening::check_number(numbered, self.tables_at_end()))?;
-        self.check_memory(cx, batch, fit).or_else(|full| match self.machine.state().writers.judge(writer) {
+        check_memory(fit).or_else(|full| match self.machine.state().writers.judge(writer) {
             Ok(held) if batch::sections(batch).flatten().all(|section| held.contains(&section.table)) => {
                 Ok(())
             }
             Err(Refusal::Fenced) => Err(Refusal::Fenced),
             _ => Err(full),
         })
-    }
-
-    /// Deletions are the way out of a lack of memory, so they are let through.
-    fn check_memory(&self, cx: &Context, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
-        if fit == Fit::Crowded {
-            return Err(Refusal::Invalid(CROWDED.into()));
-        }
-        if fit == Fit::OutOfDisk {
-            return Err(Refusal::OutOfDisk);
-        }
-        let is_full = fit == Fit::TooMuch || self.has_full_voter(cx);
-        let may_grow =
-            || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
-        if is_full && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
     }
 
     /// At each tick. See [`crate::push::Aging`].
@@ -179,5 +165,14 @@ impl Replica {
             )
         };
         self.machine.rows().counts().iter().filter_map(share).reduce(|sum, rows| sum + rows)
+    }
+}
+
+fn check_memory(fit: Fit) -> Result<(), Refusal> {
+    match fit {
+        Fit::Fits(_) => Ok(()),
+        Fit::TooMuch => Err(Refusal::OutOfMemory),
+        Fit::OutOfDisk => Err(Refusal::OutOfDisk),
+        Fit::Crowded => Err(Refusal::Invalid(CROWDED.into())),
     }
 }

@@ -28,7 +28,7 @@ fn without_memory_an_entry_waits_until_it_is_known_to_add_no_row() {
     let [Output::Rows(_, RowJob::Weigh { ticket, .. })] = scene.out.outputs[..] else {
         panic!("it is not weighed once")
     };
-    scene.machine.handle_rows(ticket, RowResult::Weighed(Growth { bytes: 0, overcrowds: false }));
+    scene.machine.handle_rows(ticket, RowResult::Weighed(Growth::default()));
     assert!(scene.apply_next().is_some());
 }
 

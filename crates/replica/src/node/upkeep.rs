@@ -18,6 +18,9 @@ use crate::transfer::deadlines::{Debt, pace};
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
 
+/// While the process is full, its queues get this part of their usual room.
+const FULL_QUEUE_DIVISOR: usize = 4;
+
 /// Snapshots may take this part of what the rows do.
 const ROW_BYTES_PER_CUT_BYTE: u64 = 6;
 /// Or this, if it is more. Training touches all of a small table at once.
@@ -58,11 +61,15 @@ impl Node {
             self.cx.memory.cut_room.limit(0);
         }
         self.cx.memory.process_is_full = is_full;
+        // Pushes to existing rows go on, and whole queues of them would not fit into what is left.
+        let divisor = if is_full { FULL_QUEUE_DIVISOR } else { 1 };
+        self.cx.env.queue_bytes = self.cx.limits.queue_bytes / divisor;
+        self.cx.buffers.push_reserve.limit(self.cx.env.limits.reserve_bytes / divisor);
         // Many pushes can come before the next tick.
         if is_full && !std::mem::replace(&mut self.cx.memory.out_of_memory, true) {
             tracing::error!(
                 memory_bytes = self.memory_bytes(),
-                "at the memory limit with buffers and all else, and refusing pushes; raise --memory-limit"
+                "at the memory limit with buffers and all else, and refusing new rows; raise --memory-limit"
             );
         }
     }
@@ -232,7 +239,7 @@ impl Node {
             if out_of_memory {
                 tracing::error!(
                     memory_bytes,
-                    "at the memory limit, and refusing pushes; add nodes or drop a table"
+                    "at the memory limit, and refusing new rows; add nodes or drop a table"
                 );
             } else {
                 tracing::info!(memory_bytes, "below the memory limit again");

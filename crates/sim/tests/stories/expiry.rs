@@ -21,6 +21,8 @@ struct Pusher {
     sequence: u64,
     saved: u32,
     claims: Claims,
+    /// Whether each push also has an ID that has never been pushed.
+    adds_rows: bool,
 }
 
 impl Pusher {
@@ -35,8 +37,15 @@ impl Pusher {
         let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 1 });
         let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
         let id = (0..).find(|id| world.map().unwrap().shard_of(*id) == SHARD).unwrap();
-        let mut pusher =
-            Self { table: table.id, id, session, sequence: 0, saved: 0, claims: Claims::default() };
+        let mut pusher = Self {
+            table: table.id,
+            id,
+            session,
+            sequence: 0,
+            saved: 0,
+            claims: Claims::default(),
+            adds_rows: false,
+        };
         pusher.push_for(world, Duration::from_secs(2));
         assert!(pusher.saved > 0);
         pusher
@@ -62,7 +71,14 @@ impl Pusher {
     fn push_for(&mut self, world: &mut World, span: Duration) {
         let end = world.now() + span;
         while world.now() < end {
-            match world.leader(SHARD).and_then(|leader| world.ask(leader, self.push(self.sequence))) {
+            let mut push = self.push(self.sequence);
+            if let (true, Op::Push { batch, .. }) = (self.adds_rows, &mut push) {
+                let map = world.map().unwrap();
+                let id = (self.sequence << 32..).find(|id| map.shard_of(*id) == SHARD).unwrap();
+                let new = Self { id, claims: Claims::default(), ..*self };
+                *batch = [self.batch(&[-1.0]), new.batch(&[-1.0])].concat().into();
+            }
+            match world.leader(SHARD).and_then(|leader| world.ask(leader, push)) {
                 Some(Ok(Answer::Saved { claim, .. })) => {
                     (self.sequence, self.saved, self.claims) =
                         (self.sequence + 1, self.saved + 1, [claim].into());
@@ -95,6 +111,7 @@ fn a_row_outlives_the_refusal_of_its_pushes() {
         |_| (),
         |world| {
             let (mut pusher, [_, full, _]) = (Pusher::new(world), cast(world));
+            pusher.adds_rows = true;
             for row_bytes in [1, u64::MAX] {
                 let saved = pusher.saved;
                 world.crash(full);

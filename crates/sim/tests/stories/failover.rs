@@ -213,10 +213,15 @@ fn a_node_at_its_memory_limit_has_pushes_refused_until_it_is_raised() {
                 world.run_for(ms(2000));
             };
             restart_with(world, 1);
-            let since = world.now();
+            let rows = |world: &embedps_sim::World| world.replica(follower, SHARD).unwrap().rows.clone();
+            let (since, before) = (world.now(), rows(world));
             world.run_for(ms(1000));
             let service = world.service(SHARD, since);
-            assert!(service.pushes_failed > 0 && service.pushes_saved == 0, "{service:?}");
+            assert!(service.pushes_failed > 0 && service.pushes_saved > 0, "{service:?}");
+            let had = |(table, rows): &(_, u64)| {
+                *rows == 0 || before.iter().any(|it| it.0 == *table && it.1 >= *rows)
+            };
+            assert!(rows(world).iter().all(had), "rows are added: {before:?}, then {:?}", rows(world));
             assert!(service.pulls_served > 0 && service.pulls_failed == 0, "{service:?}");
             restart_with(world, u64::MAX);
             assert_no_errors(world, |_| ());

@@ -1,4 +1,4 @@
-# 1043: Open: large deletions take a full node of 64 MiB past its limit
+# 1043: Large deletions take a full node of 64 MiB past its limit
 
 **How it showed.** In a search for the case that [967](967-slow-messages-added-up.md) does not cover. Three nodes were filled until they refused pushes. Six workers then kept deleting the largest parts that the nodes take, each in a shard of its own, and one node was restarted.
 
@@ -22,3 +22,5 @@ With 128 shards a full node rests at 55 or 56 MiB. Each leader then holds a part
 Not tried: refusing pushes 5 MiB sooner, which would leave nodes with some hundred replicas no rows at all. Nor does the client cut deletions up: a part is applied at once, and a writer's batch number counts once in a shard.
 
 **Test.** `test_large_deletions_take_no_full_node_past_its_limit` and `test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two` are expected to fail. That depends on timing, so they may also pass.
+
+**Later.** This is fixed by [1441](../1441-what-a-full-node-takes.md), and both tests are ordinary ones.

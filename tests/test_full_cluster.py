@@ -1,0 +1,108 @@
+"""A full cluster refuses new rows, but it trains, deletes, and makes backups that fit back in."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster
+from test_backups import count
+from test_memory_limit import close_quietly
+from test_table_room import peak_mib
+
+IDS = np.arange(3000)
+UNSEEN = 1 << 40
+
+
+def fill(cluster: Cluster, dim: int = 64, step: int = 8000) -> None:
+    """Trains the table "stream" on the IDs from 0 on, until a node is full and every shard has refused."""
+    client, ids = cluster.connect(), np.arange(step)
+    table = client.table("stream", dim)
+    while True:
+        error = count(table, ids).exception(PATIENCE_S)
+        with suppress(embedps.PushError):
+            client.flush(PATIENCE_S)
+        if error and not error.saved:
+            return close_quietly(client)
+        ids += step
+
+
+def rows(cluster: Cluster) -> int:
+    cluster.verify()
+    return sum(shard["rows"] for shard in cluster.status()["shards"])
+
+
+def assert_refused(client: embedps.Client, ack: embedps.Handle[None]) -> None:
+    assert "memory limit" in str(ack.exception(PATIENCE_S))
+    with suppress(embedps.PushError):
+        client.flush(PATIENCE_S)
+
+
+def test_a_full_cluster_takes_every_push_that_needs_no_new_row(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(serve_arguments=["--memory-limit", "256MiB"])
+    with cluster.connect() as client:
+        small = client.table("small", 4)
+        rare = client.table("rare", 4, lifetime=embedps.Lifetime(admit_after=3, candidates=2**14))
+        count(small).result(PATIENCE_S)
+        fill(cluster)
+        stream, before = client.table("stream"), rows(cluster)
+
+        for _ in range(100):
+            count(small)
+            count(stream)
+        # These parts are so large that they need room for themselves.
+        count(stream, np.arange(80_000)).result(PATIENCE_S)
+        small.assign(IDS[:10], np.full((10, 4), 101, np.float32))
+        client.flush(PATIENCE_S)
+        assert (small.pull(IDS) == 101).all() and (stream.pull(IDS) == 102).all()
+
+        assert_refused(client, count(small, np.concatenate([IDS, IDS + UNSEEN])))
+        # All three are under way together, and only the last would make rows.
+        *counted, admitted = [count(rare) for _ in range(3)]
+        assert not any(ack.exception(PATIENCE_S) for ack in counted)
+        assert_refused(client, admitted)
+        assert rows(cluster) == before and (small.pull(IDS) == 101).all()
+    assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+@pytest.mark.parametrize("shards", [8, 128, 400])
+def test_the_least_node_finishes_large_deletions_and_trains_on_while_it_is_full(
+    start_cluster: StartCluster, shards: int
+) -> None:
+    """Each deletion is more than the node takes at once.
+    With 400 shards, the process is full before the rows are."""
+    cluster = start_cluster(shards=shards, serve_arguments=["--memory-limit", "64MiB"])
+    fill(cluster, dim=256, step=300)
+
+    def work(shard: int) -> None:
+        with cluster.connect() as client:
+            table, unseen = client.table("stream"), np.arange(100_000) + UNSEEN
+            own = IDS[table.shard_of(IDS) == shard]
+            ids = np.resize(unseen[table.shard_of(unseen) == shard], 700_000)
+            ids[[0, -1]] = own[[0, -1]]
+            deletion = table.delete(ids, PATIENCE_S)
+            kept = IDS[table.shard_of(IDS) >= 6][:1000]
+            for _ in range(20):
+                count(table, kept)
+            deletion.result(2 * PATIENCE_S)
+            assert not table.pull(own[[0, -1]], PATIENCE_S).any() and table.pull(own[1:-1], PATIENCE_S).all()
+            client.flush(PATIENCE_S)
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(work, range(6)))
+    cluster.verify()
+    assert max(map(peak_mib, cluster.nodes)) < 64
+
+
+def test_a_large_deletion_with_a_number_counts_once(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    ids = np.arange(300_000)
+    for _ in range(2):
+        with embedps.connect(cluster.address, PATIENCE_S, writer="w") as worker:
+            table = worker.table("t", 1)
+            count(table, ids, batch=0)
+            table.delete(ids, PATIENCE_S, batch=1)
+            count(table, ids, batch=2).result(PATIENCE_S)
+            assert (table.pull(ids, PATIENCE_S) == 1).all()

@@ -117,8 +117,10 @@ def run(args: argparse.Namespace, client: embedps.Client) -> None:
     batches = [new_batch(args, random) for _ in range(WARM_UP_STEPS + args.steps)]
     optimizer = embedps.RowwiseAdagrad(lr=0.05)
     tables = {key: client.table(key, args.dim, optimizer=optimizer, wire=args.wire) for key in batches[0]}
-    bags = embedps.torch.EmbeddingBagCollection(tables).to(args.device)
-    dense = embedps.torch.attach(torch.optim.SGD(bags.parameters(), 1.0)) if args.attach else None
+    bags = embedps.torch.EmbeddingBagCollection(tables, push_on_backward=args.push_on_backward).to(
+        args.device
+    )
+    dense = None if args.push_on_backward else torch.optim.SGD(bags.parameters(), 1.0)
     compute = dense_layers(args.device, args.compute_ms / 1000)
     depth = {"depth": args.depth} if args.depth > 1 else {}
     pooling, parts, ends = Pooling(), [], [time.perf_counter()]
@@ -162,7 +164,7 @@ def main() -> None:
     parser.add_argument("--compute-ms", type=float, default=50)
     parser.add_argument("--steps", type=int, default=50)
     parser.add_argument("--depth", type=int, default=1)
-    parser.add_argument("--attach", action="store_true", help="push from an optimizer's step")
+    parser.add_argument("--push-on-backward", action="store_true", help="use no optimizer")
     parser.add_argument("--move-ids", action="store_true", help="move the IDs to the device first")
     args = parser.parse_args()
     with cluster(args.durability) as address, embedps.connect(address) as client:

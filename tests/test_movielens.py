@@ -19,11 +19,11 @@ from data import MovieLens
 
 def test_one_worker_that_flushes_gets_the_weights_of_plain_pytorch(client: embedps.Client) -> None:
     torch.set_num_threads(1)
-    data, remote = MovieLens(), click.embedps_embeddings(client, seed=0, workers=1)
+    data, remote = MovieLens(), click.embedps_embeddings(client, seed=0)
     local = click.PlainEmbeddings(click.pull_rows(remote, data.sizes))
     ours, plain = click.ClickModel(remote, seed=0), click.ClickModel(local, seed=0)
     for model, finish_step in ((ours, client.flush), (plain, local.step)):
-        optimizer = torch.optim.Adam(model.deep.parameters(), click.DENSE_LR)
+        optimizer = torch.optim.Adam((ours if model is ours else plain.deep).parameters(), click.DENSE_LR)
         for batch in data.batches(seed=0, epochs=1, size=click.BATCH_SIZE):
             optimizer.zero_grad()
             click.loss(model, batch).backward()

@@ -34,12 +34,13 @@ def rows_of(table: embedps.Table) -> Tensor:
     return torch.from_numpy(table.pull(range(ROWS)))
 
 
-def step_both(ours: Tensor, theirs: Tensor, plain: nn.Module) -> None:
+def step_both(ours: Tensor, theirs: Tensor, *modules: nn.Module) -> None:
     torch.testing.assert_close(ours, theirs)
+    optimizer = torch.optim.SGD(nn.ModuleList(modules).parameters(), LR)
     upstream = torch.randn_like(theirs)
     ours.backward(upstream)
     theirs.backward(upstream)
-    torch.optim.SGD(plain.parameters(), LR).step()
+    optimizer.step()
 
 
 def test_the_modules_load_on_first_use() -> None:
@@ -64,7 +65,8 @@ def test_embedding(
     if padding is not None:
         plain.weight.data[padding] = 0
     ids = torch.tensor(IDS, device=device)[: torch.Size(shape).numel()].view(shape)
-    step_both(embedps.torch.Embedding(table, padding_idx=padding)(ids), plain(ids), plain)
+    module = embedps.torch.Embedding(table, padding_idx=padding)
+    step_both(module(ids), plain(ids), module, plain)
     client.flush()
     expected = plain.weight.detach().cpu()
     if padding is not None:
@@ -91,8 +93,9 @@ def test_embedding_bag(client: embedps.Client, name: str, device: str, mode: str
         bags = arrange(torch.tensor(IDS, device=device))
         weights = torch.rand(bags[0].shape, device=device)
         both = [weights.clone().requires_grad_() if mode == "weighted" else None for _ in range(2)]
-        ours = embedps.torch.EmbeddingBag(table, **options)(*bags, per_sample_weights=both[0])
-        step_both(ours, plain(*bags, per_sample_weights=both[1]), plain)
+        module = embedps.torch.EmbeddingBag(table, **options)
+        ours = module(*bags, per_sample_weights=both[0])
+        step_both(ours, plain(*bags, per_sample_weights=both[1]), module, plain)
         client.flush()
         torch.testing.assert_close(rows_of(table), plain.weight.detach().cpu())
         torch.testing.assert_close(*(weights if each is None else each.grad for each in both))
@@ -110,44 +113,6 @@ def test_ids_are_any_64_bits(client: embedps.Client, name: str, device: str) -> 
         embedps.torch.Embedding(table)(torch.ones(2))
 
 
-@pytest.mark.parametrize("weighted", [False, True])
-def test_the_collection_matches_torchrec(
-    client: embedps.Client, name: str, device: str, weighted: bool
-) -> None:
-    torchrec = pytest.importorskip("torchrec")
-    users, videos = new_table(client, f"{name}-users", 4), new_table(client, f"{name}-videos")
-    mode = "sum" if weighted else "mean"
-    layout = {"users": (users, "sum", ["user"]), "videos": (videos, mode, ["shown", "watched"])}
-    configs = [
-        torchrec.EmbeddingBagConfig(
-            ROWS, table.dim, key, feature_names=features, pooling=torchrec.PoolingType[pooling.upper()]
-        )
-        for key, (table, pooling, features) in layout.items()
-    ]
-    plain = torchrec.EmbeddingBagCollection(configs, is_weighted=weighted, device=torch.device(device))
-    for key, (table, _, _) in layout.items():
-        plain.embedding_bags[key].weight.data.copy_(rows_of(table))
-    features = torchrec.KeyedJaggedTensor(
-        keys=["watched", "unused", "user", "shown"],
-        values=torch.tensor([*IDS, 3, 9], dtype=torch.int32),
-        lengths=torch.tensor([3, 0, 1, 0, 1, 0, 1, 1, 1, 2, 0, 0], dtype=torch.int32),
-        weights=torch.rand(10),
-    ).to(device)
-
-    collection = embedps.torch.EmbeddingBagCollection(
-        {"user": users, "shown": videos, "watched": videos},
-        mode={"user": "sum", "shown": mode, "watched": mode},
-        is_weighted=weighted,
-    )
-    ours, theirs = collection(features), plain(features)
-    assert (ours.keys(), ours.length_per_key()) == (theirs.keys(), theirs.length_per_key())
-    torch.testing.assert_close(ours.to_dict(), theirs.to_dict())
-    step_both(ours.values(), theirs.values(), plain)
-    client.flush()
-    for key, (table, _, _) in layout.items():
-        torch.testing.assert_close(rows_of(table), plain.embedding_bags[key].weight.detach().cpu())
-
-
 def test_a_collection_makes_one_pull_and_one_push(client: embedps.Client, name: str, device: str) -> None:
     tables = {f"feature{nth}": new_table(client, f"{name}-{nth}") for nth in range(5)}
     before = {feature: rows_of(table) for feature, table in tables.items()}
@@ -156,7 +121,7 @@ def test_a_collection_makes_one_pull_and_one_push(client: embedps.Client, name: 
     features["feature0"] = ids, ids, torch.full([ROWS], 2.0, device=device)
     shards, counts = len(set(tables["feature0"].shard_of(range(ROWS)))), client.stats()
 
-    collection = embedps.torch.EmbeddingBagCollection(tables)
+    collection = embedps.torch.EmbeddingBagCollection(tables, push_on_backward=True)
     pooled = collection(features)
     pooled.values().sum().backward()
     client.flush()
@@ -181,77 +146,13 @@ def test_autocast_and_compile(client: embedps.Client, name: str, device: str) ->
             return top(bag(ids, per_sample_weights=cast(attend(ids.float().unsqueeze(2)).squeeze(2))))
 
     compiled = torch.compile(model, backend="aot_eager")
-    step_both(compiled(ours, lambda weights: weights), model(plain, Tensor.float), plain)
+    step_both(compiled(ours, lambda weights: weights), model(plain, Tensor.float), ours, plain)
     client.flush()
     torch.testing.assert_close(rows_of(table), plain.weight.detach().cpu())
 
 
-@pytest.mark.parametrize("from_configs", [False, True])
-@pytest.mark.parametrize("model", ["DLRM", "DeepFM"])
-def test_torchrec_models_take_the_collection(
-    client: embedps.Client, name: str, device: str, model: str, from_configs: bool
-) -> None:
-    torchrec = pytest.importorskip("torchrec")
-    from torchrec.models.deepfm import SimpleDeepFMNN
-    from torchrec.models.dlrm import DLRM
-
-    configs = [
-        torchrec.EmbeddingBagConfig(ROWS, DIM, f"{name}-{nth}", feature_names=features)
-        for nth, features in enumerate([["user"], ["shown", "watched"]])
-    ]
-    if from_configs:
-        bags = embedps.torch.EmbeddingBagCollection.from_configs(client, configs, optimizer=embedps.SGD(LR))
-        assert 0.2 < rows_of(bags.tables["user"]).abs().max() <= ROWS**-0.5
-    else:
-        tables = [(config.feature_names, new_table(client, config.name)) for config in configs]
-        bags = embedps.torch.EmbeddingBagCollection({key: table for keys, table in tables for key in keys})
-    plain = torchrec.EmbeddingBagCollection(configs)
-    for table in bags.tables.values():
-        plain.embedding_bags[table.name].weight.data.copy_(rows_of(table))
-    features = torchrec.KeyedJaggedTensor(
-        keys=["watched", "user", "shown"], values=torch.tensor(IDS), lengths=torch.tensor([3, 0, 1, 1, 2, 1])
-    ).to(device)
-    outputs = []
-    for each in (bags, plain):
-        torch.manual_seed(0)
-        whole = DLRM(each, 3, [DIM], [16, 1]) if model == "DLRM" else SimpleDeepFMNN(3, each, 16, 16)
-        outputs.append(whole.to(device)(torch.ones(2, 3, device=device), features))
-    step_both(outputs[0], outputs[1], plain)
-    client.flush()
-    for table in bags.tables.values():
-        torch.testing.assert_close(rows_of(table), plain.embedding_bags[table.name].weight.detach().cpu())
-
-
-def test_sequences_match_torchrec(client: embedps.Client, name: str, device: str) -> None:
-    torchrec = pytest.importorskip("torchrec")
-    configs = [
-        torchrec.EmbeddingConfig(ROWS, DIM, f"{name}-{nth}", feature_names=features)
-        for nth, features in enumerate([["watched"], ["shown", "watched"]])
-    ]
-    sequences = embedps.torch.EmbeddingCollection.from_configs(client, configs, optimizer=embedps.SGD(LR))
-    plain = torchrec.EmbeddingCollection(configs, device=torch.device(device))
-    for table in sequences.tables.values():
-        plain.embeddings[table.name].weight.data.copy_(rows_of(table))
-    features = torchrec.KeyedJaggedTensor(
-        keys=["watched", "shown"], values=torch.tensor(IDS), lengths=torch.tensor([3, 0, 1, 4])
-    ).to(device)
-    ours, theirs = sequences(features), plain(features)
-    assert [(key, each.lengths().tolist()) for key, each in ours.items()] == [
-        (key, each.lengths().tolist()) for key, each in theirs.items()
-    ]
-    joined = [torch.cat([each.values() for each in output.values()]) for output in (ours, theirs)]
-    step_both(joined[0], joined[1], plain)
-    client.flush()
-    for table in sequences.tables.values():
-        torch.testing.assert_close(rows_of(table), plain.embeddings[table.name].weight.detach().cpu())
-
-    configs[0].init_fn = nn.init.zeros_
-    with pytest.raises(ValueError, match="init="):
-        embedps.torch.EmbeddingCollection.from_configs(client, configs)
-
-
 def test_outputs_follow_the_model(client: embedps.Client, name: str, device: str) -> None:
-    table, ids = client.table(name, DIM), torch.tensor([7])
+    table, ids = client.table(name, DIM, optimizer=embedps.SGD(1.0)), torch.tensor([7])
     modules = nn.ModuleList([
         embedps.torch.Embedding(table),
         embedps.torch.EmbeddingBag(table),
@@ -261,30 +162,8 @@ def test_outputs_follow_the_model(client: embedps.Client, name: str, device: str
     bags = ids, torch.tensor([0])
     outputs = [modules[0](ids), modules[1](*bags), modules[2]({"a": bags})["a"], modules[3]({"a": ids})["a"]]
     assert {(output.dtype, output.device.type) for output in outputs} == {(torch.bfloat16, device)}
+    optimizer = torch.optim.SGD(modules.parameters())
     torch.cat(outputs).sum().backward()
+    optimizer.step()
     client.flush()
     assert table.pull([7]).tolist() == [[-4] * DIM]
-
-
-@pytest.mark.parametrize(
-    "order", [[0, 1, 2], [2, 0, 1], [0, 1, 1, 2]], ids=["control", "permuted", "repeated"]
-)
-def test_the_collection_follows_inverse_indices(client: embedps.Client, name: str, order: list[int]) -> None:
-    """A `KeyedJaggedTensor` of deduplicated bags says by `inverse_indices` which bag each sample has.
-    The output must be TorchRec's."""
-    torchrec = pytest.importorskip("torchrec")
-    configs = [torchrec.EmbeddingBagConfig(4, 2, name, feature_names=["user"])]
-    ours, plain = (
-        embedps.torch.EmbeddingBagCollection.from_configs(client, configs),
-        torchrec.EmbeddingBagCollection(configs),
-    )
-    plain.embedding_bags[name].weight.data.copy_(torch.from_numpy(ours.tables["user"].pull(range(4))))
-    features = torchrec.KeyedJaggedTensor(
-        keys=["user"],
-        values=torch.tensor([1, 2, 3]),
-        lengths=torch.tensor([1, 1, 1]),
-        stride_per_key_per_rank=[[3]],
-        inverse_indices=(["user"], torch.tensor([order])),
-    )
-    expected = plain(features).values()
-    torch.testing.assert_close(ours(features).values(), expected)

@@ -18,11 +18,11 @@ pytest.importorskip("torch")
 import torch
 from torch import Tensor
 
-from embedps.torch import Embedding, EmbeddingBagCollection, attach, prefetch
+from embedps.torch import Embedding, EmbeddingBagCollection, prefetch
 from test_torch import device as device
-from test_torch_loop import counter as counter
-from test_torch_loop import ids as ids
-from test_torch_loop import saved
+from torch_loops import ids as ids
+from torch_loops import pusher as pusher
+from torch_loops import pushing, saved, sums
 
 
 def one_step(module: Embedding, ids: Tensor, gradient: float = 1.0) -> None:
@@ -47,7 +47,7 @@ def late_pushes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
 @pytest.mark.usefixtures("late_pushes")
 def test_nothing_overtakes_a_push(cluster: Cluster, client: embedps.Client, name: str, ids: Tensor) -> None:
     with cluster.connect() as worker:
-        module = Embedding(worker.table(name, 1))
+        module = pushing(sums(worker, name))
         one_step(module, ids)
         assert saved(worker, module) == -1
         one_step(module, ids)
@@ -55,40 +55,41 @@ def test_nothing_overtakes_a_push(cluster: Cluster, client: embedps.Client, name
         one_step(module, ids)
         module.table.set_lr(2.0)
         one_step(module, ids)
-    assert saved(client, Embedding(client.table(name))) == 7
+    assert saved(client, pushing(client.table(name))) == 7
 
 
-def test_a_process_that_just_ends_has_pushed(cluster: Cluster, counter: Embedding, name: str) -> None:
+def test_a_process_that_just_ends_has_pushed(cluster: Cluster, pusher: Embedding, name: str) -> None:
     script = f"""if True:
         import time, torch, embedps
         from embedps.torch import _pushing
         push = _pushing.push_arrays
         _pushing.push_arrays = lambda *args, **named: time.sleep(0.5) or push(*args, **named)
-        module = embedps.torch.Embedding(embedps.connect({cluster.address!r}).table({name!r}))
+        table = embedps.connect({cluster.address!r}).table({name!r})
+        module = embedps.torch.Embedding(table, push_on_backward=True)
         for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
             module(batch).backward()
     """
     subprocess.run([sys.executable, "-c", script], check=True)
     time.sleep(0.2)
-    assert counter.table.pull([7]).item() == -1
+    assert pusher.table.pull([7]).item() == -1
 
 
 def test_a_gradient_that_is_not_finite_raises_later_and_is_not_sent(
-    cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, ids: Tensor
+    cluster: Cluster, client: embedps.Client, pusher: Embedding, name: str, ids: Tensor
 ) -> None:
-    for next_call in (client.flush, lambda: counter(ids), lambda: one_step(counter, ids)):
-        one_step(counter, ids, torch.nan)
+    for next_call in (client.flush, lambda: pusher(ids), lambda: one_step(pusher, ids)):
+        one_step(pusher, ids, torch.nan)
         with pytest.raises(ValueError, match="NaN"):
             next_call()
     with pytest.raises(ValueError, match="NaN"), cluster.connect() as worker:
-        one_step(Embedding(worker.table(name)), ids, torch.inf)
-    assert (saved(client, counter), client.stats()["pushes"]) == (0, 0)
+        one_step(pushing(worker.table(name)), ids, torch.inf)
+    assert (saved(client, pusher), client.stats()["pushes"]) == (0, 0)
 
 
 def test_a_push_that_waits_for_room_is_reported(start_cluster: StartCluster, ids: Tensor) -> None:
     cluster = start_cluster(1, shards=1, replicas=1)
     worker = embedps.connect(cluster.address, max_unacknowledged=1)
-    module = Embedding(worker.table("t", 1), timeout=250)
+    module = pushing(sums(worker, "t"), timeout=250)
     for batch in prefetch([ids], lambda batch: {module: batch}):
         losses = [module(batch), module(batch)]
         cluster.nodes[0].pause()
@@ -106,7 +107,7 @@ def test_a_push_that_waits_for_room_is_reported(start_cluster: StartCluster, ids
 @pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
 def test_packed_rows_read_as_pulled_ones(client: embedps.Client, name: str, device: str, wire: Any) -> None:
     table = client.table(name, 5, init=embedps.Normal(), wire=wire)
-    module, batch = Embedding(table, padding_idx=3).to(device), torch.randint(50, (200,))
+    module, batch = pushing(table, padding_idx=3).to(device), torch.randint(50, (200,))
     expected = torch.from_numpy(table.pull(batch.numpy())).masked_fill((batch == 3)[:, None], 0).to(device)
     assert torch.equal(module(batch), expected)
     for _ in prefetch([batch], lambda batch: {module: batch}):
@@ -115,7 +116,7 @@ def test_packed_rows_read_as_pulled_ones(client: embedps.Client, name: str, devi
 
 def test_packed_rows_fill_a_buffer_that_was_used_before(client: embedps.Client, name: str) -> None:
     """Only a GPU's pinned memory is filled in this way, so no other test gets here without one."""
-    table = client.table(name, 5, init=embedps.Normal())
+    table = sums(client, name, 5, init=embedps.Normal())
     pull = client._connection.native.pull([(table._native, np.arange(50, dtype=np.uint64))], False, True, 90)
     buffer = np.full((51, 5), np.nan, np.float32)
     pull.write_packed(0, buffer.view(np.uint8).ravel())
@@ -126,9 +127,9 @@ def test_packed_rows_fill_a_buffer_that_was_used_before(client: embedps.Client, 
 def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(
     client: embedps.Client, name: str, device: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    table = client.table(name, 1)
+    table = sums(client, name)
     bags = EmbeddingBagCollection({"a": table, "b": table}).to(device)
-    optimizer = attach(torch.optim.SGD(bags.parameters(), 1.0))
+    optimizer = torch.optim.SGD(bags.parameters(), 1.0)
     for library in (torch, np):
         monkeypatch.delattr(library, "unique")
     batches = [{"a": torch.tensor([[7, 7]]), "b": torch.tensor([[7, 8]])}] * 3
@@ -141,7 +142,7 @@ def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(
 
 
 def test_a_part_of_a_batch_pushes_its_own_rows_alone(client: embedps.Client, name: str, ids: Tensor) -> None:
-    module = Embedding(client.table(name, 1, optimizer=embedps.SGD(1.0, weight_decay=1.0)))
+    module = pushing(client.table(name, 1, optimizer=embedps.SGD(1.0, weight_decay=1.0)))
     module.table.load(np.ones((9, 1)))
     for batch in prefetch([torch.cat([ids, ids + 1])], lambda batch: {module: batch}):
         module(batch[:1]).backward()
@@ -150,16 +151,16 @@ def test_a_part_of_a_batch_pushes_its_own_rows_alone(client: embedps.Client, nam
 
 
 @pytest.mark.parametrize("own_stream", [False, True])
-@pytest.mark.parametrize("attached", [False, True])
+@pytest.mark.parametrize("has_optimizer", [False, True])
 def test_a_device_that_lags_behind_its_thread(
-    client: embedps.Client, name: str, device: str, own_stream: bool, attached: bool
+    client: embedps.Client, name: str, device: str, own_stream: bool, has_optimizer: bool
 ) -> None:
     """On a GPU it fails if a copy does not wait for its data, or if memory is reused too early."""
     steps, size, dim = 12, 50_000, 16
-    table = client.table(name, dim, init=embedps.Normal())
+    table = sums(client, name, dim, init=embedps.Normal())
     before = torch.from_numpy(table.pull(np.arange(steps * size)))
-    module = Embedding(table, gradient_scale=0.5).to(device)
-    optimizer = attach(torch.optim.SGD(module.parameters(), 1.0)) if attached else None
+    module = Embedding(table, push_on_backward=not has_optimizer, gradient_scale=0.5).to(device)
+    optimizer = torch.optim.SGD(module.parameters(), 1.0) if has_optimizer else None
 
     def lag(*_: Any) -> None:
         if device == "cuda":
@@ -185,7 +186,7 @@ def test_a_device_that_lags_behind_its_thread(
 def test_prefetched_ids_may_have_any_shape_and_strides(
     client: embedps.Client, name: str, device: str
 ) -> None:
-    module = Embedding(client.table(name, 2, init=embedps.Normal()), padding_idx=4).to(device)
+    module = pushing(sums(client, name, 2, init=embedps.Normal()), padding_idx=4).to(device)
     ids = torch.arange(24)[::2].view(3, 4).T
     shapes = [ids, ids.reshape(-1), ids.reshape(2, 2, 3), ids.T, ids[1, 1]]
     expected = [module(each) for each in shapes]

@@ -25,9 +25,12 @@ from torch.distributed.checkpoint.api import CheckpointException
 
 from embedps import _snapshots
 from embedps.torch import Embedding, load, save
-from test_torch_flushes import IDS, REFUSALS, saved
-from test_torch_gradients import on_two_ranks
-from test_torch_loop import counter as counter
+from torch_loops import IDS, REFUSALS, on_two_ranks, pushing, saved, sums
+
+
+@pytest.fixture
+def counter(client: embedps.Client, name: str) -> Embedding:
+    return pushing(sums(client, name))
 
 
 class Faulty:
@@ -83,9 +86,9 @@ def test_load_takes_all_rows_of_the_model_back_or_says_so(
     cluster = start_cluster(1, replicas=1)
     second = start_cluster(1, replicas=1) if way == "in another cluster" else cluster
     with cluster.connect() as client, second.connect() as far:
-        users = Embedding(client.table("users", 1))
+        users = pushing(sums(client, "users"))
         videos_client = client if second is cluster else far
-        videos = Embedding(videos_client.table("videos", 1))
+        videos = pushing(sums(videos_client, "videos"))
         model = nn.ModuleList([users, videos, nn.Linear(1, 1)])
         with warnings.catch_warnings(), suppress(UserWarning, embedps.SnapshotError, *REFUSALS):
             warnings.filterwarnings("error", ".*videos")

@@ -22,6 +22,7 @@ from torch.distributed.checkpoint.state_dict import (
 )
 
 from embedps.torch import Embedding, _checkpoint, load, prefetch, save
+from torch_loops import pushing, sums
 
 IDS = torch.arange(8)
 
@@ -148,7 +149,7 @@ def test_a_complete_checkpoint_survives_a_power_cut(
 
     shell("mkdir images before after; mount -t tmpfs -o size=160m tmpfs images")
     shell("truncate -s 64M images/a; mkfs.ext4 -q images/a; mount -o loop images/a before")
-    model = nn.Sequential(Embedding(client.table(name, 1)), nn.Linear(1, 1))
+    model = nn.Sequential(pushing(sums(client, name)), nn.Linear(1, 1))
     model(IDS[:1]).backward()
     save({"model": model}, tmp_path / "before/step", client, metadata=1).result(PATIENCE_S)
     shell("cp images/a images/b; mount -o loop images/b after")
@@ -225,8 +226,8 @@ def test_loading_a_model_leaves_the_tables_of_other_jobs_alone(
 
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as ours, cluster.connect() as theirs:
-        model = nn.Sequential(Embedding(ours.table("ours", 1)), nn.Linear(1, 1))
-        other = Embedding(theirs.table("theirs", 1))
+        model = nn.Sequential(pushing(sums(ours, "ours")), nn.Linear(1, 1))
+        other = pushing(sums(theirs, "theirs"))
         state = {
             "a module": model,
             "a wrapper": Everything(model),

@@ -1,9 +1,8 @@
 """What is done to a stand-in's gradient is done to the rows, or refused before any push."""
 
 import time
-import warnings
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +16,11 @@ pytest.importorskip("torch")
 
 import torch
 from torch import Tensor, distributed, nn
-from torch.optim import SGD, lr_scheduler
+from torch.optim import SGD
 
-from embedps.torch import Embedding, accumulate, attach
-from test_torch_flushes import saved
-from test_torch_gradients import IDS, REFUSALS, on_two_ranks, right_or_refused
-from test_torch_gradients import counter as counter
+from embedps.torch import Embedding
+from torch_loops import IDS, REFUSALS, on_two_ranks, right_or_refused, saved
+from torch_loops import counter as counter
 
 CLIPS: dict[str, Callable[[Any], Any]] = {
     "control": lambda parameters: nn.utils.clip_grad_norm_(parameters, 1.0),
@@ -42,7 +40,7 @@ def test_every_kind_of_clipping_is_right_or_refused(
     (plain(ids) / 2).sum().backward()
     CLIPS[clip](plain.parameters())
     with right_or_refused(client, counter, -plain.weight.grad[7].item()):
-        optimizer = attach(SGD(counter.parameters(), 1.0))
+        optimizer = SGD(counter.parameters(), 1.0)
         (counter(ids) / 2).sum().backward()
         CLIPS[clip](counter.parameters())
         optimizer.step()
@@ -56,7 +54,7 @@ def test_the_norm_of_a_shared_table_is_that_of_its_summed_gradient(
     So the row must move by 1."""
     model = nn.ModuleList([counter, Embedding(counter.table) if shared else counter])
     with right_or_refused(client, counter, -1):
-        optimizer = attach(SGD(model.parameters(), 1.0))
+        optimizer = SGD(model.parameters(), 1.0)
         (5 * model[0](IDS) + 5 * model[1](IDS)).backward()
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
@@ -77,7 +75,7 @@ class Branch(nn.Module):
 def _average(rank: int, address: str, name: str, way: str) -> None:
     with embedps.connect(address) as client, suppress(*REFUSALS):
         model, ids = Branch(Embedding(client.table(name), gradient_scale=1 / 2)), torch.tensor([rank])
-        optimizer, weight = attach(SGD(model.parameters(), 1.0)), 2 + 16 * rank
+        optimizer, weight = SGD(model.parameters(), 1.0), 2 + 16 * rank
         if way == "all_reduce by hand":
             (weight * model(ids)).backward()
             for parameter in model.parameters():
@@ -106,7 +104,7 @@ def _clip(rank: int, address: str, name: str, is_same_row: bool) -> None:
     with embedps.connect(address) as client, suppress(*REFUSALS):
         model = Branch(Embedding(client.table(name), gradient_scale=1 / 2))
         parallel = nn.parallel.DistributedDataParallel(model)
-        optimizer = attach(SGD(model.parameters(), 1.0))
+        optimizer = SGD(model.parameters(), 1.0)
         (10 * parallel(torch.tensor([0 if is_same_row else rank]))).backward()
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
@@ -121,24 +119,6 @@ def test_workers_clip_as_one_process_with_the_whole_batch(
     on_two_ranks(_clip, tmp_path, cluster.address, name, is_same_row)
     time.sleep(1.5 * STALENESS_S)
     assert torch.from_numpy(counter.table.pull([0, 1])).norm().item() in (pytest.approx(1, rel=1e-3), 0)
-
-
-@pytest.mark.parametrize("way", ["control", "an optimizer of the dense layers", "accumulate"])
-def test_a_loop_without_attach_is_told_that_its_rows_are_not_clipped(counter: Embedding, way: str) -> None:
-    """A loop clips and lowers its rate, and the rows get neither.
-    "Without attach you are told", so there must be a warning or an error."""
-    model = nn.Sequential(counter, nn.Linear(1, 1))
-    optimizer = SGD((model[1] if "dense" in way else model).parameters(), 0.1)
-    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
-    with warnings.catch_warnings(), pytest.raises((UserWarning, *REFUSALS), match="attach"):
-        warnings.filterwarnings("error", ".*attach")
-        for _ in range(3):
-            model.zero_grad()
-            with accumulate(model) if way == "accumulate" else nullcontext():
-                model(IDS).backward()
-            nn.utils.clip_grad_norm_(model.parameters(), 0.01)
-            optimizer.step()
-            scheduler.step()
 
 
 def _replace(parameter: Tensor) -> None:
@@ -165,7 +145,7 @@ CHANGES: dict[str, Callable[[Any], Any]] = {
 def test_a_change_that_the_rows_cannot_follow_is_refused_until_it_is_cleared(
     client: embedps.Client, counter: Embedding, change: str
 ) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     (5 * counter(IDS)).backward()
     for refused in lambda: CHANGES[change](counter.stand_in), optimizer.step:
         with pytest.raises(RuntimeError, match="stand_in"):
@@ -177,7 +157,7 @@ def test_a_change_that_the_rows_cannot_follow_is_refused_until_it_is_cleared(
 
 
 def test_reading_the_gradient_changes_nothing(client: embedps.Client, counter: Embedding) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     (counter(torch.tensor([7, 8])) * torch.tensor([[3.0], [4.0]])).sum().backward()
     grad = counter.stand_in.grad
     assert grad.item() == grad.numpy()[0] == grad.tolist()[0] == grad.pow(2).sum().sqrt() == 5
@@ -189,7 +169,7 @@ def test_reading_the_gradient_changes_nothing(client: embedps.Client, counter: E
 
 
 def test_gradients_that_are_assigned_by_hand_are_refused(counter: Embedding) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     with pytest.raises(RuntimeError, match="replaced"):
         (counter.stand_in.grad,) = torch.autograd.grad(counter(IDS), counter.stand_in)
         optimizer.step()
@@ -198,7 +178,7 @@ def test_gradients_that_are_assigned_by_hand_are_refused(counter: Embedding) -> 
 @pytest.mark.parametrize("way", ["one of them", "one by one", "by value"])
 def test_modules_that_share_a_table_are_clipped_together_or_refused(counter: Embedding, way: str) -> None:
     model = nn.ModuleList([counter, Embedding(counter.table)])
-    optimizer = attach(SGD(model.parameters(), 1.0))
+    optimizer = SGD(model.parameters(), 1.0)
     (5 * model[0](IDS) + 5 * model[1](IDS)).backward()
     with pytest.raises(RuntimeError, match="module"):
         if way == "by value":
@@ -217,23 +197,8 @@ def test_a_subclass_that_clips_in_its_step_clips_the_rows(client: embedps.Client
     class Plain(Clipping): ...
 
     for kind in Plain, Clipping, Plain:
-        optimizer = attach(kind(counter.parameters()))
+        optimizer = kind(counter.parameters())
         optimizer.zero_grad()
         (5 * counter(IDS)).backward()
         optimizer.step()
     assert saved(client, counter) == pytest.approx(-3)
-
-
-@pytest.mark.parametrize("clips", [False, True])
-def test_accumulate_with_a_scaler_is_warned_only_of_clipping(counter: Embedding, clips: bool) -> None:
-    optimizer, scaler = SGD(counter.parameters(), 0.1), torch.amp.GradScaler("cpu")
-    with warnings.catch_warnings(record=True) as caught:
-        warnings.simplefilter("always")
-        with accumulate(counter, scaler):
-            scaler.scale(counter(IDS)).backward()
-        scaler.unscale_(optimizer)
-        if clips:
-            nn.utils.clip_grad_norm_(counter.parameters(), 1.0)
-        scaler.step(optimizer)
-        scaler.update()
-    assert any("attach" in str(it.message) for it in caught) == clips

@@ -2,14 +2,13 @@
 
 import _thread
 import asyncio
-import gc
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from threading import Event
 from typing import Any
 
@@ -26,17 +25,10 @@ pytest.importorskip("torch")
 import torch
 from torch.optim import SGD
 
-from embedps.torch import Embedding, _link, accumulate, attach, prefetch
+from embedps.torch import Embedding, _backward, accumulate, prefetch
 from test_torch import device as device
 from test_torch_background import one_step
-
-IDS = torch.tensor([7])
-REFUSALS = (RuntimeError, TypeError, ValueError)
-
-
-def saved(client: embedps.Client, module: Embedding, row: int = 7) -> float:
-    client.flush(PATIENCE_S)
-    return float(module.table.pull([row], PATIENCE_S).item())
+from torch_loops import IDS, REFUSALS, pushing, row, saved, sums
 
 
 @pytest.mark.parametrize("way", ["control", "prefetch"])
@@ -46,7 +38,7 @@ def test_a_batch_that_was_never_sent_is_not_passed_over(start_cluster: StartClus
     cluster = start_cluster(1, shards=1, replicas=1)
     node = cluster.nodes[0]
     with embedps.connect(cluster.address, PATIENCE_S, writer="w", max_unacknowledged=1) as client:
-        module, batches = Embedding(client.table("t", 1), timeout=2), range(4)
+        module, batches = pushing(sums(client, "t"), timeout=2), range(4)
         if way == "prefetch":
             batches = prefetch(batches, lambda _: {module: IDS}, depth=4)  # type: ignore[assignment]
         with suppress(embedps.PushError):
@@ -74,7 +66,7 @@ def test_threads_that_share_a_writer_keep_their_own_batch_numbers(
     After a restart both go on from `resume`, and each batch must count once."""
     for _ in range(2):
         with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-            modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(2)]
+            modules = [pushing(sums(client, f"{name}-{nth}")).to(device) for nth in range(2)]
             entered, left = threading.Event(), threading.Event()
 
             def second(client: Any = client, rows: Any = modules[1], events: Any = (entered, left)) -> None:
@@ -100,12 +92,7 @@ def test_threads_that_share_a_writer_keep_their_own_batch_numbers(
     assert counts == [-1, -1]
 
 
-def row(module: Embedding) -> float:
-    embedps.Client(module.table._connection).flush(PATIENCE_S)
-    return float(module.table.pull([7], PATIENCE_S).item())
-
-
-@pytest.mark.parametrize("way", ["control", "attach", "accumulate"])
+@pytest.mark.parametrize("way", ["control", "step", "accumulate"])
 def test_a_batch_whose_backward_is_in_the_block_counts_once(
     cluster: Cluster, name: str, device: str, way: str
 ) -> None:
@@ -113,10 +100,8 @@ def test_a_batch_whose_backward_is_in_the_block_counts_once(
     Each of its three batches must count once, or the first push must be refused."""
     for _ in range(2):
         with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-            module = Embedding(client.table(name, 1)).to(device)
+            module = Embedding(sums(client, name), push_on_backward=way != "step").to(device)
             optimizer = SGD(module.parameters(), 1.0)
-            if way == "attach":
-                attach(optimizer)
             with suppress(*REFUSALS):
                 for batch in range(client.resume(module.table), 3):
                     optimizer.zero_grad()
@@ -128,14 +113,14 @@ def test_a_batch_whose_backward_is_in_the_block_counts_once(
                             module(IDS).backward()
                     optimizer.step()
             ending = row(module), client.resume(module.table)
-    assert ending in [(-3, 3), (0, 0)]
+    assert ending == ((-3, 3) if way == "control" else (0, 0))
 
 
 def test_a_push_to_a_table_that_was_resumed_needs_a_number_from_the_first(
     cluster: Cluster, name: str
 ) -> None:
     with writer(cluster, name) as client:
-        module = Embedding(client.table(name, 1))
+        module = pushing(sums(client, name))
         client.resume(module.table)
         with pytest.raises(ValueError, match="without a number"):
             module(IDS).backward()
@@ -144,7 +129,7 @@ def test_a_push_to_a_table_that_was_resumed_needs_a_number_from_the_first(
 
 def test_no_batch_overtakes_one_that_could_not_be_sent(cluster: Cluster, name: str, device: str) -> None:
     with writer(cluster, name) as client:
-        module = Embedding(client.table(name, 1)).to(device)
+        module = pushing(sums(client, name)).to(device)
         for batch, gradient in enumerate([1, torch.nan]):
             with client.batch(batch):
                 one_step(module, IDS, gradient)
@@ -165,7 +150,7 @@ def test_a_push_that_could_not_be_sent_is_told_to_its_thread_and_to_a_flush(
     cluster: Cluster, name: str
 ) -> None:
     with cluster.connect() as client, ThreadPoolExecutor(1) as pool:
-        module = Embedding(client.table(name, 1))
+        module = pushing(sums(client, name))
         one_step(module, IDS, torch.nan)
         assert isinstance(pool.submit(client.flush, PATIENCE_S).exception(), embedps.PushError)
         with pytest.raises(ValueError, match="NaN"):
@@ -192,18 +177,22 @@ def elsewhere(job: Callable[..., Any], *arguments: Any) -> Any:
 def as_on_a_gpu(device: str, monkeypatch: pytest.MonkeyPatch) -> None:
     """There a pass ends on a thread of autograd's."""
     if device == "cpu":
-        end = _link._BackwardPass._end
-        monkeypatch.setattr(_link._BackwardPass, "_end", lambda it: elsewhere(end, it))
+        end = _backward.BackwardPass._end
+        monkeypatch.setattr(_backward.BackwardPass, "_end", lambda it: elsewhere(end, it))
 
 
-@pytest.mark.usefixtures("as_on_a_gpu")
 @pytest.mark.parametrize("way", ["backward", "prefetch", "lookup-elsewhere"])
 def test_a_refused_push_is_of_the_thread_that_called_backward(
-    start_cluster: StartCluster, device: str, way: str
+    start_cluster: StartCluster, device: str, way: str, request: pytest.FixtureRequest
 ) -> None:
+    if way == "lookup-elsewhere":
+        # On a GPU that is refused, as in the next test.
+        device = "cpu"
+    else:
+        request.getfixturevalue("as_on_a_gpu")
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     with writer(cluster, "w") as client, ThreadPoolExecutor(1) as pool:
-        module, ids = Embedding(client.table("t", 1024)).to(device), torch.arange(8000)
+        module, ids = pushing(sums(client, "t", 1024)).to(device), torch.arange(8000)
 
         def look_up() -> Any:
             """The pulls are small, and the one push is too large for the node."""
@@ -219,14 +208,14 @@ def test_a_refused_push_is_of_the_thread_that_called_backward(
 
 
 @pytest.mark.usefixtures("as_on_a_gpu")
-@pytest.mark.parametrize("looker", ["own", "other"])
+@pytest.mark.parametrize("looker", ["own", "own, before the block", "other"])
 def test_a_pass_takes_no_number_from_another_thread_that_is_in_backward(
     cluster: Cluster, name: str, device: str, looker: str
 ) -> None:
-    """Not even if that one has made its lookups, as where a pool's threads take whatever comes next."""
+    """Unless the lookup was in the block, either may be the caller, and the push is refused."""
     with writer(cluster, name) as client, ThreadPoolExecutor(1) as other:
-        module, is_inside, is_over = Embedding(client.table(name, 1)).to(device), Event(), Event()
-        loss = module(IDS) if looker == "own" else other.submit(module, IDS).result()
+        module, is_inside, is_over = pushing(sums(client, name)).to(device), Event(), Event()
+        loss = other.submit(module, IDS).result() if looker == "other" else module(IDS)
 
         def wait(_: object) -> None:
             is_inside.set()
@@ -241,54 +230,14 @@ def test_a_pass_takes_no_number_from_another_thread_that_is_in_backward(
         other.submit(stay_in_backward)
         try:
             assert is_inside.wait(PATIENCE_S)
-            with client.batch(3):
-                loss.backward()
+            with (
+                client.batch(3),
+                nullcontext() if looker == "own" else pytest.raises(ValueError, match="several"),
+            ):
+                (module(IDS) if looker == "own" else loss).backward()
         finally:
             is_over.set()
-        assert client.resume(module.table) == 4, "it has another's number"
-
-
-def test_a_pass_within_a_pass_has_the_number_of_the_outer(cluster: Cluster, name: str, device: str) -> None:
-    """A reentrant checkpoint looks up and calls `backward()` on a thread of autograd's, if there is a GPU or
-    it lies over 60 deep. That takes a process of its own, whose children can then run no pass."""
-    script = f"""if True:
-        import _thread, queue, torch, embedps, embedps.torch
-        from torch.utils.checkpoint import checkpoint
-        client = embedps.connect({cluster.address!r}, {PATIENCE_S}, writer={name!r})
-        module, errors = embedps.torch.Embedding(client.table({name!r}, 1)).to({device!r}), queue.Queue()
-
-        def nest(dense, depth):
-            if depth == 0:
-                return dense * module(torch.tensor([7]))
-            return checkpoint(nest, dense, depth - 1, use_reentrant=True)
-
-        def train(batch):
-            try:
-                with client.batch(batch):
-                    dense = torch.ones(1, device={device!r}, requires_grad=True)
-                    nest(dense, {70 if device == "cpu" else 1}).backward()
-            except Exception as error:
-                return errors.put(error)
-            errors.put(None)
-
-        train(3)
-        print(errors.get(), client.resume(module.table))
-        _thread.start_new_thread(train, (5,))
-        print(errors.get(), client.resume(module.table))
-    """
-    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.stdout.splitlines() == ["None 4", "None 6"], done.stderr
-
-
-@pytest.mark.usefixtures("as_on_a_gpu")
-def test_no_collection_begins_while_the_threads_are_listed(
-    client: embedps.Client, name: str, device: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Before 3.11.9, Python would hang for good if another thread began or ended during it."""
-    could_collect, list_frames = [], sys._current_frames
-    monkeypatch.setattr(sys, "_current_frames", lambda: could_collect.append(gc.isenabled()) or list_frames())  # type: ignore[func-returns-value]
-    Embedding(client.table(name, 1)).to(device)(IDS).backward()
-    assert not any(could_collect) and gc.isenabled()
+        assert client.resume(module.table) == (4 if looker == "own" else 0), "it has another's number"
 
 
 @pytest.mark.parametrize("ends", ["by-itself", "as_on_a_gpu"])
@@ -299,7 +248,7 @@ def test_tasks_that_share_a_thread_keep_their_own_batch_numbers(
     if ends == "as_on_a_gpu":
         request.getfixturevalue(ends)
     with writer(cluster, name) as client:
-        modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(3)]
+        modules = [pushing(sums(client, f"{name}-{nth}")).to(device) for nth in range(3)]
 
         async def train(module: Embedding, batch: int) -> None:
             with client.batch(batch):
@@ -322,7 +271,7 @@ def test_blocks_may_be_nested_and_those_that_take_turns_are_refused(
     cluster: Cluster, name: str, device: str
 ) -> None:
     with writer(cluster, name) as client:
-        modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(3)]
+        modules = [pushing(sums(client, f"{name}-{nth}")).to(device) for nth in range(3)]
 
         def train(module: Embedding, batch: int) -> Iterator[None]:
             with client.batch(batch):
@@ -344,7 +293,7 @@ def test_a_suspended_generator_does_not_renumber_the_block_that_has_started_it(
     cluster: Cluster, name: str
 ) -> None:
     with writer(cluster, name) as client:
-        module = Embedding(client.table(name, 1))
+        module = pushing(sums(client, name))
 
         def stream() -> Iterator[None]:
             with client.batch(9):
@@ -361,7 +310,7 @@ def test_a_suspended_generator_does_not_renumber_the_block_that_has_started_it(
 
 def test_nor_does_one_whose_block_a_function_has_entered_for_it(cluster: Cluster, name: str) -> None:
     with writer(cluster, name) as client:
-        module = Embedding(client.table(name, 1))
+        module = pushing(sums(client, name))
 
         def enter(batch: int) -> ExitStack:
             (stack := ExitStack()).enter_context(client.batch(batch))
@@ -383,7 +332,7 @@ def test_nor_does_one_whose_block_a_function_has_entered_for_it(cluster: Cluster
 
 def test_a_context_manager_that_wraps_a_block_nests_as_the_block_does(cluster: Cluster, name: str) -> None:
     with writer(cluster, name) as client:
-        modules = [Embedding(client.table(f"{name}-{nth}", 1)) for nth in range(3)]
+        modules = [pushing(sums(client, f"{name}-{nth}")) for nth in range(3)]
 
         @contextmanager
         def step(batch: int) -> Iterator[None]:
@@ -404,7 +353,7 @@ def test_a_push_waits_out_an_outage_while_later_calls_keep_their_timeouts(
 ) -> None:
     cluster = start_cluster(1, shards=1, replicas=1)
     with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
-        module = Embedding(client.table("t", 1), timeout=2)
+        module = pushing(sums(client, "t"), timeout=2)
         for _ in prefetch([IDS], lambda batch: {module: batch}):
             first, second, third = module(IDS), module(IDS), module(IDS)
         cluster.nodes[0].pause()
@@ -427,7 +376,8 @@ def test_a_process_ends_and_says_so_if_its_last_push_finds_no_room(start_cluster
         import os, signal, torch, embedps
         embedps._connection.DEFAULT_TIMEOUT_S = 0.1
         client = embedps.connect({cluster.address!r}, max_unacknowledged=1)
-        module = embedps.torch.Embedding(client.table("t", 1), timeout=2)
+        table = client.table("t", 1, optimizer=embedps.SGD(1.0))
+        module = embedps.torch.Embedding(table, push_on_backward=True, timeout=2)
         for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
             losses = module(batch), module(batch)
         os.kill({cluster.nodes[0].process.pid}, signal.SIGKILL)

@@ -18,20 +18,19 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import Cluster, eventually
+from cluster import PATIENCE_S, StartCluster
 
 pytest.importorskip("torch")
 
 import torch
 from torch import nn
 from torch.autograd.graph import get_gradient_edge
-from torch.optim import SGD, Optimizer, lr_scheduler
+from torch.optim import SGD, Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from embedps.torch import Embedding, _scalers, accumulate, attach
-from test_torch_flushes import saved
-from test_torch_gradients import IDS
-from test_torch_gradients import counter as counter
+from embedps.torch import Embedding, _scalers, attach
+from torch_loops import IDS, new_scaler, paused, saved, sums
+from torch_loops import counter as counter
 
 
 def clip(optimizer: Any, *_: Any) -> None:
@@ -112,7 +111,7 @@ class NeverStepsItsOptimizer(Wrapper):
     ],
 )
 def test_a_step_around_another_clips_the_rows(client: embedps.Client, counter: Embedding, kind: Any) -> None:
-    train(attach(kind(counter.parameters())), counter)
+    train(kind(counter.parameters()), counter)
     assert saved(client, counter) == pytest.approx(-3)
 
 
@@ -125,25 +124,25 @@ def test_a_step_that_a_wrapper_leaves_out_pushes_nothing(client: embedps.Client,
             if self.calls % 2 == 0:
                 self.parts.inner.step()
 
-    train(attach(EveryOther(counter.parameters())), counter, 5)
+    train(EveryOther(counter.parameters()), counter, 5)
     assert saved(client, counter) == -10
 
 
-def test_a_step_that_has_cleared_what_it_never_pushed_raises(counter: Embedding) -> None:
+def test_a_step_may_clear_the_gradients_that_it_has_used(client: embedps.Client, counter: Embedding) -> None:
     class Clearing(MayNotCallItsParent):
         def step(self, closure: Any = None) -> None:
             super().step() if closure else descend(self)
             self.zero_grad()
 
-    with pytest.raises(RuntimeError, match="zero_grad"):
-        train(attach(Clearing(counter.parameters())), counter)
+    train(Clearing(counter.parameters()), counter)
+    assert saved(client, counter) == -15
 
 
 @pytest.mark.parametrize("way", ["its own", "of all optimizers", "in a compiled step"])
 def test_a_hook_that_clips_before_the_step_clips_the_rows(
     client: embedps.Client, counter: Embedding, way: str
 ) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     register = register_optimizer_step_pre_hook if "all" in way else optimizer.register_step_pre_hook
     torch.compiler.reset()
     run = torch.compile(train, backend="aot_eager", disable="compiled" not in way)
@@ -154,10 +153,8 @@ def test_a_hook_that_clips_before_the_step_clips_the_rows(
     assert saved(client, counter) == pytest.approx(-11)
 
 
-def test_an_optimizer_that_replaces_an_attached_one_is_attached(
-    client: embedps.Client, counter: Embedding
-) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+def test_an_optimizer_that_replaces_another_pushes(client: embedps.Client, counter: Embedding) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
     optimizer = NamesItsParent(counter.parameters(), 1.0)
     gc.collect()
     train(optimizer, counter)
@@ -179,13 +176,10 @@ HOOKS: dict[str, Callable[[Any], Any]] = {
 
 
 @pytest.mark.parametrize("hook", HOOKS)
-@pytest.mark.parametrize("is_attached", [False, True])
 def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
-    client: embedps.Client, counter: Embedding, hook: str, is_attached: bool
+    client: embedps.Client, counter: Embedding, hook: str
 ) -> None:
     optimizer, is_harmless = SGD(counter.parameters(), 1.0), hook.startswith("only")
-    if is_attached:
-        attach(optimizer)
     with (
         counter.stand_in.register_hook(HOOKS[hook]),
         nullcontext() if is_harmless else pytest.raises(RuntimeError, match="register_hook"),
@@ -197,20 +191,20 @@ def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
 
 @pytest.mark.parametrize("way", ["through NumPy", "on its node", "to nothing"])
 def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embedding, way: str) -> None:
-    optimizer, node = attach(SGD(counter.parameters(), 1.0)), get_gradient_edge(counter.stand_in).node
+    optimizer, node = SGD(counter.parameters(), 1.0), get_gradient_edge(counter.stand_in).node
     if way == "on its node":
         node.register_prehook(lambda grads: (grads[0].clamp(-1, 1),))
     elif way == "to nothing":
         node.register_prehook(lambda _: (None,))
     else:
         counter.stand_in.register_hook(lambda grad: np.copyto(grad.numpy(), grad.numpy().clip(-1, 1)))
-    with pytest.raises((RuntimeError, ValueError), match=r"register_hook|read-only"):
+    with pytest.raises(RuntimeError, match="register_hook"):
         train(optimizer, counter)
     assert saved(client, counter) == 0
 
 
 def test_a_hook_that_clips_through_raw_memory_is_refused(counter: Embedding) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     counter.stand_in.register_hook(lambda grad: torch.from_dlpack(grad).clamp_(-1, 1).grad)
     with pytest.raises(RuntimeError, match="register_hook"):
         train(optimizer, counter)
@@ -234,11 +228,6 @@ RAW_HOOKS: dict[str, Callable[[Any], Any]] = {
 }
 
 
-@pytest.mark.open_bug(
-    "C code in a hook that writes to a read-only array of a stand-in's gradient is not noticed",
-    but=list(RAW_HOOKS)[:-1],
-)
-@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
 @pytest.mark.parametrize("hook", RAW_HOOKS)
 def test_other_ways_to_raw_memory_are_refused(client: embedps.Client, counter: Embedding, hook: str) -> None:
     def write(grad: Any) -> None:
@@ -246,13 +235,11 @@ def test_other_ways_to_raw_memory_are_refused(client: embedps.Client, counter: E
 
     counter.stand_in.register_hook(write)
     with pytest.raises(RuntimeError, match="register_hook"):
-        train(attach(SGD(counter.parameters(), 1.0)), counter)
+        train(SGD(counter.parameters(), 1.0), counter)
     assert saved(client, counter) == 0
 
 
-def test_a_hook_that_logs_is_called_once_with_the_gradient(
-    client: embedps.Client, counter: Embedding
-) -> None:
+def test_a_hook_that_logs_is_called_once_a_pass(client: embedps.Client, counter: Embedding) -> None:
     logged = []
 
     def log(grad: Any) -> None:
@@ -261,8 +248,8 @@ def test_a_hook_that_logs_is_called_once_with_the_gradient(
         logged.append(grad.tolist())
 
     counter.stand_in.register_hook(log)
-    train(attach(SGD(counter.parameters(), 1.0)), counter)
-    assert (logged, saved(client, counter)) == ([[0]] * 3, -15)
+    train(SGD(counter.parameters(), 1.0), counter)
+    assert (len(logged), saved(client, counter)) == (3, -15)
 
 
 @pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])
@@ -277,20 +264,9 @@ def test_a_scaling_by_what_the_stand_in_cannot_tell_is_refused(counter: Embeddin
         optimizer.step()
 
 
-def test_a_loop_with_accumulate_is_told_of_its_changed_rate(counter: Embedding) -> None:
-    optimizer = SGD(counter.parameters(), 1.0)
-    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
-    with pytest.warns(UserWarning, match="learning rate"):
-        for _ in range(2):
-            with accumulate(counter):
-                counter(IDS).backward()
-            optimizer.step()
-            scheduler.step()
-
-
 def test_the_scalers_of_other_threads_do_not_break_a_pass(counter: Embedding) -> None:
     """They are not enabled, so no pass is scaled."""
-    scalers = [torch.amp.GradScaler("cpu", enabled=False) for _ in range(50)]
+    scalers = [new_scaler(enabled=False) for _ in range(50)]
 
     def scale() -> None:
         for _ in range(300):
@@ -309,55 +285,77 @@ def test_the_scalers_of_other_threads_do_not_break_a_pass(counter: Embedding) ->
 
 
 def test_a_scaler_that_has_nothing_to_do_with_rows_is_left_alone(counter: Embedding) -> None:
-    assert torch.amp.GradScaler("cpu", enabled=False).step(SimpleNamespace(step=lambda: 7)) == 7
+    assert new_scaler(enabled=False).step(SimpleNamespace(step=lambda: 7)) == 7
 
 
-@pytest.mark.open_bug(
-    "Without `attach`, the rows are pushed before they can be clipped", but=["control", "a copy"]
-)
-@pytest.mark.filterwarnings("ignore:.*attach")
-@pytest.mark.parametrize("way", ["control", "no attach", "a copy"])
-def test_rows_are_never_pushed_unclipped(client: embedps.Client, counter: Embedding, way: str) -> None:
-    optimizer = SGD(counter.parameters(), 1.0)
-    if way != "no attach":
-        attach(optimizer)
-    if way == "a copy":
-        counter, optimizer = copy.deepcopy((counter, optimizer))
-    try:
-        (5 * counter(IDS)).backward()
-        clip(optimizer)
-        optimizer.step()
-    except RuntimeError:
-        assert saved(client, counter) == 0
-    else:
-        assert saved(client, counter) == pytest.approx(-1)
+class Custom(Optimizer):
+    """Its algorithm is a function of a parameter, its state and its group."""
+
+    def __init__(self, parameters: Any, algorithm: Callable[..., Any]) -> None:
+        super().__init__(parameters, {"lr": 1.0})
+        self.algorithm = algorithm
+
+    def step(self, closure: Any = None) -> None:
+        (parameter,) = self.param_groups[0]["params"]
+        with torch.no_grad():
+            self.algorithm(parameter, self.state[parameter], self.param_groups[0])
 
 
-def test_without_attach_the_same_calls_must_have_pushed(cluster: Cluster, counter: Embedding) -> None:
-    """It begins as the case "no attach" above, and then only reads, with another client."""
-    optimizer = SGD(counter.parameters(), 1.0)
-    (5 * counter(IDS)).backward()
-    with cluster.connect() as other:
-        table = other.table(counter.table.name)
-        eventually(lambda: table.pull([7]).item() == -5, "the push of backward()")
-    del optimizer
+def gathers_three_steps(parameter: Any, state: Any, _: Any) -> None:
+    state["sum"], state["count"] = state.get("sum", 0) + parameter.grad, state.get("count", 0) + 1
+    if state["count"] % 3 == 0:
+        parameter.sub_(state.pop("sum"))
 
 
-@pytest.mark.parametrize("way", ["the model first", "the optimizer first", "the optimizer in the model"])
-def test_a_copy_of_an_attached_optimizer_is_attached(
-    client: embedps.Client, counter: Embedding, way: str
+def sets_its_own_rate(parameter: Any, _: Any, group: Any) -> None:
+    group["lr"] = 0.5
+    parameter.sub_(parameter.grad, alpha=group["lr"])
+    group["lr"] = 0.25
+
+
+def raw(tensor: Any) -> Any:
+    """The same memory, as a kernel of the user's has it."""
+    return torch.empty(0).set_(tensor.untyped_storage())
+
+
+ALGORITHMS: dict[str, tuple[Callable[..., Any], float]] = {
+    "a raw kernel": (lambda it, *_: raw(it).sub_(1e-9 * raw(it.grad)), -15),
+    "decay in place": (lambda it, *_: it.sub_(it.grad.add_(it.data, alpha=0.1)), -15),
+    "clears afterwards": (lambda it, *_: (it.sub_(it.grad), it.grad.zero_()), -15),
+    "clears first": (lambda it, *_: it.sub_(it.grad.zero_()), 0),
+    "skips spikes": (lambda it, *_: it.grad.norm() > 1 or it.sub_(it.grad), 0),
+    "gathers": (gathers_three_steps, -15),
+    "its own rate": (sets_its_own_rate, -7.5),
+}
+
+
+@pytest.mark.parametrize("algorithm", ALGORITHMS)
+def test_the_rows_step_when_a_custom_optimizer_does(
+    client: embedps.Client, counter: Embedding, algorithm: str
 ) -> None:
-    model = nn.ModuleList([counter, Embedding(counter.table)])
-    optimizer = attach(SGD(model.parameters(), 1.0))
-    if way == "the model first":
-        model, optimizer = copy.deepcopy((model, optimizer))
-    elif way == "the optimizer first":
-        optimizer, model = copy.deepcopy((optimizer, model))
-    else:
-        counter.optimizer = optimizer
-        optimizer = (model := copy.deepcopy(model))[0].optimizer
-    (3 * model[0](IDS) + 4 * model[1](IDS)).backward()
-    clip(optimizer)
+    train(Custom(counter.parameters(), ALGORITHMS[algorithm][0]), counter)
+    assert saved(client, counter) == ALGORITHMS[algorithm][1]
+
+
+def test_noise_that_a_custom_optimizer_adds_is_refused(client: embedps.Client, counter: Embedding) -> None:
+    with pytest.raises(RuntimeError, match="add_"):
+        train(Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad.add_(torch.randn(1)))), counter)
     assert saved(client, counter) == 0
-    optimizer.step()
-    assert saved(client, counter) == pytest.approx(-1)
+
+
+def test_sparse_adam_pushes(client: embedps.Client, counter: Embedding) -> None:
+    train(torch.optim.SparseAdam(counter.parameters()), counter)
+    assert saved(client, counter) == -15
+
+
+def test_a_custom_step_that_raises_in_an_outage_has_not_been_taken(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        module, twin = Embedding(sums(client, "t"), timeout=2), nn.Parameter(torch.zeros(1))
+        optimizer = StepsInAMethod([twin, module.stand_in], 1.0)
+        ((module(IDS) + twin) / 2).backward()
+        with paused(cluster), pytest.raises(embedps.ShardUnavailable):
+            for _ in range(5):
+                optimizer.step()
+        optimizer.step()
+        assert saved(client, module) == twin.item() == -1.5

@@ -18,8 +18,8 @@ pytest.importorskip("torch")
 import torch
 
 from embedps.torch import Embedding, prefetch
-from test_torch_flushes import IDS, REFUSALS, saved
-from test_torch_loop import counter as counter
+from torch_loops import IDS, REFUSALS, pushing, saved, sums
+from torch_loops import pusher as pusher
 
 
 @pytest.mark.parametrize("way", ["control", "prefetch"])
@@ -28,7 +28,7 @@ def test_a_lookup_works_again_when_the_outage_is_over(start_cluster: StartCluste
     Once the shard serves again, another try of that lookup must get its rows."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
-        module = Embedding(client.table("t", 1), timeout=2)
+        module = pushing(sums(client, "t"), timeout=2)
         cluster.nodes[0].pause()
         for batch in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
             with pytest.raises(embedps.ShardUnavailable):
@@ -44,7 +44,7 @@ def test_a_child_that_is_forked_in_a_prefetch_loop_can_look_up(start_cluster: St
     It is promised to work on as a new worker, so its lookup must return."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
-        module = Embedding(client.table("t", 1))
+        module = pushing(sums(client, "t"))
         child = torch.multiprocessing.get_context("fork").Process(target=module, args=[IDS])
         cluster.nodes[0].pause()
         for _ in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
@@ -63,7 +63,7 @@ def test_one_failed_prefetch_fails_one_lookup_however_many_modules_share_it(
 ) -> None:
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
-        modules = [Embedding(client.table(name, 1), timeout=2) for name in "ab"]
+        modules = [pushing(sums(client, name), timeout=2) for name in "ab"]
         cluster.nodes[0].pause()
         for batch in prefetch([IDS], lambda batch: dict.fromkeys(modules, batch)):
             with pytest.raises(embedps.ShardUnavailable):
@@ -74,23 +74,23 @@ def test_one_failed_prefetch_fails_one_lookup_however_many_modules_share_it(
 
 
 @pytest.mark.parametrize("way", ["control", "the iterator is kept"])
-def test_lookups_after_training_are_fresh(client: embedps.Client, counter: Embedding, way: str) -> None:
+def test_lookups_after_training_are_fresh(client: embedps.Client, pusher: Embedding, way: str) -> None:
     """Training takes three batches from `prefetch` with `next`, flushes, and then evaluates.
     That lookup must hold all of the client's acknowledged pushes."""
-    batches = prefetch([IDS] * 10, lambda batch: {counter: batch})
+    batches = prefetch([IDS] * 10, lambda batch: {pusher: batch})
     for _ in range(3):
-        counter(next(batches)).backward()
+        pusher(next(batches)).backward()
     if way == "control":
         del batches
-    assert saved(client, counter) == -3
+    assert saved(client, pusher) == -3
     time.sleep(5 * STALENESS_S)
     with torch.no_grad():
-        assert counter.eval()(IDS).item() == -3
+        assert pusher.eval()(IDS).item() == -3
 
 
 @pytest.mark.parametrize("way", ["control", "prefetch"])
 def test_prefetch_serves_a_loader_that_fills_one_buffer_again(
-    client: embedps.Client, counter: Embedding, way: str
+    client: embedps.Client, pusher: Embedding, way: str
 ) -> None:
     """The loader yields the same tensor each time, with the next batch's IDs in it.
     Each batch must be trained on once, as without `prefetch`, or the loop must be refused."""
@@ -98,38 +98,38 @@ def test_prefetch_serves_a_loader_that_fills_one_buffer_again(
     batches = (buffer.fill_(row) for row in range(4))
     expected = [-1] * 4
     try:
-        for batch in batches if way == "control" else prefetch(batches, lambda batch: {counter: batch}):
-            counter(batch).backward()
+        for batch in batches if way == "control" else prefetch(batches, lambda batch: {pusher: batch}):
+            pusher(batch).backward()
     except REFUSALS:
         expected = [0] * 4
-    assert [saved(client, counter, row) for row in range(4)] == expected
+    assert [saved(client, pusher, row) for row in range(4)] == expected
 
 
 def test_a_loop_that_stands_still_gives_no_old_rows_without_end(
-    client: embedps.Client, counter: Embedding
+    client: embedps.Client, pusher: Embedding
 ) -> None:
-    batches = prefetch([IDS] * 3, lambda batch: {counter: batch})
-    counter(next(batches)).backward()
+    batches = prefetch([IDS] * 3, lambda batch: {pusher: batch})
+    pusher(next(batches)).backward()
     client.flush(PATIENCE_S)
     with torch.no_grad():
-        assert counter(IDS).item() == -1
-    assert [counter(IDS).item() for _ in range(10)][-1] == -1
+        assert pusher(IDS).item() == -1
+    assert [pusher(IDS).item() for _ in range(10)][-1] == -1
 
 
 def test_no_prefetched_row_outlasts_a_restore(
-    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+    client: embedps.Client, pusher: Embedding, name: str, tmp_path: Path
 ) -> None:
     client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
-    counter(IDS).backward()
+    pusher(IDS).backward()
     client.flush(PATIENCE_S)
-    for step, batch in enumerate(prefetch([IDS] * 3, lambda batch: {counter: batch})):
-        assert counter(batch).item() == (0 if step else -1)
+    for step, batch in enumerate(prefetch([IDS] * 3, lambda batch: {pusher: batch})):
+        assert pusher(batch).item() == (0 if step else -1)
         if step == 0:
             client.restore(tmp_path)
 
 
 @pytest.mark.parametrize("reused", ["nothing", "an array of IDs", "the labels", "the dict"])
-def test_prefetch_refuses_other_ways_to_overwrite_a_batch(counter: Embedding, reused: str) -> None:
+def test_prefetch_refuses_other_ways_to_overwrite_a_batch(pusher: Embedding, reused: str) -> None:
     array, labels, slices, one = np.zeros(1, np.int64), torch.zeros(1), torch.zeros(4, 1), dict[str, Any]()
 
     def make(row: int) -> dict[str, Any]:
@@ -139,29 +139,29 @@ def test_prefetch_refuses_other_ways_to_overwrite_a_batch(counter: Embedding, re
         return batch
 
     with nullcontext() if reused == "nothing" else pytest.raises(ValueError, match="overwritten"):
-        for row, batch in enumerate(prefetch(map(make, range(4)), lambda batch: {counter: batch["ids"]})):
+        for row, batch in enumerate(prefetch(map(make, range(4)), lambda batch: {pusher: batch["ids"]})):
             assert batch["ids"].item() == batch["labels"].item() == row
 
 
 @pytest.mark.parametrize("wrap", [np.asarray, torch.from_numpy], ids=["an array", "a tensor"])
-def test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed(counter: Embedding, wrap: Any) -> None:
+def test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed(pusher: Embedding, wrap: Any) -> None:
     array = np.zeros(1, np.int64)
     batches = (wrap(np.add(array, 1, out=array)) for _ in range(4))
     with pytest.raises(ValueError, match="overwritten"):
-        next(prefetch(batches, lambda batch: {counter: torch.as_tensor(batch) % 100}))
+        next(prefetch(batches, lambda batch: {pusher: torch.as_tensor(batch) % 100}))
 
 
-def test_a_loop_may_change_a_batch_that_comes_again(client: embedps.Client, counter: Embedding) -> None:
+def test_a_loop_may_change_a_batch_that_comes_again(client: embedps.Client, pusher: Embedding) -> None:
     one = {"ids": IDS, "features": torch.ones(2), "labels": torch.ones(2, dtype=torch.bfloat16)}
-    for batch in prefetch([one] * 4, lambda batch: {counter: batch["ids"]}):
+    for batch in prefetch([one] * 4, lambda batch: {pusher: batch["ids"]}):
         batch["features"].relu_()
         batch["labels"] = batch["labels"].clone()
-        counter(batch["ids"]).backward()
-    assert saved(client, counter) == -4
+        pusher(batch["ids"]).backward()
+    assert saved(client, pusher) == -4
 
 
 @pytest.mark.parametrize("first_change", [1, 3])
-def test_prefetch_notices_a_write_to_the_end_of_a_large_array(counter: Embedding, first_change: int) -> None:
+def test_prefetch_notices_a_write_to_the_end_of_a_large_array(pusher: Embedding, first_change: int) -> None:
     labels = np.zeros(5000)
 
     def make(step: int) -> Any:
@@ -169,11 +169,11 @@ def test_prefetch_notices_a_write_to_the_end_of_a_large_array(counter: Embedding
         return IDS.clone(), labels
 
     with pytest.raises(ValueError, match="overwritten"):
-        list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))
+        list(prefetch(map(make, range(5)), lambda batch: {pusher: batch[0]}))
 
 
 @pytest.mark.parametrize("way", ["an attribute", "a window that moves on"])
-def test_prefetch_notices_a_write_to_any_array_of_a_batch(counter: Embedding, way: str) -> None:
+def test_prefetch_notices_a_write_to_any_array_of_a_batch(pusher: Embedding, way: str) -> None:
     labels = np.zeros(5000)
 
     def make(step: int) -> Any:
@@ -181,7 +181,7 @@ def test_prefetch_notices_a_write_to_any_array_of_a_batch(counter: Embedding, wa
         return IDS.clone(), SimpleNamespace(labels=labels) if way == "an attribute" else labels[step:]
 
     with pytest.raises(ValueError, match="overwritten"):
-        list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))
+        list(prefetch(map(make, range(5)), lambda batch: {pusher: batch[0]}))
 
 
 class Slotted:
@@ -198,7 +198,7 @@ class Heir(Slotted):
 @pytest.mark.parametrize("is_reused", [False, True], ids=["control", "reused"])
 @pytest.mark.parametrize("way", ["a slot", "a list", "a dict in a slot", "a ring", "beside the data set"])
 def test_prefetch_looks_into_slots_and_into_attributes_that_are_containers(
-    counter: Embedding, way: str, is_reused: bool
+    pusher: Embedding, way: str, is_reused: bool
 ) -> None:
     buffer, visits = torch.zeros(3), torch.zeros(5000)
     data_set = list(visits)
@@ -218,14 +218,14 @@ def test_prefetch_looks_into_slots_and_into_attributes_that_are_containers(
         }[way]
 
     with pytest.raises(ValueError, match="overwritten") if is_reused else nullcontext():
-        list(prefetch(map(make, range(5)), lambda _: {counter: IDS.clone()}))
+        list(prefetch(map(make, range(5)), lambda _: {pusher: IDS.clone()}))
 
 
-def test_windows_may_overlap_while_the_loader_writes_beyond_them(counter: Embedding) -> None:
+def test_windows_may_overlap_while_the_loader_writes_beyond_them(pusher: Embedding) -> None:
     stream = torch.zeros(8, dtype=torch.int64)
 
     def make(step: int) -> Any:
         stream[step + 2] = step
         return stream[step : step + 3]
 
-    assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {counter: batch})] == [*range(5)]
+    assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {pusher: batch})] == [*range(5)]

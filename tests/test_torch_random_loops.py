@@ -1,4 +1,4 @@
-"""Random training loops, which mix all the habits that `attach` serves, train as in plain PyTorch.
+"""Random training loops, which mix many habits, train as in plain PyTorch.
 
 A seed gives one loop, which runs on a model with `nn.Embedding` and then on one with ours. Their rows, dense
 weights, norms and loss scales must agree. EMBEDPS_LOOPS sets how many seeds run.
@@ -27,7 +27,7 @@ from torch.utils.checkpoint import checkpoint
 from embedps.torch import Embedding, attach
 from test_torch import DIM, LR, ROWS, new_table, rows_of
 from test_torch import device as device
-from test_torch_gradients import on_two_ranks
+from torch_loops import on_two_ranks
 
 LOOPS = int(os.environ.get("EMBEDPS_LOOPS", "120"))
 STEPS = 6
@@ -48,15 +48,13 @@ class Model(nn.Module):
         self.to(device)
 
     def forward(self, uses: list[tuple[int, list[int], bool | None]]) -> Tensor:
-        """Each use is a module, its IDs, and whether its checkpoint is reentrant, if it has one."""
+        """Each use is a module, its IDs, and whether the checkpoint after it is reentrant, if it has one."""
         total = self.top.bias.new_ones(DIM)
         for nth, ids, is_reentrant in uses:
-
-            def add(to: Tensor, nth: int = nth, ids: list[int] = ids) -> Tensor:
-                return to + self.lookups[nth](torch.tensor(ids, dtype=torch.int64, device=to.device)).sum(0)
-
-            given = total.requires_grad_()
-            total = add(given) if is_reentrant is None else checkpoint(add, given, use_reentrant=is_reentrant)
+            rows = self.lookups[nth](torch.tensor(ids, dtype=torch.int64, device=total.device))
+            if is_reentrant is not None:
+                rows = checkpoint(torch.sin, rows, use_reentrant=is_reentrant)
+            total = total + rows.sum(0)
         return self.top(total.tanh()).sum()
 
 
@@ -72,12 +70,29 @@ class Clipping(torch.optim.Optimizer):
         self.inner[0][1].step(closure)
 
 
-def new_optimizer(model: Model, options: dict[str, Any]) -> torch.optim.SGD:
+class Wary(torch.optim.SGD):
+    """A subclass that damps the gradients, and leaves out every third step."""
+
+    calls = 0
+
+    def step(self, closure: Any = None) -> None:
+        if closure is not None:
+            closure()
+        self.calls += 1
+        for group in self.param_groups:
+            for parameter in group["params"]:
+                if parameter.grad is not None:
+                    parameter.grad.mul_(0.5)
+        if self.calls % 3:
+            super().step()
+
+
+def new_optimizer(kind: Any, model: Model, options: dict[str, Any]) -> Any:
     """Plain rows get a group with the optimizer that our tables have."""
     if isinstance(model.lookups[0], Embedding):
-        return torch.optim.SGD(model.parameters(), LR, **options)
+        return kind(model.parameters(), LR, **options)
     rows = {"params": model.lookups.parameters(), "momentum": 0, "nesterov": False, "weight_decay": 0}
-    return torch.optim.SGD([rows, {"params": model.top.parameters()}], LR, **options)
+    return kind([rows, {"params": model.top.parameters()}], LR, **options)
 
 
 def clear(dice: random.Random, model: Model, optimizer: Any) -> None:
@@ -126,12 +141,12 @@ def train(
 ) -> list[Any]:
     """With several `workers`, ours takes its rank's batches, and the plain model takes those of all."""
     dice, is_ours = random.Random(seed), isinstance(model.lookups[0], Embedding)
-    options = dice.choice(OPTIMIZERS)
-    optimizers: list[Any] = [new_optimizer(model, options) for _ in range(dice.choice([1, 1, 2]))]
+    options, kind = dice.choice(OPTIMIZERS), dice.choice([torch.optim.SGD, torch.optim.SGD, Wary])
+    optimizers: list[Any] = [new_optimizer(kind, model, options) for _ in range(dice.choice([1, 1, 2]))]
     schedulers = [torch.optim.lr_scheduler.ExponentialLR(it, 0.8) for it in optimizers[: dice.randrange(3)]]
     if is_wrapped := "fused" not in options and dice.random() < 0.25:
         optimizers[0] = Clipping(optimizers[0])
-    for optimizer in optimizers[: dice.choice([1, 2])]:
+    for optimizer in optimizers[: dice.choice([0, 0, 1, 2])]:
         if is_ours:
             attach(optimizer)
     has_scaler, has_views = dice.random() < 0.5, dice.random() < 0.5
@@ -162,6 +177,7 @@ def train(
 
     for _ in range(STEPS):
         optimizer, way = dice.choice(optimizers), dice.randrange(8)
+        model.train(dice.random() < 0.8)
         if way == 0 and not has_scaler and not is_wrapped:
             optimizer.step(lambda: compute(optimizer))  # noqa: B023
         else:
@@ -192,7 +208,7 @@ def compare(seed: int, client: embedps.Client, name: str, device: str, workers: 
     plain = {it.name: nn.Embedding.from_pretrained(rows_of(it), freeze=False) for it in tables}
     expected = train(seed, Model([plain[it.name] for it in tables], device), is_shared, lambda: None, workers)
     settle()
-    model = Model([Embedding(it, gradient_scale=1 / workers) for it in tables], device)
+    model = Model([Embedding(it, gradient_scale=None if seed % 3 else 1 / workers) for it in tables], device)
     found = train(seed, model, is_shared, settle, workers)
     for table in tables:
         expected.append(plain[table.name].weight.detach().cpu())

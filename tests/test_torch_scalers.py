@@ -14,27 +14,27 @@ import torch
 from torch import nn
 from torch.optim import SGD
 
-from embedps.torch import Embedding, accumulate, attach
-from test_torch_flushes import row, saved
-from test_torch_gradients import IDS, REFUSALS, right_or_refused
-from test_torch_gradients import counter as counter
+from embedps.torch import Embedding, accumulate
+from torch_loops import IDS, REFUSALS, new_scaler, pushing, right_or_refused, row, saved, sums
+from torch_loops import counter as counter
+from torch_loops import pusher as pusher
 
 
 @pytest.mark.parametrize("way", ["control", "after a first push", "in accumulate", "after gc.freeze"])
-def test_a_scaled_gradient_is_never_pushed(client: embedps.Client, counter: Embedding, way: str) -> None:
-    """Without `attach`, a pass with a `GradScaler` must raise and push nothing, or else push unscaled.
+def test_a_scaled_gradient_is_never_pushed(client: embedps.Client, pusher: Embedding, way: str) -> None:
+    """With `push_on_backward`, a pass with a `GradScaler` must raise and push nothing.
     That must not depend on when the scaler was made, or on where the pass is."""
     if way == "after a first push":
-        counter(IDS).backward()
-    optimizer, scaler = SGD(counter.parameters(), 1.0), torch.amp.GradScaler("cpu")
+        pusher(IDS).backward()
+    optimizer, scaler = SGD(pusher.parameters(), 1.0), new_scaler()
     if way == "after gc.freeze":
         gc.freeze()
     try:
-        with right_or_refused(client, counter, -3):
+        with right_or_refused(client, pusher, -3):
             for _ in range(3):
                 optimizer.zero_grad()
-                with accumulate(counter) if way == "in accumulate" else nullcontext():
-                    scaler.scale(counter(IDS)).backward()
+                with accumulate(pusher) if way == "in accumulate" else nullcontext():
+                    scaler.scale(pusher(IDS)).backward()
                 scaler.step(optimizer)
                 scaler.update()
     finally:
@@ -43,24 +43,18 @@ def test_a_scaled_gradient_is_never_pushed(client: embedps.Client, counter: Embe
         scaler._scale = None
 
 
-@pytest.mark.parametrize("way", ["control", "accumulate"])
-def test_a_scaler_backs_off_when_only_the_rows_overflow(
-    client: embedps.Client, counter: Embedding, way: str
-) -> None:
+def test_a_scaler_backs_off_when_only_the_rows_overflow(client: embedps.Client, counter: Embedding) -> None:
     """In float16 the rows' gradient overflows at the first scale, and those of the dense layer do not.
-    The scale must come down, so that only the first steps are dropped. The control has `attach`."""
+    The scale must come down, so that only the first steps are dropped."""
     model = nn.Sequential(counter, nn.Linear(1, 1))
     nn.init.constant_(model[1].weight, 4.0)
-    optimizer, scaler = SGD(model.parameters(), 1e-12), torch.amp.GradScaler("cpu")
-    if way == "control":
-        attach(optimizer)
+    optimizer, scaler = SGD(model.parameters(), 1e-12), new_scaler()
     try:
         for _ in range(20):
             optimizer.zero_grad()
-            with torch.autocast("cpu", torch.float16):
+            with torch.autocast(torch.get_default_device().type, torch.float16):
                 loss = model(IDS).float().sum() / 2
-            with nullcontext() if way == "control" else accumulate(model, scaler):
-                scaler.scale(loss).backward()
+            scaler.scale(loss).backward()
             scaler.step(optimizer)
             scaler.update()
         assert saved(client, counter) < 0, f"20 steps were dropped, and the scale is {scaler.get_scale()}"
@@ -76,7 +70,7 @@ def test_a_restarted_writer_gets_past_a_step_that_its_scaler_skips(
     Training must go on, since every further life would fare the same."""
     cluster, ids = start_cluster(3, shards=6, replicas=1), torch.arange(100)
     first = embedps.connect(cluster.address, PATIENCE_S, writer="w")
-    module = Embedding(first.table("t", 1))
+    module = pushing(sums(first, "t"))
     with first.batch(0):
         module(ids).sum().backward()
     first.flush(PATIENCE_S)
@@ -88,8 +82,8 @@ def test_a_restarted_writer_gets_past_a_step_that_its_scaler_skips(
         first.close(2)
     cluster.nodes[2].start()
     with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
-        module, scaler = Embedding(client.table("t")), torch.amp.GradScaler("cpu", init_scale=scale)
-        optimizer = attach(SGD(module.parameters(), 1.0))
+        module, scaler = Embedding(client.table("t")), new_scaler(init_scale=scale)
+        optimizer = SGD(module.parameters(), 1.0)
         try:
             for batch in range(client.resume(module.table, timeout=PATIENCE_S), 5):
                 optimizer.zero_grad()
@@ -106,8 +100,8 @@ def test_a_restarted_writer_gets_past_a_step_that_its_scaler_skips(
 def test_a_model_in_half_is_unscaled_whatever_its_norm(client: embedps.Client, name: str, rows: int) -> None:
     """A model in `.half()` has a fixed loss scale of 1,024, since a `GradScaler` refuses it.
     No gradient overflows. The rows must be unscaled with the dense layers, and move by 1."""
-    module = Embedding(client.table(name, 1)).half()
-    optimizer = attach(SGD(module.parameters(), 1.0))
+    module = Embedding(sums(client, name)).half()
+    optimizer = SGD(module.parameters(), 1.0)
     (1024 * module(torch.arange(rows)).float().sum()).backward()
     for parameter in module.parameters():
         parameter.grad.div_(1024)
@@ -117,29 +111,27 @@ def test_a_model_in_half_is_unscaled_whatever_its_norm(client: embedps.Client, n
 
 
 def test_a_pass_that_is_scaled_through_its_gradient_is_refused(
-    client: embedps.Client, counter: Embedding
+    client: embedps.Client, pusher: Embedding
 ) -> None:
     """A model in two stages hands the first a gradient that no scaled loss leads to."""
-    scaler, rows = torch.amp.GradScaler("cpu"), counter(IDS)
+    scaler, rows = new_scaler(), pusher(IDS)
     scaler.scale(cut := rows.detach().requires_grad_()).backward()
     with pytest.raises(RuntimeError, match="GradScaler"):
         rows.backward(cut.grad)
     del scaler
-    assert saved(client, counter) == 0
+    assert saved(client, pusher) == 0
 
 
 @pytest.mark.parametrize("overflows", ["rows", "dense"])
-def test_accumulate_drops_what_the_scaler_skips(
+def test_an_overflow_anywhere_skips_the_rows_too(
     client: embedps.Client, counter: Embedding, overflows: str
 ) -> None:
-    """The optimizer lacks the stand-in, so only `accumulate` can tell the scaler."""
-    model, scaler = nn.Sequential(counter, nn.Linear(1, 1)), torch.amp.GradScaler("cpu")
-    optimizer = SGD(model[1].parameters(), 0.1)
+    model, scaler = nn.Sequential(counter, nn.Linear(1, 1)), new_scaler()
+    optimizer = SGD(model.parameters(), 0.1)
     for weights in {overflows: 1e38}, {}:
         optimizer.zero_grad()
         loss = weights.get("rows", 1) * counter(IDS) + weights.get("dense", 1) * model[1].bias
-        with accumulate(model, scaler):
-            scaler.scale(loss).backward()
+        scaler.scale(loss).backward()
         scaler.step(optimizer)
         scaler.update()
     assert (saved(client, counter), scaler.get_scale()) == (-1, 2**15)
@@ -147,8 +139,8 @@ def test_accumulate_drops_what_the_scaler_skips(
 
 def test_a_skipped_batch_can_be_tried_again(cluster: Cluster, name: str) -> None:
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-        module, scaler = Embedding(client.table(name, 1)), torch.amp.GradScaler("cpu")
-        optimizer = attach(SGD(module.parameters(), 1.0))
+        module, scaler = Embedding(sums(client, name)), new_scaler()
+        optimizer = SGD(module.parameters(), 1.0)
         for batch, weight in (0, 1e38), (0, 1), (1, 1e38), (2, 10):
             optimizer.zero_grad()
             with client.batch(batch):
@@ -161,8 +153,8 @@ def test_a_skipped_batch_can_be_tried_again(cluster: Cluster, name: str) -> None
 @pytest.mark.parametrize("fused", [False, True])
 def test_a_scaled_step_that_raises_can_be_tried_again(cluster: Cluster, name: str, fused: bool) -> None:
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-        module, scaler = Embedding(client.table(name, 1)), torch.amp.GradScaler("cpu")
-        optimizer = attach(SGD(module.parameters(), 1.0, fused=fused))
+        module, scaler = Embedding(sums(client, name)), new_scaler()
+        optimizer = SGD(module.parameters(), 1.0, fused=fused)
         client.resume(module.table)
         scaler.scale(module(IDS)).backward()
         with pytest.raises(ValueError, match="without a number"):

@@ -3,7 +3,6 @@
 Unless a test says otherwise its table has SGD with a rate of 1, so a row is minus the sum of its gradients.
 """
 
-import copy
 import io
 import math
 import struct
@@ -29,14 +28,8 @@ from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, se
 from torch.optim import SGD, lr_scheduler
 
 from embedps.torch import Embedding, attach, load, save
-from test_torch_flushes import row, saved
-from test_torch_gradients import counter as counter
-from test_torch_gradients import paused, right_or_refused, step
-
-pytestmark = pytest.mark.filterwarnings("ignore:schedule=False")
-
-IDS = torch.tensor([7])
-REFUSALS = (RuntimeError, TypeError, ValueError)
+from torch_loops import IDS, paused, pushing, right_or_refused, row, saved, step, sums
+from torch_loops import counter as counter
 
 
 @pytest.mark.parametrize("way", ["control", "a second job", "a restore"])
@@ -47,15 +40,15 @@ def test_the_rows_rate_does_not_depend_on_what_was_left_in_the_catalog(
     back the rate of an earlier day. The rows must follow the dense rate all the same."""
     if way == "a second job":
         with cluster.connect() as earlier:
-            rows = Embedding(earlier.table(name, 1))
-            its = attach(SGD(rows.parameters(), 0.5))
+            rows = Embedding(sums(earlier, name))
+            its = SGD(rows.parameters(), 0.5)
             scheduler = lr_scheduler.CosineAnnealingLR(its, T_max=3)
             for _ in range(4):
                 step(its, rows)
                 scheduler.step()
         time.sleep(1.5 * STALENESS_S)
-    module = Embedding(client.table(name, 1))
-    optimizer = attach(SGD(module.parameters(), 0.5))
+    module = Embedding(sums(client, name))
+    optimizer = SGD(module.parameters(), 0.5)
     if way == "a restore":
         client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
         optimizer.param_groups[0]["lr"] /= 100
@@ -75,7 +68,7 @@ def test_a_rate_that_could_not_be_set_is_set_later(start_cluster: StartCluster, 
     with cluster.connect() as client:
         table = client.table("t", 1, optimizer=embedps.FTRL(1.0) if is_ftrl else embedps.SGD(1.0))
         module = Embedding(table, timeout=2)
-        optimizer = attach(SGD(module.parameters(), 1.0))
+        optimizer = SGD(module.parameters(), 1.0)
         optimizer.param_groups[0]["lr"] = rate = 0.0 if is_ftrl else 0.01
         module(IDS).backward()
         outage = paused(cluster) if fault == "an outage" else nullcontext()
@@ -88,16 +81,13 @@ def test_a_rate_that_could_not_be_set_is_set_later(start_cluster: StartCluster, 
                 step(optimizer, module)
 
 
-@pytest.mark.parametrize("schedule", [False, True], ids=["control", "schedule"])
-def test_a_worker_with_a_scheduler_goes_on_without_the_catalog(
-    start_cluster: StartCluster, schedule: bool
-) -> None:
+def test_a_worker_with_a_scheduler_goes_on_without_the_catalog(start_cluster: StartCluster) -> None:
     """The catalog has no majority, and the row's shard serves. Connected workers are promised to go on.
     The rate may stay as it is, but no step may fail or lose its gradients."""
     cluster = start_cluster(3, shards=6, replicas=1)
     with cluster.connect() as client:
-        module = Embedding(client.table("t", 1), timeout=3)
-        optimizer = attach(SGD(module.parameters(), 1.0), schedule=schedule)
+        module = Embedding(sums(client, "t"), timeout=3)
+        optimizer = SGD(module.parameters(), 1.0)
         scheduler, home = lr_scheduler.ExponentialLR(optimizer, 0.5), module.table.shard_of([7])[0]
         step(optimizer, module)
         client.flush()
@@ -117,27 +107,26 @@ def test_a_rate_that_starts_at_zero_is_followed(
     """The optimizer is made with a rate of 0, to freeze a group or for a warm-up that the loop sets by hand.
     While the dense rate is 0 the rows must stand still."""
     with right_or_refused(client, counter, 0):
-        optimizer = attach(SGD(counter.parameters(), first_lr))
+        optimizer = SGD(counter.parameters(), first_lr)
         optimizer.param_groups[0]["lr"] = 0.0
         for _ in range(3):
             step(optimizer, counter)
 
 
-@pytest.mark.parametrize("way", ["control", "small changes", "a worker with schedule=False"])
+@pytest.mark.parametrize("way", ["control", "small changes"])
 def test_each_push_has_the_rate_of_its_step(
     cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, way: str
 ) -> None:
-    """The rate falls by 9%. Or it starts a warm-up at 0.1%, and the worker that tells the servers is
-    not the first to step. The row must move as a parameter of the optimizer would."""
+    """The rate falls by 9%. Or it starts a warm-up at 0.1%, as on another worker that has yet to step.
+    The row must move as a parameter of the optimizer would."""
     factor = 0.91 if way == "small changes" else 0.001
     with cluster.connect() as other:
         rows = Embedding(other.table(name))
-        its, ours = attach(SGD(rows.parameters(), 1.0)), SGD(counter.parameters(), 1.0)
-        with right_or_refused(client, counter, -factor):
-            attach(ours, schedule="False" not in way)
-            for optimizer in its, ours:
-                lr_scheduler.LambdaLR(optimizer, lambda _: factor)
-            step(ours, counter)
+        its, ours = SGD(rows.parameters(), 1.0), SGD(counter.parameters(), 1.0)
+        for optimizer in its, ours:
+            lr_scheduler.LambdaLR(optimizer, lambda _: factor)
+        step(ours, counter)
+        assert saved(client, counter) == pytest.approx(-factor)
         step(its, rows)
 
 
@@ -147,9 +136,9 @@ def test_a_scheduler_changes_the_rate_that_was_set_by_its_factor(
 ) -> None:
     """A table's rate is lowered with `set_lr`, as for fine-tuning, and a scheduler halves the dense rate.
     The second step must move the row half as far as the first."""
-    module = Embedding(client.table(name, 1))
+    module = Embedding(sums(client, name))
     module.table.set_lr(lr)
-    optimizer = attach(SGD(module.parameters(), 0.1))
+    optimizer = SGD(module.parameters(), 0.1)
     scheduler, rows = lr_scheduler.ExponentialLR(optimizer, 0.5), []
     for _ in range(2):
         optimizer.zero_grad()
@@ -196,8 +185,8 @@ def test_a_schedule_that_is_resumed_moves_a_row_as_it_does_a_parameter(
 
 
 def test_a_table_takes_one_factor_in_a_step(client: embedps.Client, counter: Embedding, name: str) -> None:
-    other, sharing = Embedding(client.table(f"{name}-other", 1)), Embedding(client.table(name))
-    optimizer = attach(SGD([{"params": each.parameters()} for each in (counter, other, sharing)], 1.0))
+    other, sharing = Embedding(sums(client, f"{name}-other")), Embedding(client.table(name))
+    optimizer = SGD([{"params": each.parameters()} for each in (counter, other, sharing)], 1.0)
     for group, lr in zip(optimizer.param_groups, (0.5, 0.25, 0.125), strict=True):
         group["lr"] = lr
     (counter(IDS) + other(IDS)).backward()
@@ -211,16 +200,11 @@ def test_a_table_takes_one_factor_in_a_step(client: embedps.Client, counter: Emb
 
 @pytest.mark.parametrize("lr", [math.nan, math.inf, -1.0, 1e39])
 def test_a_rate_that_is_no_rate_is_refused(client: embedps.Client, counter: Embedding, lr: float) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = SGD(counter.parameters(), 1.0)
     optimizer.param_groups[0]["lr"] = lr
     with pytest.raises(ValueError, match="learning rate"):
         step(optimizer, counter)
     assert saved(client, counter) == 0
-
-
-def test_schedule_false_is_said_to_have_no_effect(counter: Embedding) -> None:
-    with pytest.warns(FutureWarning, match="no effect"):
-        attach(SGD(counter.parameters(), 1.0), schedule=False)
 
 
 def test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas(
@@ -229,8 +213,8 @@ def test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas(
     """The pushes are sent while a node is dead, so some are sent again, and that node gets them late."""
     cluster = start_cluster(3, shards=1, replicas=3)
     with cluster.connect() as client:
-        module = Embedding(client.table("t", 1), timeout=PATIENCE_S)
-        optimizer = attach(SGD(module.parameters(), 1.0))
+        module = Embedding(sums(client, "t"), timeout=PATIENCE_S)
+        optimizer = SGD(module.parameters(), 1.0)
         scheduler, outputs = lr_scheduler.ExponentialLR(optimizer, 0.5), [module(IDS) for _ in range(4)]
         cluster.leader(0).kill()
         for output in outputs:
@@ -280,13 +264,13 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
                 client.restore(each) if way == "a bare restore" else load(state, each, client)
 
     with cluster.connect() as client:
-        client.table(name, 1)
+        sums(client, name)
         set_rate_as_0_2_0_did(cluster, name, 0.01)
         assert client.tables()[name].lr == 0.01
         move(client, tmp_path / "old")
     with cluster.connect() as client, cluster.connect() as other:
         module = Embedding(client.table(name))
-        optimizer = attach(SGD(module.parameters(), 1.0))
+        optimizer = SGD(module.parameters(), 1.0)
         for factor in 1.0, 0.25:
             optimizer.param_groups[0]["lr"] = factor
             with pytest.raises(ValueError, match=r"set_lr\(1\).*set_lr\(0.01\)"):
@@ -298,7 +282,7 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
         move(client, tmp_path / "new")
     with cluster.connect() as client:
         module = Embedding(client.table(name))
-        step(attach(SGD(module.parameters(), 1.0)), module)
+        step(SGD(module.parameters(), 1.0), module)
         assert saved(client, module) == pytest.approx(-1.25 * lr)
 
 
@@ -306,7 +290,7 @@ def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: Sta
     """The node dies before it has written its map, and the worker comes before the catalog has a leader."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
-        client.table(name, 1)
+        sums(client, name)
         set_rate_as_0_2_0_did(cluster, name, 0.01)
         cluster.nodes[0].restart()
     with cluster.connect() as client:
@@ -320,23 +304,23 @@ def test_an_old_rate_is_noticed_though_the_table_was_opened_before_it(
     """So it is for a worker that runs while an export of 0.2.0 is imported with `--restore-lr`."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client, cluster.connect() as other:
-        module = Embedding(client.table(name, 1))
+        module = Embedding(sums(client, name))
         set_rate_as_0_2_0_did(cluster, name, 0.01)
         wait_until_the_shard_has_the_rate(other, name)
         assert_no_step_is_taken(client, module, factor)
         # Without a schedule, nothing counts twice.
-        module = Embedding(other.table(name))
+        module = pushing(other.table(name))
         module(IDS).sum().backward()
         assert saved(other, module) == pytest.approx(-0.01)
 
 
 def wait_until_the_shard_has_the_rate(client: embedps.Client, name: str) -> None:
-    client.tables(PATIENCE_S)[name].push([8], torch.ones(1, 1).numpy()).result(PATIENCE_S)
+    client.tables(PATIENCE_S)[name].push([8], torch.ones(1, 1).cpu().numpy()).result(PATIENCE_S)
 
 
 def assert_no_step_is_taken(client: embedps.Client, module: Embedding, factor: float) -> None:
     """A shard's refusal is raised by the next lookup or flush."""
-    optimizer = attach(SGD(module.parameters(), 1.0))
+    optimizer = SGD(module.parameters(), 1.0)
     optimizer.param_groups[0]["lr"] = factor
     with pytest.raises((ValueError, embedps.PushError), match=r"set_lr\(1\).*set_lr\(0.01\)"):
         step(optimizer, module)
@@ -348,17 +332,17 @@ def test_a_rate_that_is_imported_into_another_table_is_not_taken_for_an_old_one(
     cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
 ) -> None:
     client.table(f"{name}-source", 1, optimizer=embedps.SGD(0.5))
-    client.table(name, 1)
+    sums(client, name)
     cluster.run("export", f"{name}-source", str(tmp_path))
     cluster.run("import", str(tmp_path), "--table", name, "--restore-lr")
     module = Embedding(client.tables(PATIENCE_S)[name])
-    step(attach(SGD(module.parameters(), 1.0)), module)
+    step(SGD(module.parameters(), 1.0), module)
     assert saved(client, module) == -0.5
 
 
 def resume(client: embedps.Client, module: Embedding, lr: float, has_scheduler: bool) -> None:
     """The first life's optimizer was made with 0.1, and its rows had a factor of 1."""
-    optimizers = [attach(SGD(module.parameters(), it)) for it in (0.1, lr)]
+    optimizers = [SGD(module.parameters(), it) for it in (0.1, lr)]
     for optimizer in optimizers if has_scheduler else []:
         lr_scheduler.StepLR(optimizer, 100)
     with right_or_refused(client, module, -1):
@@ -382,11 +366,11 @@ def test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_rig
 @pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
 @pytest.mark.parametrize("lr", [0.001, 10.0])
 @pytest.mark.parametrize("schedule", ["by hand, lower", "by hand, higher", "one cycle"])
-@pytest.mark.parametrize("way", ["torch.save", "save", "get_state_dict", "deepcopy"])
+@pytest.mark.parametrize("way", ["torch.save", "save", "get_state_dict"])
 def test_the_full_rate_goes_wherever_the_dense_one_goes(
     client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, schedule: str, lr: float
 ) -> None:
-    old, new = (attach(SGD(counter.parameters(), it)) for it in (0.1, lr))
+    old, new = (SGD(counter.parameters(), it) for it in (0.1, lr))
     if schedule == "one cycle":
         for optimizer in old, new:
             SCHEDULERS[schedule](optimizer)
@@ -398,15 +382,13 @@ def test_the_full_rate_goes_wherever_the_dense_one_goes(
     elif way == "save":
         save({"model": counter, "optimizer": old}, tmp_path, client).result(PATIENCE_S)
         load({"model": counter, "optimizer": new}, tmp_path, client)
-    elif way == "get_state_dict":
-        set_optimizer_state_dict(counter, new, get_optimizer_state_dict(counter, old))
     else:
-        counter, new = copy.deepcopy((counter, old))
+        set_optimizer_state_dict(counter, new, get_optimizer_state_dict(counter, old))
     step(new, counter)
     assert saved(client, counter) == pytest.approx(-old.param_groups[0]["lr"] / 0.1)
 
 
-@pytest.mark.parametrize("way", ["load_state_dict", "load", "into a copy"])
+@pytest.mark.parametrize("way", ["load_state_dict", "load"])
 @pytest.mark.parametrize(("lr", "lowered"), [(0.1, 0.1), (0.1, 0.025), (10.0, 0.1), (0.001, 0.1)])
 def test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it(
     client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, lr: float, lowered: float
@@ -415,8 +397,6 @@ def test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it(
     state = SGD([nn.Parameter(torch.zeros(1))], 0.1).state_dict()
     state["param_groups"][0]["lr"] = lowered
     optimizer = SGD(counter.parameters(), lr)
-    if way == "into a copy":
-        counter, optimizer = copy.deepcopy((counter, optimizer))
     if way == "load":
         save({"model": counter, "optimizer": state}, tmp_path, client).result(PATIENCE_S)
         load({"model": counter, "optimizer": optimizer}, tmp_path, client)

@@ -16,9 +16,10 @@ pytest.importorskip("torch")
 import torch
 from torch import Tensor
 
-from embedps.torch import Embedding, accumulate, attach, prefetch
+from embedps.torch import Embedding, accumulate, prefetch
 from embedps.torch._devices import _side_stream
 from test_torch import device as device
+from torch_loops import sums
 
 STEPS, SIZE, DIM = 8, 20_000, 16
 # Some tens of milliseconds, in which the host runs a whole step.
@@ -47,7 +48,7 @@ def all_rows(table: embedps.Table) -> Tensor:
 @pytest.mark.parametrize("lagging", ["compute", "up", "down"])
 def test_rows_outlast_their_batch(client: embedps.Client, name: str, device: str, lagging: str) -> None:
     """With no push to wait for, the thread gets many steps ahead of its device."""
-    module = Embedding(client.table(name, DIM, init=embedps.Normal())).to(device).eval()
+    module = Embedding(sums(client, name, DIM, init=embedps.Normal())).to(device).requires_grad_(False)
     order, outputs = torch.randperm(STEPS * SIZE), []
     for batch in prefetch(order.split(SIZE), lambda batch: {module: batch}):
         lag(device, lagging)
@@ -63,8 +64,12 @@ def test_rows_outlast_their_batch(client: embedps.Client, name: str, device: str
 def test_gradients_outlast_their_step(
     client: embedps.Client, name: str, device: str, lagging: str, pushed_by: str
 ) -> None:
-    module = Embedding(client.table(name, DIM, init=embedps.Normal()), gradient_scale=0.5).to(device)
-    optimizer = attach(torch.optim.SGD(module.parameters(), 1.0)) if pushed_by == "step" else None
+    module = Embedding(
+        sums(client, name, DIM, init=embedps.Normal()),
+        push_on_backward=pushed_by != "step",
+        gradient_scale=0.5,
+    ).to(device)
+    optimizer = torch.optim.SGD(module.parameters(), 1.0) if pushed_by == "step" else None
     before = all_rows(module.table)
     for batch in prefetch(torch.randperm(STEPS * SIZE).split(SIZE), lambda batch: {module: batch}, depth=2):
         with accumulate(module) if pushed_by == "accumulate" else nullcontext():
@@ -86,9 +91,13 @@ def test_a_lookup_on_a_stream_of_its_own(
     client: embedps.Client, name: str, device: str, is_moved: bool, pushed_by: str
 ) -> None:
     """A gradient is computed on the stream of its forward pass, which need not be the one that pushes."""
-    module = Embedding(client.table(name, DIM, init=embedps.Normal()), gradient_scale=0.5)
+    module = Embedding(
+        sums(client, name, DIM, init=embedps.Normal()),
+        push_on_backward=pushed_by != "step",
+        gradient_scale=0.5,
+    )
     module.to(device if is_moved else "cpu")
-    optimizer = attach(torch.optim.SGD(module.parameters(), 1.0)) if pushed_by == "step" else None
+    optimizer = torch.optim.SGD(module.parameters(), 1.0) if pushed_by == "step" else None
     before, stream = all_rows(module.table), own_stream(device)
     for batch in torch.randperm(STEPS * SIZE).split(SIZE):
         with accumulate(module) if pushed_by == "accumulate" else nullcontext():
@@ -110,7 +119,7 @@ def test_a_lookup_on_a_stream_of_its_own(
 
 
 def test_ids_that_are_still_being_computed(client: embedps.Client, name: str, device: str) -> None:
-    module = Embedding(client.table(name, DIM, init=embedps.Normal())).to(device).eval()
+    module = Embedding(sums(client, name, DIM, init=embedps.Normal())).to(device).requires_grad_(False)
     order, outputs = torch.randperm(STEPS * SIZE), []
 
     def late(ids: Tensor) -> Tensor:

@@ -16,12 +16,11 @@ pytest.importorskip("torch")
 
 import torch
 
-from embedps.torch import Embedding, _devices, accumulate, attach, prefetch
+from embedps.torch import Embedding, _devices, accumulate, prefetch
+from torch_loops import IDS, pushing, sums
 
-IDS = torch.tensor([7])
 
-
-@pytest.mark.parametrize("way", ["backward", "prefetch", "accumulate", "attach"])
+@pytest.mark.parametrize("way", ["backward", "prefetch", "accumulate", "step"])
 def test_batches_count_once_from_backward(
     cluster: Cluster, name: str, way: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -30,8 +29,8 @@ def test_batches_count_once_from_backward(
     monkeypatch.setattr(_devices.Download, "wait", lambda self: time.sleep(0.05) or wait(self))  # type: ignore[func-returns-value]
     for batches in range(3), range(1, 5):
         with writer(cluster, name) as worker:
-            module = Embedding(worker.table(name, 1))
-            optimizer = attach(torch.optim.SGD(module.parameters(), lr=1.0)) if way == "attach" else None
+            module = Embedding(sums(worker, name), push_on_backward=way != "step")
+            optimizer = torch.optim.SGD(module.parameters(), lr=1.0) if way == "step" else None
             for batch in prefetch(batches, lambda _, it=module: {it: IDS}) if way == "prefetch" else batches:  # type: ignore[misc]
                 with worker.batch(batch), accumulate(module) if way == "accumulate" else nullcontext():
                     (10**batch * module(IDS)).sum().backward()
@@ -46,7 +45,7 @@ def test_batches_count_once_from_backward(
 
 def test_a_loop_that_never_flushes_learns_that_it_is_fenced(cluster: Cluster, name: str) -> None:
     with pytest.raises(embedps.Fenced), writer(cluster, name) as old:
-        module, deadline, batch = Embedding(old.table(name, 1)), time.monotonic() + PATIENCE_S, 0
+        module, deadline, batch = pushing(sums(old, name)), time.monotonic() + PATIENCE_S, 0
         writer(cluster, name).close()
         while time.monotonic() < deadline:
             with old.batch(batch := batch + 1):
@@ -57,7 +56,7 @@ def test_a_loop_that_never_flushes_learns_that_it_is_fenced(cluster: Cluster, na
 def test_a_resume_answers_for_the_batches_that_failed_before_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     with writer(cluster, "w") as worker:
-        module = Embedding(worker.table("t", 1024))
+        module = pushing(sums(worker, "t", 1024))
         with worker.batch(0):
             # The pulls are small, and the one push is too large for the node.
             loss = module(IDS).sum()
@@ -79,7 +78,7 @@ def test_a_push_without_a_block_takes_no_number_from_a_generator(
     """A loop over a generator is left early. A later push lacks a block, and must be refused.
     If it passes for batch 9, a restart skips the batches before that."""
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-        module = Embedding(client.table(name, 1))
+        module = pushing(sums(client, name))
 
         def stream() -> Iterator[None]:
             with client.batch(9):

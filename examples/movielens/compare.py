@@ -68,7 +68,7 @@ def busiest_server(address: str) -> str:
 
 def train_plain(data: MovieLens, seed: int, address: str) -> Curve:
     with embedps.connect(address) as client:
-        rows = click.pull_rows(click.embedps_embeddings(client, seed, WORKERS), data.sizes)
+        rows = click.pull_rows(click.embedps_embeddings(client, seed), data.sizes)
     embeddings = click.PlainEmbeddings(rows)
     model = click.ClickModel(embeddings, seed)
     optimizer = torch.optim.Adam(model.deep.parameters(), click.DENSE_LR)

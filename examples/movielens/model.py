@@ -39,14 +39,12 @@ class ClickModel(nn.Module):
         return pairs + self.deep(rows.flatten(1)).squeeze(1)
 
 
-def embedps_embeddings(
-    client: embedps.Client, seed: int, workers: int
-) -> embedps.torch.EmbeddingBagCollection:
+def embedps_embeddings(client: embedps.Client, seed: int) -> embedps.torch.EmbeddingBagCollection:
     tables = {
         feature: client.table(f"{feature}-{seed}", DIM, optimizer=SPARSE_OPTIMIZER, init=INIT)
         for feature in FEATURES
     }
-    return embedps.torch.EmbeddingBagCollection(tables, mode="mean", gradient_scale=1 / workers)
+    return embedps.torch.EmbeddingBagCollection(tables, mode="mean")
 
 
 class PlainEmbeddings(nn.Module):

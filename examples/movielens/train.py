@@ -26,9 +26,9 @@ def main() -> None:
     data = MovieLens()
 
     with embedps.connect() as client:
-        embeddings = click.embedps_embeddings(client, seed, workers)
+        embeddings = click.embedps_embeddings(client, seed)
         model = click.ClickModel(embeddings, seed)
-        # The dense layers are all that these two see. The servers hold the rows and their optimizer.
+        # Adam updates the dense layers. Its step pushes the rows' gradients to the tables' optimizer.
         parallel = DistributedDataParallel(model)
         optimizer = torch.optim.Adam(model.parameters(), click.DENSE_LR)
 

@@ -6,7 +6,7 @@ import inspect
 import sys
 import threading
 import traceback
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from threading import Thread
 from types import FrameType
 
@@ -86,8 +86,8 @@ class Batches:
         if len(numbers) > 1:
             raise ValueError(
                 "nothing was pushed, because it could be any of several batches; leave one block of "
-                "client.batch before another generator or coroutine enters one, and give threads that are "
-                "in backward() at once graphs of their own, with no lookup in a reentrant checkpoint"
+                "client.batch before another generator or coroutine enters one, and if several threads have "
+                "blocks, look the rows up in the block that has their backward()"
             )
         if any(each and all(it.is_suspended() for it in each) for each in blocks):
             raise ValueError(
@@ -101,9 +101,24 @@ class Batches:
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "
                 "put `with client.batch(n):` around what pushes, in the thread and task that call it: "
-                "backward(), an attached optimizer's step(), or the whole block of accumulate"
+                "the optimizer's step(), or with push_on_backward, backward() or all of an accumulate block"
             )
         return number
+
+    def later_callers(self) -> Callable[[], set[Thread]]:
+        """For a lookup whose push may come from a thread of autograd's, which does not know its caller.
+
+        That is taken to be this thread. But once it is not in the block that it is in now, any other thread
+        with a block may be the caller as well.
+        """
+        thread = threading.current_thread()
+        earlier = self._innermost(thread)
+
+        def callers() -> set[Thread]:
+            blocks = self._open.copy()
+            return {thread} if earlier & blocks else {thread, *(block._thread for block in blocks)}
+
+        return callers
 
     def _innermost(self, thread: Thread) -> set[_Block]:
         blocks = {block for block in self._open.copy() if block.is_for(thread)}

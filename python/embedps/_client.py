@@ -254,7 +254,7 @@ class Client:
     def batch(self, number: int) -> Iterator[None]:
         """Gives this number to what `embedps.torch` pushes through this client for this thread, in the block.
 
-        That is the push of `backward()`, of an attached optimizer's `step()`, or at the end of `accumulate`.
+        That is the push of `step()` or, with `push_on_backward`, of `backward()` or the end of `accumulate`.
         A table can take one push in the block. Calls of `push` are not affected. With asyncio, the block is
         for the task that enters it.
 

@@ -1,8 +1,10 @@
-"""PyTorch modules whose rows live on the servers. A forward pass pulls them, and `backward()` pushes.
+"""PyTorch modules whose rows live on the servers. A forward pass pulls them, and `step()` pushes.
 
 >>> import torch, embedps.torch
 >>> tags = embedps.torch.EmbeddingBag(client.table("tags", dim=2, optimizer=embedps.SGD(lr=0.5)), mode="sum")
+>>> optimizer = torch.optim.Adam(tags.parameters())
 >>> tags(torch.tensor([[7, 42, 7]])).sum().backward()
+>>> optimizer.step()
 >>> client.flush()
 >>> tags.table.pull([7, 42]).tolist()
 [[-1.0, -1.0], [-0.5, -0.5]]

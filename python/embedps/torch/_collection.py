@@ -35,8 +35,14 @@ class _Bags(NamedTuple):
 
 
 class _Collection(RemoteModule):
-    def __init__(self, tables: Mapping[str, Table], gradient_scale: float | None, timeout: float) -> None:
-        super().__init__(Link(tables.values(), gradient_scale, timeout))
+    def __init__(
+        self,
+        tables: Mapping[str, Table],
+        push_on_backward: bool,
+        gradient_scale: float | None,
+        timeout: float,
+    ) -> None:
+        super().__init__(Link(tables.values(), push_on_backward, gradient_scale, timeout))
         # For each key of the output, the feature that it is made from.
         self._features = {key: key for key in tables}
         self._configs: list[Any] = [
@@ -133,10 +139,11 @@ class EmbeddingBagCollection(_Collection):
         mode: str | Mapping[str, str] = "sum",
         *,
         is_weighted: bool = False,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(tables, gradient_scale, timeout)
+        super().__init__(tables, push_on_backward, gradient_scale, timeout)
         modes = dict.fromkeys(tables, mode) if isinstance(mode, str) else mode
         if set(modes) != set(tables):
             raise ValueError(f"mode must name the features {list(tables)}, not {list(modes)}")
@@ -151,6 +158,7 @@ class EmbeddingBagCollection(_Collection):
         *,
         prefix: str = "",
         is_weighted: bool = False,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
         **definition: Any,
@@ -168,7 +176,14 @@ class EmbeddingBagCollection(_Collection):
         outputs = open_tables(client, list(configs), prefix, definition)
         tables = {key: it.table for key, (_, it) in outputs.items()}
         modes = {key: it.config.pooling.name.lower() for key, (_, it) in outputs.items()}
-        new = cls(tables, modes, is_weighted=is_weighted, gradient_scale=gradient_scale, timeout=timeout)
+        new = cls(
+            tables,
+            modes,
+            is_weighted=is_weighted,
+            push_on_backward=push_on_backward,
+            gradient_scale=gradient_scale,
+            timeout=timeout,
+        )
         new._configure(outputs)
         return new
 
@@ -230,10 +245,11 @@ class EmbeddingCollection(_Collection):
         tables: Mapping[str, Table],
         *,
         need_indices: bool = False,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(tables, gradient_scale, timeout)
+        super().__init__(tables, push_on_backward, gradient_scale, timeout)
         self._need_indices = need_indices
 
     @classmethod
@@ -244,6 +260,7 @@ class EmbeddingCollection(_Collection):
         *,
         prefix: str = "",
         need_indices: bool = False,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
         **definition: Any,
@@ -251,7 +268,13 @@ class EmbeddingCollection(_Collection):
         """As `EmbeddingBagCollection.from_configs`, for TorchRec's `EmbeddingConfig`s."""
         outputs = open_tables(client, list(configs), prefix, definition)
         tables = {key: it.table for key, (_, it) in outputs.items()}
-        new = cls(tables, need_indices=need_indices, gradient_scale=gradient_scale, timeout=timeout)
+        new = cls(
+            tables,
+            need_indices=need_indices,
+            push_on_backward=push_on_backward,
+            gradient_scale=gradient_scale,
+            timeout=timeout,
+        )
         new._configure(outputs)
         return new
 

@@ -1,4 +1,4 @@
-"""An attached module's gradients, from `backward()` until they are cleared.
+"""A module's gradients, from `backward()` until they are cleared.
 
 They live as a parameter's do: passes add to them, each step of an optimizer pushes them, and only
 `zero_grad()` or the like ends them. PyTorch's tools reach them through the stand-in (`_stand_in.py`). No
@@ -15,7 +15,9 @@ import torch
 from torch import Tensor
 
 from embedps._table import Table
+from embedps.torch._mark import Mark
 from embedps.torch._pushing import Gradient, merge
+from embedps.torch._watch import Watch
 
 
 @dataclass(eq=False)
@@ -33,21 +35,26 @@ class _Factor:
 
 
 class Held:
-    def __init__(self, tables: Iterable[Table], gradient_scale: float | None) -> None:
+    def __init__(self, tables: Iterable[Table], push_on_backward: bool, gradient_scale: float | None) -> None:
         self.tables = {(table._connection, table.name): table for table in tables}
+        self.names = ", ".join(repr(name) for _, name in self.tables)
+        # Such a module never holds any.
+        self.push_on_backward = push_on_backward
         self.gradient_scale = gradient_scale
         self.gradients: list[Gradient] = []
-        # The module is attached for as long as one of these lives.
+        # Those that hold the module.
         self.optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
         # The modules that have one of its tables and one of its optimizers, and itself, in the same order.
         self.tied: list[weakref.ref[Held]] = []
         self.stand_in: weakref.ref[Tensor] | None = None
+        self.mark = Mark()
         # The DistributedDataParallel around the module.
         self.parallel: weakref.ref[Any] | None = None
         # The optimizer whose step has pushed these gradients, and has not returned.
         self.stepping: weakref.ref[Any] | None = None
         self.is_pushed = False
-        # How many innermost steps have had the module.
+        # The step that is under way, if it will push only when it ends.
+        self.watch: Watch | None = None
         self.steps = 0
         # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
         self.were_diverted = False
@@ -57,9 +64,8 @@ class Held:
         self._factors: list[_Factor] = []
         self._refusal: str | None = None
 
-    @property
-    def is_attached(self) -> bool:
-        return bool(self.optimizers) or (bool(self.gradients) and not self.is_pushed)
+    def is_tied_to(self, stand_in: Tensor) -> bool:
+        return self.stand_in is not None and self.stand_in() is stand_in
 
     @property
     def flag(self) -> Tensor | None:
@@ -73,11 +79,16 @@ class Held:
 
     def add(self, gradients: Iterable[Gradient]) -> None:
         self.gradients = merge([*self.gradients, *gradients])
-        self.stepping, self.misread, self.is_pushed, self.were_diverted = None, None, False, False
+        self.stepping, self.misread, self.is_pushed = None, None, False
         for sharer in self.sharers():
             sharer._factors = []
 
+    def note_push(self, optimizer: Any) -> None:
+        self.stepping, self.watch, self.is_pushed = weakref.ref(optimizer), None, True
+
     def clear(self) -> None:
+        if self.watch is not None:
+            self.watch.note_clearing(self.gradients)
         self.gradients, self._factors = [], []
         self.stepping, self.misread, self._refusal = None, None, None
 
@@ -99,9 +110,18 @@ class Held:
 
     def refuse(self, what: str) -> NoReturn:
         """No step pushes these gradients after that, even if the error is caught."""
-        names = ", ".join(repr(name) for _, name in self.tables)
-        self._refusal = f"nothing is pushed until zero_grad(), because the gradients of {names} {what}"
+        self._refusal = f"nothing is pushed until zero_grad(), because the gradients of {self.names} {what}"
         raise RuntimeError(self._refusal)
+
+    def refuse_overwritten(self) -> None:
+        stand_in = None if self.stand_in is None else self.stand_in()
+        if stand_in is not None and self.mark.is_overwritten(stand_in):
+            self.mark.put(stand_in)
+            raise RuntimeError(
+                f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init or "
+                "an average of parameters, and that cannot reach the rows; leave out the parameters named "
+                "stand_in, and set the rows with the table's init= or its load()"
+            )
 
     def due(self) -> list[Gradient]:
         """What a step must push."""

@@ -5,16 +5,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
-import torch
-from torch import Tensor, nn
+from torch import nn
 
 from embedps._connection import Connection
 from embedps.torch._buffers import Buffers
-from embedps.torch._link import Accumulated, Link
+from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pulling import Lookup, Prefetched
-from embedps.torch._pushing import overflow_of, push, skip
-from embedps.torch._scalers import report_overflow
+from embedps.torch._pushing import Gradient, push
 
 Batch = TypeVar("Batch")
 
@@ -39,7 +37,8 @@ def prefetch(
 
     Examples:
         >>> import torch, embedps.torch
-        >>> users = embedps.torch.Embedding(client.table("users", dim=8))
+        >>> table = client.table("users", dim=8, optimizer=embedps.SGD(lr=0.1))
+        >>> users = embedps.torch.Embedding(table, push_on_backward=True)
         >>> loader = torch.utils.data.DataLoader(range(100), batch_size=10)
         >>> for batch in embedps.torch.prefetch(loader, lambda batch: {users: batch}):
         ...     users(batch).sum().backward()
@@ -92,22 +91,19 @@ def _serve(batch: Batch, pulls: Mapping[Link, Prefetched]) -> Iterator[Batch]:
 
 
 @contextmanager
-def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
+def accumulate(model: nn.Module) -> Iterator[None]:
     """Holds back the gradients of the `backward()` calls in the block, and pushes their sum when it ends.
 
     Without it each `backward()` is an optimizer step on the servers. If the block raises, nothing is pushed.
-    It is for a loop without `attach`, and leaves attached modules to their optimizer.
+    It is for modules with `push_on_backward`. The others accumulate until their optimizer's step in any case.
 
     Args:
-        model: It holds back the gradients of every embedps module in here.
-        scaler: The `torch.amp.GradScaler` that scales the loss, if there is one. The gradients are divided by
-            its scale. If any of the model's has overflowed they are dropped, and the scaler backs off. Call
-            its `update()` after the block.
+        model: It holds back the gradients of every such module in here.
 
     Examples:
         >>> import torch, embedps.torch
         >>> table = client.table("users", dim=1, optimizer=embedps.RowwiseAdagrad(lr=0.5))
-        >>> users = embedps.torch.Embedding(table)
+        >>> users = embedps.torch.Embedding(table, push_on_backward=True)
         >>> with embedps.torch.accumulate(users):
         ...     for _ in range(4):
         ...         users(torch.tensor([7])).sum().backward()
@@ -115,21 +111,12 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
         >>> table.pull([7]).item()
         -0.5
     """
-    modules = [module for module in model.modules() if isinstance(module, RemoteModule)]
-    links = [module._link for module in modules]
+    links = [module._link for module in model.modules() if isinstance(module, RemoteModule)]
     if not links:
         raise ValueError("the model has no module of embedps.torch")
     if any(link.accumulated is not None for link in links):
         raise ValueError("the model is in an accumulate block already")
-    block = Accumulated(scaler if scaler is not None and scaler.is_enabled() else None)
-    if block.scaler is not None:
-        scale = scaler.get_scale()
-        for module in modules:
-            # An optimizer of the dense layers alone has not cleared the last block's overflow.
-            if not module._link.held.is_attached and module.stand_in.grad is not None:
-                module.stand_in.grad.zero_()
-        # One that nothing clears must not stop the rows for good.
-        sound = [it for it in model.parameters() if _is_finite(it.grad)]
+    block: list[Gradient] = []
     for link in links:
         link.accumulated = block
     try:
@@ -137,19 +124,4 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
     finally:
         for link in links:
             link.accumulated = None
-    for link in links:
-        if any(gradient.table in link.tables for gradient in block.gradients):
-            link.habits.on_block()
-    if block.scaler is None or not block.gradients:
-        return push(block.gradients)
-    if scaler.get_scale() != scale:
-        raise RuntimeError("nothing was pushed, because the scale has changed; call update() after the block")
-    device = modules[0].stand_in.device
-    if overflow_of(block.gradients, device).isnan() or not all(_is_finite(it.grad) for it in sound):
-        report_overflow(scaler, device)
-        return skip(block.gradients)
-    return push(gradient.times(1 / scale) for gradient in block.gradients)
-
-
-def _is_finite(grad: Tensor | None) -> bool:
-    return grad is None or bool(torch.isfinite(grad._values() if grad.is_sparse else grad).all())
+    push(block)

@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
@@ -48,6 +49,12 @@ def pool(
     return functional.embedding_bag(places, rows, offsets, mode=mode, per_sample_weights=weights, **options)
 
 
+def _is_recording() -> bool:
+    """By `torch.jit.trace`, by `make_fx` and all that is built on it, or into a CUDA graph."""
+    is_captured = torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
+    return bool(torch.jit.is_tracing() or get_proxy_mode() is not None or is_captured)
+
+
 class RemoteModule(WithoutRows):
     """A module whose rows are on the servers.
 
@@ -62,15 +69,17 @@ class RemoteModule(WithoutRows):
         zero = torch.zeros(1)
         # No checkpoint would bring it back from the meta device.
         self.stand_in = nn.Parameter(torch.zeros(1, device="cpu") if zero.is_meta else zero)
-        register(self)
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        super().__setstate__(state)
+        link.tie(self.stand_in)
         register(self)
 
     def _apply(self, *args: Any, **options: Any) -> Any:
+        self._link.held.refuse_overwritten()
         with untied(self.stand_in):
-            return super()._apply(*args, **options)
+            super()._apply(*args, **options)
+        # `to_empty` leaves any value there.
+        if self._link.held.is_tied_to(self.stand_in):
+            self._link.held.mark.put(self.stand_in)
+        return self
 
     def train(self, mode: bool = True) -> Any:
         if mode != self.training:
@@ -83,17 +92,17 @@ class RemoteModule(WithoutRows):
         raise NotImplementedError
 
     def _describe(self, ids: Iterable[tuple[Table, Tensor]], padding: int | None = None) -> list[Lookup]:
-        if torch.jit.is_tracing():
-            raise RuntimeError(
-                "torch.jit.trace would bake this batch's rows into the trace; call the embedps module "
-                "outside it, and trace the layers that take its output"
-            )
         device = self.stand_in.device
+        if _is_recording():
+            raise RuntimeError(
+                "a traced, exported or captured graph would bake this batch's rows in; call the embedps "
+                "module outside it, and record the layers that take its output"
+            )
         return [Lookup(table, it, padding, device if it.is_cpu else it.device) for table, it in ids]
 
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
-        trains = self.training and torch.is_grad_enabled() and self.stand_in.requires_grad
-        return self._link.look_up(lookups, self.stand_in if trains else None)
+        trains = torch.is_grad_enabled() and self.stand_in.requires_grad
+        return self._link.look_up(lookups, self.stand_in, trains)
 
 
 class _OneTable(RemoteModule):
@@ -129,14 +138,16 @@ class Embedding(_OneTable):
     """Like `torch.nn.Embedding`: takes IDs of any shape, and returns `[*shape, dim]`.
 
     The rows are returned in the module's dtype, and on the device of the IDs. If those are on the CPU, they
-    are returned on the module's device. `backward()` pushes the gradients, or after `attach` the optimizer's
-    `step()`. Nothing is pushed after `requires_grad_(False)`, in `eval()` mode or under `no_grad()`.
+    are returned on the module's device. The `step()` of an optimizer that holds the module pushes the
+    gradients. If none holds it, `backward()` raises. `requires_grad_(False)` freezes the rows.
 
     Args:
         padding_idx: An ID that reads as zeros, and is neither pulled nor pushed. -1 is the ID -1.
-        gradient_scale: Multiplies the gradients before they are pushed. With several workers, give
-            `1 / world_size` to average them as DistributedDataParallel does, or 1 to add them up. Left out it
-            is 1, with a warning if there are several workers.
+        push_on_backward: For a loop without an optimizer. Each `backward()` then pushes when it ends, so
+            nothing can clip, scale or drop the gradients afterwards.
+        gradient_scale: Multiplies the gradients before they are pushed. Inside DistributedDataParallel the
+            default is `1 / world_size`, which averages them like the dense ones. In a process group but
+            outside that wrapper you must give it: that, or 1 to add them up.
         timeout: Seconds for which a lookup or a push waits for a shard, before `ShardUnavailable`.
 
     Examples:
@@ -151,10 +162,11 @@ class Embedding(_OneTable):
         table: Table,
         *,
         padding_idx: int | None = None,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(Link([table], gradient_scale, timeout), padding_idx)
+        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx)
 
     @torch.compiler.disable
     def forward(self, input: Tensor) -> Tensor:
@@ -186,10 +198,11 @@ class EmbeddingBag(_OneTable):
         *,
         include_last_offset: bool = False,
         padding_idx: int | None = None,
+        push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(Link([table], gradient_scale, timeout), padding_idx)
+        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx)
         self.mode = check_mode(mode)
         self.include_last_offset = include_last_offset
 

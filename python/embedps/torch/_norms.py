@@ -25,12 +25,15 @@ def group_of(held: Held) -> Any:
     return parallel.process_group
 
 
-def is_a_share(held: Held) -> bool:
-    """Whether the step is meant to be one with those of other workers."""
-    has_others = (
+def has_other_workers() -> bool:
+    return bool(
         distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
     )
-    return group_of(held) is not None or (has_others and held.gradient_scale not in (None, 1))
+
+
+def is_a_share(held: Held) -> bool:
+    """Whether the step is meant to be one with those of other workers."""
+    return group_of(held) is not None or (has_other_workers() and held.gradient_scale not in (None, 1))
 
 
 def measure(held: Held, order: float) -> Tensor:

@@ -129,17 +129,23 @@ def push(
     on_accepted: Callable[[Connection], None] = lambda _: None,
 ) -> None:
     """Makes one push for each client."""
+    for connection, group, rates, number in check(gradients):
+        _push(connection, group, rates, number, on_accepted)
+
+
+def check(
+    gradients: Iterable[Gradient],
+) -> list[tuple[Connection, list[Gradient], dict[str, float], int | None]]:
+    """Returns each client's gradients, rate factors and batch number, or raises if one has none."""
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
     for gradient in gradients:
         by_client[gradient.table._connection].append(gradient)
-    rates = {connection: _rate_factors(group) for connection, group in by_client.items()}
     # By the time that another thread sends, the training thread may be in its next batch.
-    numbers = {
-        connection: connection.batches.number(_callers.threads(), [each.table.name for each in group])
-        for connection, group in by_client.items()
-    }
-    for connection, group in by_client.items():
-        _push(connection, group, rates[connection], numbers[connection], on_accepted)
+    threads = _callers.threads()
+    return [
+        (it, group, _rate_factors(group), it.batches.number(threads, [each.table.name for each in group]))
+        for it, group in by_client.items()
+    ]
 
 
 def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:

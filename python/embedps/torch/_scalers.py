@@ -6,19 +6,14 @@ A scaler is *open* from a call of `scale` to the next of `update`. Any pass mean
 import gc
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
 from functools import wraps
-from types import SimpleNamespace
 from typing import Any
 
 import torch
 
-from embedps.torch._habits import WAY_OUT
 from embedps.torch._held import members_of
 
 _open: weakref.WeakSet[Any] = weakref.WeakSet()
-# A scaler knows its optimizers by their addresses, so this one is kept.
-_witness = SimpleNamespace()
 
 
 def watch(on_skip: Callable[[Any], None]) -> None:
@@ -51,27 +46,17 @@ def _followed_by(method: Callable[..., Any], action: Callable[..., None]) -> Cal
     return both
 
 
-def refuse_scaled_pass(undone_by: Any = None) -> None:
-    """One scaled push would ruin its rows. `undone_by` is the scaler that `accumulate` was given."""
+def refuse_scaled_pass() -> None:
+    """One scaled push would ruin its rows."""
 
     def is_scaled() -> bool:
         # One that is not enabled has no scale.
         return any(getattr(it, "_scale", None) is not None for it in members_of(_open))
 
-    if undone_by not in _open and is_scaled():
+    if is_scaled():
         gc.collect()
         if is_scaled():
             raise RuntimeError(
                 "a GradScaler is in use, so backward() would push gradients that are still scaled; nothing "
-                f"was pushed; {WAY_OUT}, or put the passes in embedps.torch.accumulate(model, scaler)"
+                "was pushed; build the module without push_on_backward, and give it to the scaler's optimizer"
             )
-
-
-def report_overflow(scaler: Any, device: torch.device) -> None:
-    """Makes its next `update` lower the scale, whether or not any optimizer has a stand-in."""
-    parameter = torch.zeros(1, dtype=torch.float32, device=device)
-    parameter.grad = torch.full_like(parameter, torch.inf)
-    _witness.param_groups = [{"params": [parameter]}]
-    # It has been told already since its last update.
-    with suppress(RuntimeError):
-        scaler.unscale_(_witness)

@@ -6,14 +6,16 @@ copy or a wrapper.
 """
 
 import math
-from collections.abc import Callable, Iterable
-from functools import wraps
+import weakref
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 import torch
 
 from embedps._client import Client
-from embedps.torch._link import Link
+from embedps._table import Table
+from embedps.torch._held import Held, members_of
 
 Group = dict[str, Any]
 
@@ -21,29 +23,19 @@ Group = dict[str, Any]
 FULL_RATE = "embedps_full_lr"
 # In a state, the dense rate once more. A load in place leaves both keys as they were if its files lack them.
 SAVED_RATE = "embedps_saved_lr"
-# Among an optimizer's own hooks. PyTorch's keys count up from 0.
-_OWN_HOOK = -1
 
-
-def watch_new_optimizers(members: Callable[[Any], Iterable[tuple[Any, Group]]]) -> None:
-    """PyTorch keeps no record of a group's first rate, and has no hook for a new group."""
-    add_param_group = torch.optim.Optimizer.add_param_group
-
-    @wraps(add_param_group)
-    def add_and_note(self: Any, param_group: Group) -> None:
-        add_param_group(self, param_group)
-        for _, group in members(self):
-            note_full_rate(self, group)
-
-    torch.optim.Optimizer.add_param_group = add_and_note
+_hooked: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def note_full_rate(optimizer: Any, group: Group) -> None:
     if group.get("lr") is not None and FULL_RATE not in group:
         group[FULL_RATE] = _base(group)
-    if hasattr(optimizer, "_optimizer_state_dict_post_hooks"):
-        optimizer._optimizer_state_dict_post_hooks[_OWN_HOOK] = _after_save
-        optimizer._optimizer_load_state_dict_pre_hooks[_OWN_HOOK] = _before_load
+    if optimizer not in _hooked:
+        _hooked.add(optimizer)
+        # TorchRec's wrappers lack these hooks.
+        with suppress(AttributeError):
+            optimizer.register_state_dict_post_hook(_after_save)
+            optimizer.register_load_state_dict_pre_hook(_before_load)
 
 
 def _base(group: Group) -> float:
@@ -93,13 +85,24 @@ def rate_factor(optimizer: Any, group: Group) -> float:
     return float(now / full)
 
 
-def refuse_old_rates(link: Link) -> None:
+def refuse_schedule(held: Held, stand_in: torch.Tensor) -> None:
+    """For a module that pushes on backward, at its table's rate, though an optimizer may hold it."""
+    for optimizer in members_of(held.optimizers):
+        for group in optimizer.param_groups:
+            if any(it is stand_in for it in group["params"]) and rate_factor(optimizer, group) != 1:
+                raise RuntimeError(
+                    f"nothing was pushed, because an optimizer has changed its rate for {held.names}, which "
+                    "a push from backward() does not follow; build the module without push_on_backward"
+                )
+
+
+def refuse_old_rates(tables: Iterable[Table], timeout: float) -> None:
     """0.2.0 wrote its schedule into the table's rate, where it would now count a second time."""
-    for table in link.tables:
+    for table in tables:
         if not table._native.has_old_rate:
             continue
         # Any worker may have set a rate since. A push waits for its shards to know the rate that it has seen.
-        present = Client(link.connection).table(table.name, timeout=link.timeout)._native
+        present = Client(table._connection).table(table.name, timeout=timeout)._native
         if present.shares_origin(table._native):
             table._native = present
         if table._native.has_old_rate:

@@ -1,6 +1,6 @@
-"""How PyTorch's tools reach an attached module's gradients: through the `.grad` of its stand-in.
+"""How PyTorch's tools reach a module's gradients: through the `.grad` of its stand-in.
 
-In Python that is a tensor without memory, which sees every operation on it. Norms are taken of the rows.
+In Python that is a tensor that sees every operation on it. Norms are taken of the rows.
 Scaling, unscaling, clamping and clearing are done to the rows. Any other change is refused, and so is a
 scaling after a read that the rows would have answered otherwise. Autograd and DistributedDataParallel work
 below Python, on the parameter's own gradient, so their averaging is never taken for a change.
@@ -46,16 +46,31 @@ class StandIn(nn.Parameter):
     def grad(self) -> None:
         _set_grad(self, None)
 
+    # Unlike PyTorch's, this counts writes in the parameter's version.
+    @property
+    def data(self) -> Tensor:
+        return self.detach()
+
+    @data.setter
+    def data(self, new: Tensor) -> None:
+        Tensor.data.__set__(self, new)
+        torch.autograd.graph.increment_version(self)
+
 
 def tie(stand_in: Tensor, held: Held) -> None:
     if type(stand_in) not in (nn.Parameter, StandIn):
         raise TypeError(
-            f"the stand_in of an attached module has become a {type(stand_in).__name__}; keep the modules of "
+            f"the stand_in of {held.names} has become a {type(stand_in).__name__}; keep the modules of "
             "embedps.torch out of FSDP and whatever else replaces parameters"
+        )
+    if _held_of(stand_in) not in (None, held):
+        raise TypeError(
+            f"two modules share the stand_in of {held.names}; to tie them, build both on one table"
         )
     # The optimizer has this very object, so it cannot be replaced.
     stand_in.__class__ = StandIn
     _helds[stand_in], held.stand_in = weakref.ref(held), weakref.ref(stand_in)
+    held.mark.put(stand_in)
 
 
 @contextmanager
@@ -70,14 +85,19 @@ def untied(stand_in: Tensor) -> Iterator[None]:
 
 
 def _held_of(stand_in: Tensor) -> Held | None:
-    held = _helds[stand_in]() if stand_in in _helds else None
-    return held if held is not None and (held.is_attached or held.gradients) else None
+    return _helds[stand_in]() if stand_in in _helds else None
 
 
 @torch.compiler.disable
 def _get_grad(stand_in: Tensor) -> Tensor | None:
     held, own = _held_of(stand_in), own_grad(stand_in)
-    return own if held is None or own is None else RowsGrad(held, own, held.clearings)
+    if held is None or own is None:
+        return own
+    if held.watch is not None:
+        held.watch.note_use()
+    if held.stepping is not None and isinstance(held.stepping(), torch.optim.SparseAdam):
+        return own.to_sparse()
+    return RowsGrad(held, own, held.clearings)
 
 
 @torch.compiler.disable
@@ -102,7 +122,7 @@ class RowsGrad(Tensor):
     clearings: int
 
     def __new__(cls, held: Held, own: Tensor, clearings: int) -> "RowsGrad":
-        new: RowsGrad = Tensor._make_wrapper_subclass(cls, own.shape, dtype=own.dtype, device=own.device)
+        new: RowsGrad = Tensor._make_subclass(cls, own)
         new.held, new.own, new.clearings = held, own, clearings
         return new
 
@@ -205,19 +225,34 @@ def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
     if name == "zero_" or (name == "fill_" and number == 0):
         if grad.is_current:
             held.clear()
-    elif not grad.reaches_rows:
+    elif not grad.reaches_rows or _is_algorithm(held, name, given):
         return
     elif name == _UNSCALE:
         for gradient in held.gradients:
             found = given["found_inf"]
             found.masked_fill_(overflow_of([gradient], found.device).isnan(), 1)
         held.unscale(given["inv_scale"].clone())
+    elif held.push_on_backward:
+        raise RuntimeError(
+            f"the gradients of {held.names} cannot be clipped or changed, as backward() has pushed them; "
+            "build the module without push_on_backward"
+        )
     elif name in ("mul_", "div_") and not isinstance(number, RowsGrad) and not given.get("rounding_mode"):
         held.scale(number, divides=name == "div_")
     elif name in _BOUNDS:
         _clamp(held, *_BOUNDS[name](operand))
     else:
         held.refuse(f"were changed by {name}; {_WAY_OUT}")
+
+
+def _is_algorithm(held: Held, name: str, given: dict[str, Any]) -> bool:
+    """Some optimizers add their weight decay or momentum to the gradient. The rows have their table's."""
+    if (watch := held.watch) is None or name in ("mul_", "div_", *_BOUNDS):
+        return False
+    # Nesterov's first step adds a copy of the gradient, which is not yet in the state.
+    if name == "add_" and held.misread is not None:
+        return True
+    return any(watch.is_own(it) for it in tree_leaves(given) if not isinstance(it, RowsGrad))
 
 
 _BOUNDS: dict[str, Callable[[Callable[..., Any]], tuple[Any, Any]]] = {

@@ -23,27 +23,27 @@ class Twins:
     """One model twice: with its rows on the servers, and in plain PyTorch. With Adagrad, a gradient that is
     pushed in two parts gives other rows, as does one that is lost or doubled."""
 
-    def __init__(self, run: Run, attached: bool):
+    def __init__(self, run: Run, on_step: bool):
         import torch
 
         import embedps.torch
 
         torch.set_num_threads(1)
         torch.manual_seed(run.rng.randrange(2**32))
-        self.run, self.attached, self.client = run, attached, embedps.connect(run.cluster.address)
+        self.run, self.on_step, self.client = run, on_step, embedps.connect(run.cluster.address)
         self.ours, self.theirs, self.tables = torch.nn.ModuleDict(), torch.nn.ModuleDict(), {}
         for name, (kind, options) in KINDS.items():
             self.theirs[name] = getattr(torch.nn, kind)(ROWS, DIM, **options)
             self.tables[name] = self.client.table(name, dim=DIM, optimizer=embedps.Adagrad(lr=RATE, eps=0.01))
             self.tables[name].load(self.theirs[name].weight.detach())
-            self.ours[name] = getattr(embedps.torch, kind)(self.tables[name], **options)
+            self.ours[name] = getattr(embedps.torch, kind)(
+                self.tables[name], push_on_backward=not on_step, **options
+            )
         self.ours["dense"], self.theirs["dense"] = torch.nn.Linear(DIM, 1), torch.nn.Linear(DIM, 1)
         self.ours["dense"].load_state_dict(self.theirs["dense"].state_dict())
         self.optimizers = [
             torch.optim.Adagrad(model.parameters(), lr=RATE, eps=0.01) for model in (self.ours, self.theirs)
         ]
-        if attached:
-            self.optimizers[0] = embedps.torch.attach(self.optimizers[0])
 
     @staticmethod
     def loss(model: Any, seed: int) -> Any:
@@ -67,15 +67,18 @@ class Twins:
 
         for model, optimizer in list(zip((self.ours, self.theirs), self.optimizers, strict=True))[: 1 + both]:
             optimizer.zero_grad()
-            for part in range(1 + self.attached):
+            for part in range(1 + self.on_step):
                 self.loss(model, 2 * seed + part).backward()
-            if self.attached:
+            if self.on_step:
                 torch.nn.utils.clip_grad_norm_(model.parameters(), 2.0)
             optimizer.step()
         with torch.no_grad():  # neither of these may push
             self.loss(self.ours, seed)
-        self.loss(self.ours.eval(), seed).backward()
-        self.ours.train()
+        self.ours.requires_grad_(False)["dense"].requires_grad_()
+        self.loss(self.ours, seed).backward()
+        self.ours.requires_grad_()
+        if self.on_step:  # nor may a pass that no step follows
+            self.loss(self.ours, seed).backward()
         self.client.flush(timeout=SERVE_S)
 
     def compare(self, after: str) -> bool:
@@ -98,15 +101,15 @@ class Twins:
         )
 
 
-@scenario("pytorch", {"attached": False})
-@scenario("pytorch-attached", {"attached": True})
-def pytorch(run: Run, attached: bool) -> None:
+@scenario("pytorch", {"on_step": False})
+@scenario("pytorch-attached", {"on_step": True})
+def pytorch(run: Run, on_step: bool) -> None:
     """A model trains beside its twin in plain PyTorch while nodes fail. Now and then it is saved, trained
     further alone, and loaded."""
     import embedps.torch
 
     cluster, done = run.begin(shards=3, trainers=2, readers=False), threading.Event()
-    twins = Twins(run, attached)
+    twins = Twins(run, on_step)
 
     def train() -> None:
         for turn, _ in enumerate(rounds(30)):

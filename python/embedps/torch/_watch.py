@@ -1,0 +1,51 @@
+"""Tells whether an optimizer that is not PyTorch's own has taken its step, by what it did to a stand-in."""
+
+import weakref
+from typing import Any
+
+from torch import Tensor
+
+from embedps.torch._pushing import Gradient
+
+
+class Watch:
+    """One step, for one module."""
+
+    def __init__(self, optimizer: Any, stand_in: Tensor, flag: Tensor | None, group: dict[str, Any]) -> None:
+        self._optimizer, self._stand_in, self._group = weakref.ref(optimizer), stand_in, group
+        # From 0, and with a gradient of 1, even the smallest step shows. A flag of NaN stays.
+        stand_in.detach().zero_()
+        if flag is not None:
+            flag.detach().mul_(0).add_(1)
+        self._version, self._state = stand_in._version, self._state_now()
+        # As it was when the optimizer last took the gradient. A step may change its own rate.
+        self.group = dict(group)
+        # The gradients, if the step has cleared them after it had used them.
+        self.cleared: list[Gradient] | None = None
+
+    def note_use(self) -> None:
+        if self._stand_in._version == self._version:
+            self.group = dict(self._group)
+
+    def note_clearing(self, gradients: list[Gradient]) -> None:
+        if self.cleared is None and self._has_moved():
+            self.cleared = gradients
+
+    def is_taken(self) -> bool:
+        """Some optimizers only gather state in some of their steps."""
+        return self._state_now() != self._state or self._has_moved()
+
+    def is_own(self, operand: Any) -> bool:
+        """Whether it is the stand-in or the optimizer's state for it, as in weight decay and momentum."""
+        own = [it for it in (self._stand_in, *self._values()) if isinstance(it, Tensor)]
+        return isinstance(operand, Tensor) and operand.data_ptr() in {it.data_ptr() for it in own}
+
+    def _has_moved(self) -> bool:
+        # Only a kernel that writes to raw memory leaves the version as it is. Reading waits for the device.
+        return bool(self._stand_in._version != self._version or self._stand_in.item() != 0)
+
+    def _values(self) -> list[Any]:
+        return list(getattr(self._optimizer(), "state", {}).get(self._stand_in, {}).values())
+
+    def _state_now(self) -> list[tuple[int, int]]:
+        return [(id(it), it._version) for it in self._values() if isinstance(it, Tensor)]

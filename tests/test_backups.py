@@ -23,7 +23,7 @@ from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from intruder import AS_OWNER
 from proxies import Proxies, proxies
 from raw import REFUSED, Raw, frame, text, var
-from test_snapshots import flip, remote, s3, stored_rows
+from test_snapshots import SHORT_LEASE, flip, remote, s3, stored_rows, tear, ticket_option
 
 __all__ = ["proxies", "remote", "s3"]  # fixtures
 
@@ -37,53 +37,104 @@ def count(table: embedps.Table, ids: Any = IDS, **more: Any) -> Any:
     return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S, **more)
 
 
-def hang_a_part(s3: S3, client: embedps.Client, location: str, metadata: Any, part: tuple[int, int]) -> Any:
+def hang_a_part(s3: S3, client: embedps.Client, location: str, ticket: str, part: tuple[int, int]) -> Any:
     """Starts one of a single file, which hangs at that file until `s3.wake`."""
     s3.hang_at("/_draft-")
-    handle = client.snapshot(location, metadata, part=part)
+    handle = client.snapshot(location, ticket=ticket, part=part)
     assert s3.hangs.wait(PATIENCE_S)
     s3.let_pass(sys.maxsize)
     return handle
 
 
-@pytest.mark.parametrize("between", ["nothing", "a new table", "another order of keys"])
+def snapshot_in_two_parts(client: embedps.Client, location: str, metadata: Any) -> None:
+    ticket = client.cut(metadata)
+    for rank in range(2):
+        client.snapshot(location, ticket=ticket, part=(rank, 2)).result(PATIENCE_S)
+
+
+@pytest.mark.parametrize("between", ["nothing", "a new table", "a push", "a new rate"])
 def test_a_snapshot_whose_parts_have_all_succeeded_can_be_restored(
     start_cluster: StartCluster, tmp_path: Path, between: str
 ) -> None:
-    """Two parts are given the same folder, the same tables (all) and equal metadata.
-    Either a part fails, or the snapshot can be restored. The case "nothing" is the control, and passes."""
+    """Whatever happens between two parts, both are of their ticket's moment."""
     with start_cluster(1, replicas=1).connect() as client:
-        count(client.table("t", 4)).result(PATIENCE_S)
-        metadata = [{"clicks": 10, "views": 20}] * 2
-        client.snapshot(tmp_path, metadata[0], part=(0, 2)).result(PATIENCE_S)
+        count(table := client.table("t", 4))
+        ticket = client.cut(metadata := {"clicks": 10, "views": 20})
+        client.snapshot(tmp_path, ticket=ticket, part=(1, 2)).result(PATIENCE_S)
         if between == "a new table":
             client.table("of another job", 1)
-        elif between == "another order of keys":
-            metadata[1] = {"views": 20, "clicks": 10}
-        assert metadata[0] == metadata[1]
-        try:
-            client.snapshot(tmp_path, metadata[1], part=(1, 2)).result(PATIENCE_S)
-        except embedps.SnapshotError:
-            return
-        assert client.restore(tmp_path) == metadata[0]
+        elif between == "a push":
+            count(table).result(PATIENCE_S)
+        elif between == "a new rate":
+            table.set_lr(0.5)
+        client.snapshot(tmp_path, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
+        assert client.restore(tmp_path) == metadata
+        assert (table.pull(IDS) == 1).all() and client.table("t").lr == 1
 
 
 def test_a_part_that_does_not_belong_fails_and_the_right_one_still_finishes_the_snapshot(
-    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+    cluster: Cluster, client: embedps.Client, name: str, start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     count(table := client.table(name, 1))
-    client.snapshot(tmp_path, {"a": 1, "b": 2**70}, tables=[name], part=(0, 2)).result(PATIENCE_S)
-    with pytest.raises(embedps.SnapshotError, match=r"does not belong.*different metadata"):
-        client.snapshot(tmp_path, {"a": 1, "b": 2**70 + 1}, tables=[name], part=(1, 2)).result(PATIENCE_S)
-    with pytest.raises(embedps.SnapshotError, match=r"does not belong.*other tables"):
-        more = [table, client.table(f"{name}-more", 1)]
-        client.snapshot(tmp_path, {"a": 1, "b": 2**70}, tables=more, part=(1, 2)).result(PATIENCE_S)
+    ticket = client.cut(metadata := {"a": 1, "b": 2**70}, tables=[name])
+    client.snapshot(tmp_path, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
+    with pytest.raises(embedps.SnapshotError, match=r"does not belong.*another ticket"):
+        client.snapshot(tmp_path, ticket=client.cut(metadata, tables=[name]), part=(1, 2))
+    with (
+        start_cluster(1, replicas=1).connect() as far,
+        pytest.raises(embedps.SnapshotError, match="another cluster"),
+    ):
+        far.snapshot(tmp_path, ticket=ticket, part=(1, 2))
+    for wrong in {"metadata": metadata}, {"ticket": ticket[:-1]}, {"ticket": ticket, "metadata": 2}:
+        with pytest.raises(ValueError, match="ticket"):
+            client.snapshot(tmp_path, part=(1, 2), **wrong)
     assert cluster.run("export", name, str(tmp_path), "--part", "1/2", check=False).returncode == 1
-    assert "name its step" in cluster.run("snapshot", str(tmp_path), "--part", "1/2", check=False).stderr
-    client.snapshot(tmp_path, {"b": 2**70, "a": 1}, tables=[name], part=(1, 2)).result(PATIENCE_S)
+    assert "--ticket" in cluster.run("snapshot", str(tmp_path), "--part", "1/2", check=False).stderr
+    client.snapshot(tmp_path, ticket=ticket, part=(1, 2)).result(PATIENCE_S)
     count(table)
-    assert client.restore(tmp_path) == {"a": 1, "b": 2**70} and (table.pull(IDS) == 1).all()
+    assert client.restore(tmp_path) == metadata and (table.pull(IDS) == 1).all()
     assert all(file.name.startswith(("rows-", "_manifest-")) for file in tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("fate", ["read", "expired"])
+def test_a_part_whose_cut_is_gone_fails_and_takes_no_later_rows(
+    start_cluster: StartCluster, tmp_path: Path, fate: str
+) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, init_arguments=SHORT_LEASE)
+    with cluster.connect() as client:
+        count(table := client.table("t", 1))
+        ticket, folder = client.cut(), tmp_path / "snapshot"
+        client.snapshot(folder, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
+        if fate == "read":
+            client.snapshot(tmp_path / "elsewhere", ticket=ticket, part=(1, 2)).result(PATIENCE_S)
+        else:
+            eventually(lambda: "writer is silent" in cluster.nodes[0].log.read_text(), "the lease to end")
+        count(table).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match="has given the snapshot up"):
+            client.snapshot(folder, ticket=ticket, part=(1, 2)).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match="part 1/2 is missing"):
+            client.restore(folder)
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_ticket_gives_no_later_rows_after_all_nodes_have_restarted(
+    start_cluster: StartCluster, tmp_path: Path, nodes: int
+) -> None:
+    """A replica that replays the cut's entry may hold the cut again. Otherwise the snapshot fails."""
+    cluster = start_cluster(nodes, replicas=nodes)
+    with cluster.connect() as client:
+        count(table := client.table("t", 1))
+        ticket = client.cut()
+        count(table).result(PATIENCE_S)
+        for node in cluster.nodes:
+            node.kill()
+        cluster.start()
+        count(table).result(PATIENCE_S)
+        if error := client.snapshot(tmp_path, ticket=ticket).exception(PATIENCE_S):
+            assert "has given the snapshot up" in str(error) and not list(tmp_path.glob("_manifest*"))
+        else:
+            client.restore(tmp_path)
+            assert (table.pull(IDS) == 1).all()
 
 
 def test_of_parts_that_race_for_a_folder_only_those_of_one_snapshot_succeed(
@@ -91,11 +142,14 @@ def test_of_parts_that_race_for_a_folder_only_those_of_one_snapshot_succeed(
 ) -> None:
     count(client.table(name, 1))
     for folder in (tmp_path / str(nth) for nth in range(5)):
-        handles = {}
+        handles, tickets = (
+            {},
+            {(parts, step): client.cut(step, tables=[name]) for parts in (2, 3) for step in (1, 2)},
+        )
         for part in (0, 2), (1, 2), (0, 3), (1, 3), (2, 3):
             for step in 1, 2:
                 with contextlib.suppress(embedps.SnapshotError):
-                    handles[part, step] = client.snapshot(folder, step, tables=[name], part=part)
+                    handles[part, step] = client.snapshot(folder, ticket=tickets[part[1], step], part=part)
         succeeded = {(part[1], step) for (part, step), it in handles.items() if not it.exception(PATIENCE_S)}
         assert len(succeeded) == 1
 
@@ -108,14 +162,13 @@ def test_the_folder_of_parts_that_failed_takes_those_of_a_later_step(
         for name in "ab":
             count(client.table(name, 1))
         s3.hang_after(1)  # the listing
-        failing = client.snapshot(remote, 1, part=(0, 2))
+        failing = client.snapshot(remote, ticket=client.cut(1), part=(0, 2))
         assert s3.hangs.wait(PATIENCE_S)
         client.drop_table("b")
         eventually(lambda: stored_rows(cluster) == len(IDS), "the dropped rows to be freed")
         s3.wake.set()
         assert failing.exception(PATIENCE_S)
-        for rank in range(2):
-            client.snapshot(remote, 2, part=(rank, 2)).result(PATIENCE_S)
+        snapshot_in_two_parts(client, remote, 2)
         assert client.restore(remote) == 2
 
 
@@ -124,6 +177,7 @@ def test_a_run_that_wakes_late_with_another_number_of_parts_spoils_nothing_that_
     s3: S3,
     remote: str,
     start_cluster: StartCluster,
+    tmp_path: Path,
     command: str,
 ) -> None:
     """Part 0/2 hangs before its first file, and the job is run again as one part, which finishes.
@@ -131,10 +185,11 @@ def test_a_run_that_wakes_late_with_another_number_of_parts_spoils_nothing_that_
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as client:
         count(client.table("t", 4)).result(PATIENCE_S)
-    write = ["snapshot", remote, "--metadata", "1"] if command == "snapshot" else ["export", "t", remote]
+    write = ["snapshot", remote] if command == "snapshot" else ["export", "t", remote]
+    ticket = ticket_option(cluster, tmp_path) if command == "snapshot" else []
     read = ["restore" if command == "snapshot" else "import", remote]
     s3.hang_after(1)  # the listing
-    with subprocess.Popen([PROGRAM, *write, "--part", "0/2"], env=cluster.environment):
+    with subprocess.Popen([PROGRAM, *write, *ticket, "--part", "0/2"], env=cluster.environment):
         try:
             assert s3.hangs.wait(PATIENCE_S)
             time.sleep(1)  # for its other file, which hangs too
@@ -203,7 +258,7 @@ def test_a_snapshot_may_hang_at_any_request_and_its_folder_takes_a_later_one(
 
 
 def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a_later_step(
-    s3: S3, name: str, start_cluster: StartCluster
+    s3: S3, name: str, start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     """Once it has made the claim, the other parts of a later step must wait for that step's run of it."""
     cluster = start_cluster(1, shards=2, replicas=1)
@@ -211,7 +266,10 @@ def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a
         count(client.table("t", 1)).result(PATIENCE_S)
         for requests in itertools.count():
             prefix = f"{name}-{requests}"
-            location, first = f"s3://bucket/{prefix}", ["--metadata", "1", "--part", "0/2"]
+            location, first = (
+                f"s3://bucket/{prefix}",
+                [*ticket_option(cluster, tmp_path, "--metadata", "1"), "--part", "0/2"],
+            )
             s3.hang_after(requests)
             with subprocess.Popen([PROGRAM, "snapshot", location, *first], env=cluster.environment) as killed:
                 assert s3.hangs.wait(PATIENCE_S)
@@ -219,61 +277,73 @@ def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a
             s3.let_pass(sys.maxsize)
             if {file.split("-")[0] for file in s3.digests(prefix)} >= {"rows", "_claim.json"}:
                 break
-            for rank in range(2):
-                client.snapshot(location, 2, part=(rank, 2)).result(PATIENCE_S)
+            snapshot_in_two_parts(client, location, 2)
             assert client.restore(location) == 2 and len(s3.digests(prefix)) == 4
         assert len(s3.digests(prefix)) == 2, "a file, and the claim"
-        with pytest.raises(embedps.SnapshotError, match=r"different metadata.*or part 0/2 before this one"):
-            client.snapshot(location, 2, part=(1, 2), timeout=3).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match=r"another ticket.*or part 0/2 before this one"):
+            client.snapshot(location, ticket=client.cut(2), part=(1, 2), timeout=3).result(PATIENCE_S)
         assert len(s3.digests(prefix)) == 2
-        early = client.snapshot(location, 2, part=(1, 2))
+        early = client.snapshot(location, ticket=(ticket := client.cut(2)), part=(1, 2))
         eventually(lambda: any(it.startswith("rows-1") for it in s3.digests(prefix)), "part 1 to wait")
-        client.snapshot(location, 2, part=(0, 2)).result(PATIENCE_S)
+        client.snapshot(location, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
         early.result(PATIENCE_S)
         assert client.restore(location) == 2 and len(s3.digests(prefix)) == 4
 
 
 @pytest.mark.parametrize("way", ["control", "claimed"])
 def test_the_folder_of_a_part_that_died_before_its_manifest_can_be_used_again(
-    s3: S3, remote: str, start_cluster: StartCluster, way: str
+    s3: S3, remote: str, start_cluster: StartCluster, tmp_path: Path, way: str
 ) -> None:
     """Part 0/2 is killed when it has made the claim. No part is finished, so a later step must succeed."""
     cluster = start_cluster(1, shards=2, replicas=1)
     with cluster.connect() as client:
         count(client.table("t", 1)).result(PATIENCE_S)
         s3.hang_at("/_claim.json", after=0 if way == "control" else 1)
-        command = [PROGRAM, "snapshot", remote, "--metadata", "1", "--part", "0/2"]
+        command = [
+            PROGRAM,
+            "snapshot",
+            remote,
+            *ticket_option(cluster, tmp_path, "--metadata", "1"),
+            "--part",
+            "0/2",
+        ]
         with subprocess.Popen(command, env=cluster.environment) as killed:
             assert s3.hangs.wait(PATIENCE_S)
             killed.kill()
         s3.let_pass(sys.maxsize)
-        for rank in range(2):
-            client.snapshot(remote, 2, part=(rank, 2)).result(PATIENCE_S)
+        snapshot_in_two_parts(client, remote, 2)
         assert client.restore(remote) == 2
 
 
 def test_a_second_attempt_does_not_finish_a_part_that_died_after_its_claim(
-    s3: S3, name: str, remote: str, start_cluster: StartCluster
+    s3: S3, name: str, remote: str, start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     """No part of the first was finished. The second has the same metadata, and its part 0 is the slower."""
     cluster = start_cluster(1, shards=2, replicas=1)
     with cluster.connect() as client:
         count(table := client.table("t", 1)).result(PATIENCE_S)
         s3.hang_at("/_claim.json", after=1)
-        command = [PROGRAM, "snapshot", remote, "--metadata", "1", "--part", "0/2"]
+        command = [
+            PROGRAM,
+            "snapshot",
+            remote,
+            *ticket_option(cluster, tmp_path, "--metadata", "1"),
+            "--part",
+            "0/2",
+        ]
         with subprocess.Popen(command, env=cluster.environment) as killed:
             assert s3.hangs.wait(PATIENCE_S)
             killed.kill()
         s3.let_pass(sys.maxsize)
         count(table).result(PATIENCE_S)
-        error = client.snapshot(remote, 1, part=(1, 2), timeout=3).exception(PATIENCE_S)
+        error = client.snapshot(remote, ticket=client.cut(1), part=(1, 2), timeout=3).exception(PATIENCE_S)
         if error is None:
             client.restore(remote)
             pytest.fail(f"the dead part is finished, and rows are of steps {np.unique(table.pull(IDS))}")
         assert "part 0/2 before this one" in str(error)
-        early = client.snapshot(remote, 1, part=(1, 2))
+        early = client.snapshot(remote, ticket=(ticket := client.cut(1)), part=(1, 2))
         eventually(lambda: any(it.startswith("rows-1") for it in s3.digests(name)), "part 1 to wait")
-        client.snapshot(remote, 1, part=(0, 2)).result(PATIENCE_S)
+        client.snapshot(remote, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
         early.result(PATIENCE_S)
         count(table).result(PATIENCE_S)
         assert client.restore(remote) == 1 and (table.pull(IDS, PATIENCE_S) == 2).all()
@@ -300,17 +370,15 @@ def test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored(
 def test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first(
     s3: S3, remote: str, start_cluster: StartCluster, first: int
 ) -> None:
-    """Rank 1 misses a snapshot. A step later both try again, in either order, before rank 1 has written."""
+    """Rank 1 misses a snapshot. A step later both try again, in either order."""
     with start_cluster(1, shards=2, replicas=1).connect() as client:
         count(table := client.table("t", 1))
-        client.snapshot(remote, {"job": "ads"}, part=(0, 2)).result(PATIENCE_S)
+        client.snapshot(remote, ticket=client.cut({"job": "ads"}), part=(0, 2)).result(PATIENCE_S)
         count(table)
-        late = hang_a_part(s3, client, remote, {"job": "ads"}, (1, 2)) if first == 1 else None
-        with pytest.raises(embedps.SnapshotError, match="already holds"):
-            client.snapshot(remote, {"job": "ads"}, part=(0, 2))
-        s3.wake.set()
-        with pytest.raises(embedps.SnapshotError, match="tried twice"):
-            (late or client.snapshot(remote, {"job": "ads"}, part=(1, 2))).result(PATIENCE_S)
+        ticket = client.cut({"job": "ads"})
+        for rank in first, 1 - first:
+            with pytest.raises(embedps.SnapshotError, match=["already holds", "another ticket"][rank]):
+                client.snapshot(remote, ticket=ticket, part=(rank, 2)).result(PATIENCE_S)
         with pytest.raises(embedps.SnapshotError, match="part 1/2 is missing"):
             client.restore(remote)
 
@@ -320,10 +388,10 @@ def test_a_part_that_is_run_twice_does_not_stop_one_that_began_with_it(
 ) -> None:
     with start_cluster(1, shards=2, replicas=1).connect() as client:
         count(client.table("t", 1))
-        slow = hang_a_part(s3, client, remote, 1, (1, 2))
-        client.snapshot(remote, 1, part=(0, 2)).result(PATIENCE_S)
+        slow = hang_a_part(s3, client, remote, ticket := client.cut(1), (1, 2))
+        client.snapshot(remote, ticket=ticket, part=(0, 2)).result(PATIENCE_S)
         with pytest.raises(embedps.SnapshotError, match="already holds"):
-            client.snapshot(remote, 1, part=(0, 2))
+            client.snapshot(remote, ticket=ticket, part=(0, 2))
         s3.wake.set()
         slow.result(PATIENCE_S)
         assert client.restore(remote) == 1
@@ -345,40 +413,13 @@ def test_a_process_finishes_a_snapshot_that_it_takes_on_its_way_out(
         assert not done.stderr and client.restore(tmp_path) == 7
 
 
-def test_parts_of_two_steps_do_not_pass_for_one_snapshot(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """Rank 1 dies before it writes its part. A step later both try the same folder again, and rank 0 raises.
-    A restore of it must fail or give one step's rows, unless parts without metadata are refused."""
-    with start_cluster(1, replicas=1).connect() as client, contextlib.suppress(ValueError):
-        count(table := client.table("t", 1))
-        client.snapshot(tmp_path, part=(0, 2)).result(PATIENCE_S)
-        count(table)
-        for rank in range(2):
-            with contextlib.suppress(embedps.SnapshotError):
-                client.snapshot(tmp_path, part=(rank, 2)).result(PATIENCE_S)
-        with contextlib.suppress(embedps.SnapshotError):
-            client.restore(tmp_path)
-            assert np.unique(table.pull(IDS)).tolist() in ([1], [2])
-
-
 def test_a_snapshot_at_a_barrier_fits_any_cluster_though_a_writer_was_once_killed(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     """A writer died with its last batch on one shard, and was never started again. All living writers flush.
     The snapshot must be of use in a new cluster, or say at once that it is not."""
     cluster = start_cluster(3, shards=2, replicas=1)
-    spared, lost = cluster.leader(0), cluster.leader(1)
-    assert spared is not lost
-    retired = embedps.connect(cluster.address, PATIENCE_S, writer="retired")
-    table = retired.table("t", 1)
-    count(table, batch=0).result(PATIENCE_S)
-    lost.kill()
-    count(table, batch=1)
-    eventually(lambda: (table.pull(IDS[table.shard_of(IDS) == 0]) == 2).all(), "half of the batch")
-    with pytest.raises(embedps.PushError):
-        retired.close(0)
-    lost.start()
-    cluster.wait_healthy()
-
+    tear(cluster, "retired", IDS)
     with embedps.connect(cluster.address, PATIENCE_S, writer="living") as worker:
         count(worker.table("t"), batch=0)
         worker.flush(PATIENCE_S)
@@ -395,13 +436,11 @@ def test_a_snapshot_at_a_barrier_fits_any_cluster_though_a_writer_was_once_kille
 def test_a_writer_on_which_the_shards_disagree_is_named_and_stopped_until_it_is_forgotten(
     start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
 ) -> None:
-    old, new = start_cluster(1, shards=2, replicas=1), start_cluster(1, shards=3, replicas=1)
+    old, new = start_cluster(3, shards=2, replicas=1), start_cluster(1, shards=3, replicas=1)
     with embedps.connect(old.address, PATIENCE_S, writer="sound") as sound:
         count(sound.table("t", 1), batch=6)
-    with embedps.connect(old.address, PATIENCE_S, writer="torn") as torn:
-        for batch in range(2):
-            count(torn.table("t"), batch=batch)
-            torn.snapshot(tmp_path / "first", "torn", part=(batch, 2)).result(PATIENCE_S)
+    tear(old, "torn", IDS)
+    old.run("snapshot", str(tmp_path / "first"))
 
     def assert_stopped(worker: embedps.Client) -> None:
         table = worker.table("t")
@@ -531,11 +570,9 @@ def test_the_positions_that_a_restore_loads_keep_no_writer_out(
 def test_a_writer_that_only_some_shards_have_forgotten_stays_stopped(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    old, new = (start_cluster(1, shards=2, replicas=1) for _ in "ab")
-    with embedps.connect(old.address, PATIENCE_S, writer="torn") as torn:
-        for batch in range(2):
-            count(torn.table("t", 1), batch=batch)
-            torn.snapshot(tmp_path / "first", "torn", part=(batch, 2)).result(PATIENCE_S)
+    old, new = (start_cluster(nodes, shards=2, replicas=1) for nodes in (3, 1))
+    tear(old, "torn", IDS)
+    old.run("snapshot", str(tmp_path / "first"))
     new.run("restore", str(tmp_path / "first"))
     with Raw(new.nodes[0], new.secret, AS_OWNER) as raw:
         # `WriterOp::Forget`, for shard 0 alone.
@@ -653,23 +690,22 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
     assert restore.returncode == 0 or fault != "control"
 
 
-@pytest.mark.open_bug(
-    "Parts of two steps pass for one snapshot if their metadata are the same", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "same"])
+@pytest.mark.parametrize("metadata", [("first", "second"), ("first", "first"), (None, None)], ids=str)
 def test_a_retry_that_is_noticed_late_does_not_mix_two_steps(
-    start_cluster: StartCluster, tmp_path: Path, way: str
+    start_cluster: StartCluster, tmp_path: Path, metadata: tuple[Any, Any]
 ) -> None:
     """Rank 1 misses a snapshot. A step later both try again, and rank 1 is done before rank 0 begins.
-    A restore must fail, or give the rows of one step."""
+    Only the first ticket can finish the snapshot, and it then holds the first step."""
     with start_cluster(1, shards=2, replicas=1).connect() as client:
         count(table := client.table("t", 1))
-        client.snapshot(tmp_path, "first", part=(0, 2)).result(PATIENCE_S)
+        client.snapshot(tmp_path, ticket=(first := client.cut(metadata[0])), part=(0, 2)).result(PATIENCE_S)
         count(table)
+        second = client.cut(metadata[1])
         for rank in 1, 0:
-            with contextlib.suppress(embedps.SnapshotError):
-                metadata = "second" if way == "control" else "first"
-                client.snapshot(tmp_path, metadata, part=(rank, 2)).result(PATIENCE_S)
-        with contextlib.suppress(embedps.SnapshotError):
+            with pytest.raises(embedps.SnapshotError):
+                client.snapshot(tmp_path, ticket=second, part=(rank, 2)).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match="part 1/2 is missing"):
             client.restore(tmp_path)
-        assert len(np.unique(table.pull(IDS, PATIENCE_S))) == 1
+        client.snapshot(tmp_path, ticket=first, part=(1, 2)).result(PATIENCE_S)
+        client.restore(tmp_path)
+        assert (table.pull(IDS, PATIENCE_S) == 1).all()

@@ -72,6 +72,29 @@ def hanging_snapshot(client: embedps.Client, s3: S3, location: str) -> embedps.H
     return snapshot
 
 
+def ticket_option(cluster: Cluster, folder: Path, *arguments: str) -> list[str]:
+    """Cuts the shards, and returns what `embedps snapshot` needs to read that cut."""
+    (file := folder / "ticket").write_text(cluster.run("cut", *arguments).stdout)
+    return ["--ticket", str(file)]
+
+
+def tear(cluster: Cluster, writer: str, ids: Any = IDS) -> None:
+    """The writer dies with batch 0 of table "t" on both of two shards, and batch 1 on the first alone."""
+    spared, lost = cluster.leader(0), cluster.leader(1)
+    assert spared is not lost
+    client = embedps.connect(cluster.address, PATIENCE_S, writer=writer)
+    table, ones = client.table("t", 1), -np.ones((len(ids), 1), np.float32)
+    table.push(ids, ones, batch=0).result(PATIENCE_S)
+    before = table.pull(half := ids[table.shard_of(ids) == 0])
+    lost.kill()
+    table.push(ids, ones, batch=1)
+    eventually(lambda: (table.pull(half) == before + 1).all(), "half of the batch")
+    with pytest.raises(embedps.PushError):
+        client.close(0)
+    lost.start()
+    cluster.wait_healthy()
+
+
 def stored_rows(cluster: Cluster) -> int:
     return sum(shard["rows"] for shard in cluster.status()["shards"])
 
@@ -122,8 +145,11 @@ def _train(rank: int, address: str, name: str, folder: Path, barrier: Any) -> No
             if step % 10 == 0 and step < 40:
                 client.flush(PATIENCE_S)
                 barrier.wait()
-                snapshots.append(client.snapshot(folder / str(step), step, tables=tables, part=(rank, 3)))
+                if rank == 0:
+                    (folder / f"{step}.ticket").write_text(client.cut(step, tables=tables))
                 barrier.wait()
+                ticket = (folder / f"{step}.ticket").read_text()
+                snapshots.append(client.snapshot(folder / str(step), ticket=ticket, part=(rank, 3)))
         for snapshot in snapshots:
             snapshot.result(PATIENCE_S)
 
@@ -375,13 +401,12 @@ def test_a_writer_goes_back_with_its_table_into_any_shards(
 def test_positions_that_differ_fit_only_their_own_cluster(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    cluster = start_cluster(shards=2)
+    tear(cluster := start_cluster(shards=2, replicas=1), "w")
     with embedps.connect(cluster.address, PATIENCE_S, writer="w") as worker:
         table, ones = worker.table("t", 1), -np.ones((len(IDS), 1), np.float32)
-        for batch in range(2):
+        worker.snapshot(tmp_path).result(PATIENCE_S)
+        for batch in 1, 2:
             table.push(IDS, ones, batch=batch)
-            worker.snapshot(tmp_path, "torn", part=(batch, 2)).result(PATIENCE_S)
-        table.push(IDS, ones, batch=2)
         worker.restore(tmp_path)
         assert counts(table) == {1, 2} and worker.resume(table) == 1
         table.push(IDS, ones, batch=1).result(PATIENCE_S)
@@ -435,9 +460,12 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
         "rows-1-of-2.*-1-*-00003-*",
         "_manifest-1-of-2.json",
     )
+    ticket = ticket_option(cluster, tmp_path, *names, "--metadata", '{"step": 1}')
     for part in "0/2", "1/2":
-        cluster.run("snapshot", str(good), *names, "--part", part, "--metadata", '{"step": 1}')
-    client.snapshot(tmp_path / "later", {"step": 2}, tables=names, part=(1, 2)).result(PATIENCE_S)
+        cluster.run("snapshot", str(good), *ticket, "--part", part)
+    client.snapshot(tmp_path / "later", ticket=client.cut({"step": 1}, tables=names), part=(1, 2)).result(
+        PATIENCE_S
+    )
     for table in tables:
         count(table).result(PATIENCE_S)
     eventually(lambda: counts(*tables) == {2}, "the rows")
@@ -453,7 +481,7 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
         "has been changed": lambda: (bad / manifest).write_text(
             (good / manifest).read_text().replace('"admission"', '"admisrion"')
         ),
-        "different metadata": take_later_part,
+        "different snapshots": take_later_part,
         "no finished snapshot": lambda: shutil.rmtree(bad),
     }
     for complaint, harm in harms.items():
@@ -468,7 +496,7 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
     )
 
     with pytest.raises(embedps.SnapshotError, match="already holds"):
-        client.snapshot(good, part=(0, 2))
+        client.snapshot(good, ticket=client.cut(tables=names), part=(0, 2))
     with pytest.raises(embedps.TableNotFound):
         client.snapshot(bad, tables=["no such table"])
     assert json.loads(cluster.run("restore", str(good)).stdout) == {"step": 1}

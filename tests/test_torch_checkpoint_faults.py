@@ -162,7 +162,7 @@ def test_a_save_is_repeated_beside_the_parts_of_a_job_that_was_killed(
     client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
 ) -> None:
     """Of two ranks, only the first had finished its part."""
-    client.snapshot(tmp_path, {"step": 5}, tables=[name], part=(0, 2)).result(PATIENCE_S)
+    client.snapshot(tmp_path, ticket=client.cut({"step": 5}, tables=[name]), part=(0, 2)).result(PATIENCE_S)
     save({"rows": counter}, tmp_path, client, metadata={"step": 5}).result(PATIENCE_S)
     counter(IDS).backward()
     before = sorted(tmp_path.rglob("*"))
@@ -201,7 +201,7 @@ def test_numpys_numbers_are_plain_data(client: embedps.Client, counter: Embeddin
 def test_a_repeated_save_is_found_once_the_failed_one_is_cleared_away(
     client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
 ) -> None:
-    client.snapshot(tmp_path, {"step": 5}, tables=[name], part=(0, 2)).result(PATIENCE_S)
+    client.snapshot(tmp_path, ticket=client.cut({"step": 5}, tables=[name]), part=(0, 2)).result(PATIENCE_S)
     save({"rows": counter}, tmp_path, client, metadata=5).result(PATIENCE_S)
     for file in filter(Path.is_file, list(tmp_path.iterdir())):
         file.unlink()
@@ -215,14 +215,14 @@ def _lose_touch_after_the_cut(rank: int, address: str, name: str, path: Path) ->
     def lost(*_: Any, **__: Any) -> None:
         raise RuntimeError("Connection closed by peer")
 
-    def cut(*arguments: Any) -> None:
-        snapshot(*arguments).result(PATIENCE_S)
+    def write_and_lose_touch(*arguments: Any) -> None:
+        write_part(*arguments).result(PATIENCE_S)
         patch.setattr(distributed, "all_gather_object", lost)
 
-    snapshot = _snapshots.snapshot
+    write_part = _snapshots.write_part
     with embedps.connect(address) as client:
         with pytest.MonkeyPatch.context() as patch, pytest.raises(RuntimeError, match="by peer"):
-            patch.setattr(_snapshots, "snapshot", cut)
+            patch.setattr(_snapshots, "write_part", write_and_lose_touch)
             save({"dense": Faulty()}, path / "step", client, tables=[name])
         distributed.barrier()
         load({"dense": Faulty()}, path / "step", client)

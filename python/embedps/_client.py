@@ -19,7 +19,7 @@ from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
 from embedps._errors import Error, ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
-from embedps._snapshots import PATIENCE_S, Location, restore, snapshot
+from embedps._snapshots import PATIENCE_S, Location, cut, restore, snapshot, write_part
 from embedps._table import Pull, Table, _native_table, push, renew
 
 MAX_DIM = 1024
@@ -305,6 +305,7 @@ class Client:
         metadata: Any = None,
         *,
         tables: Iterable[Table | str] | None = None,
+        ticket: str | None = None,
         part: tuple[int, int] = (0, 1),
         timeout: float = PATIENCE_S,
     ) -> Handle[None]:
@@ -317,15 +318,41 @@ class Client:
             path: An empty or new folder, or "s3://bucket/prefix".
             metadata: Anything that `json.dumps` takes, for `restore` to return. The default is `{}`.
             tables: The default is all.
-            part: `(i, n)` cuts and writes only share i of n of the shards. Give all n the same metadata,
-                and have them name the step: nothing else tells these parts from an earlier attempt's.
+            ticket: From `cut`. The snapshot is then of that cut, with its tables and metadata.
+            part: `(i, n)` writes only share i of n of the shards. All n need the same path and ticket.
             timeout: How long a shard may fail to serve, not how long the whole may take.
 
         Raises:
             SnapshotError: From this call or from the handle. The folder then has no finished snapshot of it.
-            ValueError: There are several parts, and no metadata.
+            ValueError: There are several parts, and no ticket.
         """
-        return snapshot(self._connection, path, metadata, tables, part, as_seconds(timeout))
+        if ticket is None:
+            if tuple(part) != (0, 1):
+                raise ValueError(
+                    "the parts of a snapshot must read one cut: call `ticket = client.cut(metadata)` in one "
+                    "process, and give each part `ticket=ticket`"
+                )
+            return snapshot(self._connection, path, metadata, tables, as_seconds(timeout))
+        if not isinstance(ticket, str):
+            raise TypeError(f"a ticket is the string that client.cut() returns, not {type(ticket).__name__}")
+        if metadata is not None or tables is not None:
+            raise ValueError("a ticket has its own metadata and tables; give them to client.cut()")
+        return write_part(self._connection, path, ticket, part, as_seconds(timeout))
+
+    def cut(
+        self,
+        metadata: Any = None,
+        *,
+        tables: Iterable[Table | str] | None = None,
+        timeout: float = PATIENCE_S,
+    ) -> str:
+        """Flushes, cuts every shard, and returns a ticket for a snapshot that several processes write.
+
+        Each calls `snapshot(path, ticket=ticket, part=(i, n))`, within the cluster's grace period, which is a
+        minute by default. A part holds the rows as they were at this cut, or it fails. The arguments are as
+        for `snapshot`.
+        """
+        return cut(self._connection, metadata, tables, as_seconds(timeout))
 
     def restore(
         self, path: Location, timeout: float = PATIENCE_S, *, tables: Iterable[Table | str] | None = None

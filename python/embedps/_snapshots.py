@@ -5,7 +5,8 @@ import operator
 import os
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from embedps import _ending, _native
@@ -20,6 +21,8 @@ PATIENCE_S = 120.0
 MAX_PATIENCE_S = 1e9
 
 Location = str | os.PathLike[str]
+# The names of the tables, the metadata as JSON, and the subfolder of dense parameters.
+Contents = tuple[list[str] | None, str, str | None]
 
 
 def names_of(tables: Iterable[Table | str]) -> list[str]:
@@ -28,27 +31,53 @@ def names_of(tables: Iterable[Table | str]) -> list[str]:
     return [it.name if isinstance(it, Table) else it for it in tables]
 
 
+def cut(
+    connection: Connection,
+    metadata: Any,
+    tables: Iterable[Table | str] | None,
+    timeout: float,
+    dense: str | None = None,
+) -> str:
+    contents = _contents(metadata, tables, dense)
+    connection.flush(timeout)
+    with _interruptible(connection.native.cut(contents, min(timeout, MAX_PATIENCE_S))) as transfer:
+        return transfer.ticket()
+
+
 def snapshot(
     connection: Connection,
     path: Location,
     metadata: Any,
     tables: Iterable[Table | str] | None,
-    part: tuple[int, int],
     timeout: float,
-    dense: str | None = None,
 ) -> Handle[None]:
-    names = None if tables is None else names_of(tables)
-    text = json.dumps({} if metadata is None else metadata, allow_nan=False)
-    location, (index, count) = os.fspath(path), map(operator.index, part)
+    contents = _contents(metadata, tables, None)
     connection.flush(timeout)
-    transfer = connection.native.snapshot(
-        location, f"{index}/{count}", names, (text, dense), min(timeout, MAX_PATIENCE_S)
-    )
+    return write_part(connection, path, contents, (0, 1), timeout)
+
+
+def _contents(metadata: Any, tables: Iterable[Table | str] | None, dense: str | None) -> Contents:
+    text = json.dumps({} if metadata is None else metadata, allow_nan=False)
+    return None if tables is None else names_of(tables), text, dense
+
+
+@contextmanager
+def _interruptible(transfer: _native.Transfer) -> Iterator[_native.Transfer]:
     try:
-        transfer.wait_for_cut()
+        yield transfer
     except BaseException:
         transfer.cancel()
         raise
+
+
+def write_part(
+    connection: Connection, path: Location, of: str | Contents, part: tuple[int, int], timeout: float
+) -> Handle[None]:
+    """`of` is a ticket, or what to cut now."""
+    location, (index, count) = os.fspath(path), map(operator.index, part)
+    transfer = connection.native.snapshot(location, f"{index}/{count}", of, min(timeout, MAX_PATIENCE_S))
+    with _interruptible(transfer):
+        transfer.wait_for_cut()
     if _ending.has_begun():
         # As in an `atexit` handler, where the interpreter has waited for its threads already.
         _see_through(transfer, location)
@@ -77,14 +106,8 @@ def restore(
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    transfer = native.restore(location, names, min(timeout, MAX_PATIENCE_S))
-    try:
-        restored = transfer.restored()
-    except BaseException:
-        transfer.cancel()
-        raise
-    assert restored is not None
-    metadata, placed, warnings = restored
+    with _interruptible(native.restore(location, names, min(timeout, MAX_PATIENCE_S))) as transfer:
+        metadata, placed, warnings = transfer.restored()
     for warning in warnings:
         print(f"embedps: WARNING: {warning}", file=sys.stderr, flush=True)
     for table in placed:

@@ -49,10 +49,17 @@ impl Admin {
         shard: ShardId,
         patience: Duration,
     ) -> Result<Scan<'_>, Error> {
-        Scan::begin(Caller::new(self, map, shard, patience), Op::Barrier { shard }).await
+        let mut caller = Caller::new(self, map, shard, patience);
+        let claim = caller.insist(Op::Barrier { shard }, saved).await?;
+        Ok(Scan::new(caller, claim, false))
     }
 
-    /// Cuts the shard, and begins a scan of these tables as they are now. The cut needs a [`CutLease`] with its key.
+    /// Begins a scan of the rows as they were at a [cut](Self::cut). Its pages fail if no replica has that any longer.
+    pub fn scan_cut(&self, map: Arc<ClusterMap>, shard: ShardId, cut: SignedClaim, patience: Duration) -> Scan<'_> {
+        Scan::new(Caller::new(self, map, shard, patience), cut, true)
+    }
+
+    /// Has the shard keep these tables as they are now, and says at which entry. The cut needs a [`CutLease`] with its key.
     pub async fn cut(
         &self,
         map: Arc<ClusterMap>,
@@ -60,9 +67,9 @@ impl Admin {
         key: u64,
         tables: Vec<TableId>,
         patience: Duration,
-    ) -> Result<Scan<'_>, Error> {
+    ) -> Result<SignedClaim, Error> {
         let op = Op::Cut { shard, step: CutStep::Take { key, tables } };
-        Scan::begin(Caller::new(self, map, shard, patience), op).await
+        Caller::new(self, map, shard, patience).insist(op, saved).await
     }
 
     /// It may be used before the cut is taken.
@@ -72,12 +79,10 @@ impl Admin {
 }
 
 impl<'a> Scan<'a> {
-    async fn begin(mut caller: Caller<'a>, op: Op) -> Result<Self, Error> {
-        let is_cut = matches!(op, Op::Cut { .. });
-        let claim = caller.insist(op, saved).await?;
-        // That was the leader, which has the most to do.
+    fn new(mut caller: Caller<'a>, claim: SignedClaim, is_cut: bool) -> Self {
+        // It stands at the leader, which has the most to do.
         caller.pass_on();
-        Ok(Self { caller, claim, is_cut })
+        Self { caller, claim, is_cut }
     }
 
     /// The shard's writers at the cut, which was taken with this key.

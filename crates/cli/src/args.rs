@@ -85,6 +85,11 @@ pub(crate) enum Command {
     /// Each shard is cut at one point of its log, with optimizer state and the writers' positions. Training goes on
     /// meanwhile.
     Snapshot(crate::transfer::Snapshot),
+    /// Cut every shard for a snapshot that is written in parts, and print its ticket
+    ///
+    /// Save the ticket in a file, and start each `embedps snapshot --ticket FILE --part I/N` within the grace period,
+    /// which is a minute by default. All parts then hold the rows as they were at this cut.
+    Cut(crate::transfer::Cut),
     /// Replace tables with those of a snapshot, all at once, and print its metadata
     ///
     /// Rows made since are gone, and other tables stay. A restore that fails or is interrupted changes nothing.

@@ -50,6 +50,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Export(args) => block_on(transfer::export(args)),
         Command::Import(args) => block_on(transfer::import(args)),
         Command::Snapshot(args) => block_on(transfer::snapshot(args)),
+        Command::Cut(args) => block_on(transfer::cut(args)),
         Command::Restore(args) => block_on(transfer::restore(args)),
         Command::Follow(args) => block_on(follow::run(args)),
         Command::Token(args) => admin::token(args),

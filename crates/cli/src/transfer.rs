@@ -1,11 +1,12 @@
 //! `export`, `import`, `snapshot` and `restore`: their arguments, whose comments are their `--help`, and what they print.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
 use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
-use embedps_export::{ColumnNames, ImportOptions, Job, NOTHING_RESTORED, Notes, Part, Restored};
+use embedps_export::{ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, Restored};
 
 use crate::args::{Cluster, duration};
 use crate::{Outcome, show, tell};
@@ -49,10 +50,27 @@ pub(crate) struct Snapshot {
     share: Share,
     #[command(flatten)]
     transfer: Transfer,
+    #[command(flatten)]
+    contents: Contents,
+    /// Write the cut whose ticket `embedps cut` has printed into this file. Each --part needs it
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["tables", "metadata"])]
+    ticket: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(crate) struct Cut {
+    #[command(flatten)]
+    contents: Contents,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Args)]
+struct Contents {
     /// The tables' names [default: all]
     #[arg(value_name = "TABLE")]
-    tables: Vec<String>,
-    /// What `restore` is to print, such as the offset in a stream. With --part it must name the step, alike for all parts
+    tables: Option<Vec<String>>,
+    /// What `restore` is to print, such as the offset in a stream
     #[arg(long, value_name = "JSON", default_value = "{}")]
     metadata: String,
 }
@@ -77,6 +95,12 @@ struct Share {
 struct Transfer {
     /// A path, or s3://bucket/prefix (set up by AWS_ACCESS_KEY_ID, AWS_ENDPOINT_URL and the like)
     location: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Args)]
+struct Connection {
     /// How long a shard may fail to serve
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = duration)]
     timeout: Duration,
@@ -94,10 +118,22 @@ pub(crate) async fn import(args: Import) -> Outcome {
     args.transfer.run(args.share.part, async |job| embedps_export::import(job, options).await).await
 }
 
-pub(crate) async fn snapshot(Snapshot { share, transfer, tables, metadata }: Snapshot) -> Outcome {
-    let (names, on_cut) = ((!tables.is_empty()).then_some(&*tables), || tell("The cut is taken."));
+pub(crate) async fn cut(Cut { contents: Contents { tables, metadata }, connection }: Cut) -> Outcome {
     let notes = Notes { metadata, dense: None };
-    transfer.run(share.part, async |job| embedps_export::snapshot(job, names, notes, on_cut).await).await
+    let work = async |job: &Job| embedps_export::cut(job, tables.as_deref(), notes).await.map(|it| it.to_string());
+    Transfer { location: String::new(), connection }.run(Part::WHOLE, work).await
+}
+
+pub(crate) async fn snapshot(Snapshot { share, transfer, contents, ticket }: Snapshot) -> Outcome {
+    let moment = match &ticket {
+        Some(file) => {
+            let text = std::fs::read_to_string(file);
+            Moment::Cut(text.map_err(|error| format!("cannot read the ticket in {}: {error}", file.display()))?.parse()?)
+        }
+        None => Moment::Now(contents.tables, Notes { metadata: contents.metadata, dense: None }),
+    };
+    let on_cut = || tell("The cut is taken.");
+    transfer.run(share.part, async |job| embedps_export::snapshot(job, moment, on_cut).await).await
 }
 
 pub(crate) async fn restore(Restore { transfer, tables }: Restore) -> Outcome {
@@ -121,10 +157,11 @@ impl Transfer {
         part: Part,
         work: impl AsyncFnOnce(&Job) -> Result<String, E>,
     ) -> Outcome {
-        let (config, admin) = (Config::new(self.cluster.address.clone()), self.cluster.admin()?);
-        let client = Client::connect(config, self.timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
+        let Connection { timeout, cluster } = self.connection;
+        let (config, admin) = (Config::new(cluster.address.clone()), cluster.admin()?);
+        let client = Client::connect(config, timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
         let job =
-            Job { client: &client, admin: &admin, location: &self.location, part, patience: self.timeout };
+            Job { client: &client, admin: &admin, location: &self.location, part, patience: timeout };
         let result = work(&job).await;
         // The work has flushed, or has failed for a reason of its own.
         let _ = client.close(Duration::ZERO).await;

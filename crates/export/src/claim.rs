@@ -8,8 +8,7 @@
 //! the first one.
 //!
 //! A snapshot's claim must not keep the folder for a run that has died. So it settles only *which part* is finished first.
-//! Runs of that part race for its manifest, whatever their step, and all other parts wait for the winner, and must agree with it.
-//! None finishes the claimant's part for it: even with the same metadata, it may be of a later attempt.
+//! Runs of that part race for its manifest, whatever their ticket, and all other parts wait for the winner, and must agree with it.
 
 use std::io::BufReader;
 
@@ -19,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use crate::folder::Folder;
 use crate::job::Part;
 use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest};
-use crate::notes::Notes;
 use crate::subject::Subject;
 
 /// S3 may turn a write away for another that is still under way, and whose file cannot be read yet.
@@ -30,8 +28,9 @@ const TRIES: usize = 3;
 pub(crate) struct Claim {
     noun: String,
     pub(crate) parts: u32,
-    /// The source and the notes. A part that is the whole need agree with no other, and may be tried again with others.
-    shared: Option<(String, Option<Notes>)>,
+    /// A part that is the whole need agree with no other, and may be tried again with another source.
+    #[serde(default)]
+    source: Option<String>,
     /// The part of a snapshot that must be finished before any other. Only while none is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first: Option<Part>,
@@ -39,14 +38,14 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub(crate) fn of<T: Subject>(manifest: &Manifest<T>) -> Self {
-        Self::new::<T>(manifest.part.count, &manifest.source, manifest.about.notes())
+        Self::new::<T>(manifest.part.count, &manifest.source)
     }
 
-    pub(crate) fn new<T: Subject>(parts: u32, source: &str, notes: Option<&Notes>) -> Self {
+    pub(crate) fn new<T: Subject>(parts: u32, source: &str) -> Self {
         Self {
             noun: T::NOUN.into(),
             parts,
-            shared: (parts > 1).then(|| (source.into(), notes.cloned())),
+            source: (parts > 1).then(|| source.into()),
             first: None,
         }
     }
@@ -84,21 +83,11 @@ impl Claim {
     }
 
     /// Says how the claim that holds differs from this one.
-    pub(crate) fn check(&self, holding: &Self) -> Result<()> {
-        let Self { noun, parts, shared, .. } = holding;
+    pub(crate) fn check<T: Subject>(&self, holding: &Self) -> Result<()> {
+        let Self { noun, parts, source, .. } = holding;
         ensure!(self.noun == *noun, "it was begun by `embedps {noun}`");
         ensure!(self.parts == *parts, "it was begun with another number of parts, {parts}");
-        let Some(((source, notes), (our_source, our_notes))) = shared.as_ref().zip(self.shared.as_ref())
-        else {
-            return Ok(());
-        };
-        ensure!(
-            source == our_source,
-            "it was begun with other tables, as when one is created, dropped or restored between two parts"
-        );
-        let are_alike =
-            notes.as_ref().zip(our_notes.as_ref()).is_none_or(|(theirs, ours)| theirs.is_like(ours));
-        ensure!(are_alike, "it was begun with different metadata, or by another `embedps.torch.save`");
+        ensure!(self.source.as_ref().zip(source.as_ref()).is_none_or(|(ours, theirs)| ours == theirs), T::IF_OTHER_SOURCE);
         Ok(())
     }
 }

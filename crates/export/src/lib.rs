@@ -8,7 +8,9 @@
 
 mod claim;
 mod columns;
+mod cut;
 mod export;
+mod leases;
 mod folder;
 mod import;
 mod job;
@@ -27,7 +29,8 @@ mod subject;
 pub use self::export::export;
 pub use self::import::{ImportOptions, import};
 pub use self::job::{Job, Part};
-pub use self::notes::{NoStep, Notes};
+pub use self::notes::Notes;
 pub use self::reader::ColumnNames;
 pub use self::restore::{NOTHING_RESTORED, Restored, restore, snapshot_notes};
-pub use self::snapshot::snapshot;
+pub use self::snapshot::{Moment, snapshot};
+pub use self::cut::{Ticket, cut};

@@ -1,6 +1,6 @@
 //! What makes a folder an export or a snapshot: a manifest for each part, with the tables' definitions and every file's checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,8 +19,6 @@ const FORMAT: u32 = 1;
 pub(crate) const MANIFEST_PREFIX: &str = "_manifest-";
 /// Says what the folder is for, until it has a manifest. See [`crate::claim`].
 pub(crate) const CLAIM_NAME: &str = "_claim.json";
-/// Says that a finished part of an unfinished snapshot was tried again.
-pub(crate) const RETRIED_NAME: &str = "_tried-twice";
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 pub(crate) const ROWS_PREFIX: &str = "rows-";
@@ -28,7 +26,7 @@ pub(crate) const ROWS_PREFIX: &str = "rows-";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest<T> {
     format: u32,
-    /// Names the cluster and the tables for good, so that parts of different tables are told apart.
+    /// Names the cluster, and an export's table or a snapshot's cut. Parts belong together only if they agree in it.
     pub(crate) source: String,
     #[serde(flatten)]
     pub(crate) about: T,
@@ -87,7 +85,7 @@ impl Part {
             .iter()
             .find_map(|it| name.strip_prefix(it));
         let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
-        [CLAIM_NAME, RETRIED_NAME].contains(&name) || count == Some(&self.count.to_string())
+        name == CLAIM_NAME || count == Some(&self.count.to_string())
     }
 }
 
@@ -100,6 +98,10 @@ pub(crate) fn sha256(mut bytes: impl Read) -> Result<String> {
 impl<T: Subject> Manifest<T> {
     pub(crate) fn new(source: String, about: T, part: Part, files: Vec<Listed>) -> Self {
         Self { format: FORMAT, source, about, part, files, sha256: String::new() }
+    }
+
+    pub(crate) fn names(&self) -> BTreeSet<&str> {
+        self.files.iter().map(|file| &*file.name).collect()
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {

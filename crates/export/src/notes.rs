@@ -1,4 +1,4 @@
-//! What a caller keeps with a snapshot. Nothing else tells the parts of one step from those of another.
+//! What a caller keeps with a snapshot.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 /// Below this depth, metadata are compared as text.
 const MAX_DEPTH: usize = 64;
 
-/// What the caller keeps with a snapshot. All its parts must have the same.
+/// What the caller keeps with a snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Notes {
     /// JSON, as it was given.
@@ -17,22 +17,11 @@ pub struct Notes {
     pub dense: Option<String>,
 }
 
-/// A snapshot in several parts was given no metadata.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "a snapshot in several parts needs metadata that name its step, such as {{\"step\": 1200}}, or else parts of two \
-     attempts could pass for one snapshot; give all parts the same"
-)]
-pub struct NoStep;
-
 impl Notes {
-    /// Whether they differ at most in the order of keys and in spacing.
+    /// Whether they differ at most in the order of keys and in spacing. Before release 0.3.0, nothing else told the parts of
+    /// one snapshot from those of another.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         self.dense == other.dense && is_same(&self.metadata, &other.metadata, MAX_DEPTH)
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.dense.is_none() && ["{}", "null"].iter().any(|nothing| is_same(&self.metadata, nothing, 1))
     }
 }
 

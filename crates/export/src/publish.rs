@@ -13,7 +13,7 @@
 //! A snapshot is of its own step, so it cannot take an earlier run's choice for its own, and makes none. Its runs *race*:
 //! each gives its rows names that no other run has, and the first to create the manifest wins.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -95,7 +95,7 @@ impl Publisher<'_> {
         }
         let name = first.manifest_name();
         if !self.await_file(&name, patience).await? {
-            if let Err(why) = ours.check(&holding) {
+            if let Err(why) = ours.check::<T>(&holding) {
                 return Err(self.refusal::<T>(&holding, why));
             }
             bail!(
@@ -127,7 +127,7 @@ impl Publisher<'_> {
         if holding.parts != part.count {
             let _ = folder.delete_all(|name| name.starts_with(&part.draft_prefix())).await;
         }
-        ours.check(&holding).map_err(|why| self.refusal::<T>(&holding, why))
+        ours.check::<T>(&holding).map_err(|why| self.refusal::<T>(&holding, why))
     }
 
     fn refusal<T: Subject>(&self, holding: &Claim, why: anyhow::Error) -> anyhow::Error {
@@ -149,36 +149,31 @@ impl Publisher<'_> {
         self.finish_by(async { publishing.await.with_context(advice) }).await
     }
 
-    /// Publishes this manifest, unless the part is finished or `last_check` fails. Returns the finished part's. Its files must
+    /// Publishes this manifest, unless the part is finished. Returns the finished part's. Its files must
     /// have been drafted, and have a [prefix of their own](Part::own_rows_prefix).
     pub(crate) async fn race<T: Subject>(
         &self,
         manifest: &Manifest<T>,
-        last_check: impl Future<Output = Result<()>>,
         patience: Duration,
     ) -> Result<Manifest<T>> {
-        fn names<T>(manifest: &Manifest<T>) -> BTreeSet<&str> {
-            manifest.files.iter().map(|file| &*file.name).collect()
-        }
-        let Self { folder, part } = self;
-        let publishing = async {
-            let preparing = async {
-                self.rename_drafts(manifest).await?;
-                last_check.await?;
-                self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await
-            };
-            if let Err(error) = preparing.await {
-                let ours = names(manifest);
-                let _ = folder.delete_all(|name| ours.contains(name)).await;
-                return Err(error);
-            }
-            folder.create(&part.manifest_name(), manifest.encode()?).await
-        };
-        let finished = self.finish_by(publishing).await?;
+        let finished = self.finish_by::<T>(self.publish_own(manifest, patience)).await?;
         // The rows of runs that lost take room, and do no harm to a restore.
-        let listed = names(&finished);
-        let _ = folder.delete_all(|name| part.has_rows_in(name) && !listed.contains(name)).await;
+        let listed = finished.names();
+        let _ = self.folder.delete_all(|name| self.part.has_rows_in(name) && !listed.contains(name)).await;
         Ok(finished)
+    }
+
+    async fn publish_own<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<()> {
+        let preparing = async {
+            self.rename_drafts(manifest).await?;
+            self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await
+        };
+        if let Err(error) = preparing.await {
+            let ours = manifest.names();
+            let _ = self.folder.delete_all(|name| ours.contains(name)).await;
+            return Err(error);
+        }
+        self.folder.create(&self.part.manifest_name(), manifest.encode()?).await
     }
 
     async fn finish_by<T: Subject>(
@@ -234,6 +229,8 @@ impl Publisher<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 
     use super::*;
@@ -290,8 +287,13 @@ mod tests {
             let mut later = chosen.clone();
             later.files[0].name = Part::WHOLE.own_rows_prefix() + "0";
             publisher.draft(&later.files[0], "first".into()).await.unwrap();
-            let meanwhile = async { if chosen_wins { publisher.publish(&chosen).await } else { Ok(()) } };
-            let finished = publisher.race(&later, meanwhile, Duration::ZERO).await.unwrap();
+            publisher.rename_drafts(&later).await.unwrap();
+            if chosen_wins {
+                publisher.publish(&chosen).await.unwrap();
+                // The racer has looked for the manifest too early, and goes on.
+                publisher.publish_own(&later, Duration::ZERO).await.unwrap();
+            }
+            let finished = publisher.race(&later, Duration::ZERO).await.unwrap();
             // It has looked for the manifest too early, and goes on.
             let _ = publisher.publish(&chosen).await;
             assert!(finished == if chosen_wins { chosen } else { later });
@@ -319,7 +321,7 @@ mod tests {
                     let manifest = draft(&publisher, RUNS[run].1, "rows").await;
                     let holding = publisher.settle(&manifest, Duration::ZERO).await;
                     cleared[run] =
-                        holding.and_then(|it| Claim::of(&manifest).check(&it)).ok().map(|()| manifest);
+                        holding.and_then(|it| Claim::of(&manifest).check::<Described>(&it)).ok().map(|()| manifest);
                 } else if let Some(manifest) = &cleared[run] {
                     folder.create(&publisher.part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
                     publisher.tidy().await.unwrap();

@@ -17,11 +17,8 @@ pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
     type Other: Subject;
     /// What to tell someone who has taken it for the other.
     const IF_MISTAKEN: &str;
-
-    /// What its caller has given, and must give to all parts.
-    fn notes(&self) -> Option<&Notes> {
-        None
-    }
+    /// Why a part with another source does not belong in a folder.
+    const IF_OTHER_SOURCE: &str;
 }
 
 /// A table, and so the subject of an export.
@@ -56,6 +53,7 @@ impl Subject for Described {
     const TO_FINISH: &str = "; run `embedps export` for it";
     type Other = Snapshot;
     const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
+    const IF_OTHER_SOURCE: &str = "it was begun with another table, as when one is dropped or restored between two parts";
 }
 
 /// What the manifest of a snapshot's part says besides its files.
@@ -72,8 +70,5 @@ impl Subject for Snapshot {
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
     type Other = Described;
     const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
-
-    fn notes(&self) -> Option<&Notes> {
-        Some(&self.notes)
-    }
+    const IF_OTHER_SOURCE: &str = "it was begun with another ticket";
 }

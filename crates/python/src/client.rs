@@ -18,7 +18,7 @@ use crate::handles::{Ack, Pull};
 use crate::losses;
 use crate::process::{Local, block_on, runtime, seconds};
 use crate::pulling::Pulling;
-use crate::snapshots::Transfer;
+use crate::snapshots::{Contents, SnapshotOf, Transfer};
 use crate::table::{Definition, Table};
 use crate::waits::Wait;
 
@@ -256,18 +256,13 @@ impl Client {
         block_on(py, self.client.get()?.forget_writer(name, seconds(timeout)))?.map_err(exception)
     }
 
-    fn snapshot(
-        &self,
-        location: String,
-        part: &str,
-        names: Option<Vec<String>>,
-        notes: (String, Option<String>),
-        timeout: f64,
-    ) -> PyResult<Transfer> {
-        let (client, target) =
-            (self.client.get()?.clone(), (location, part.parse().map_err(PyValueError::new_err)?));
-        let notes = embedps_export::Notes { metadata: notes.0, dense: notes.1 };
-        Transfer::snapshot(client, self.config.clone(), target, names, notes, seconds(timeout))
+    fn cut(&self, contents: Contents, timeout: f64) -> PyResult<Transfer> {
+        Transfer::cut(self.client.get()?.clone(), self.config.clone(), contents, seconds(timeout))
+    }
+
+    fn snapshot(&self, location: String, part: &str, of: SnapshotOf, timeout: f64) -> PyResult<Transfer> {
+        let target = (location, part.parse().map_err(PyValueError::new_err)?);
+        Transfer::snapshot(self.client.get()?.clone(), self.config.clone(), target, of, seconds(timeout))
     }
 
     fn restore(&self, location: String, names: Option<Vec<String>>, timeout: f64) -> PyResult<Transfer> {

@@ -1,12 +1,13 @@
 //! Snapshots and restores. Each has a thread and a runtime of its own, so its files hold up no pull or push.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embedps_admin::Admin;
 use embedps_client::{Client, Config, Error};
-use embedps_export::{Job, NOTHING_RESTORED, NoStep, Notes, Part, Restored};
+use embedps_export::{Job, Moment, NOTHING_RESTORED, Notes, Part, Restored, Ticket};
 use embedps_net::Credentials;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -22,27 +23,52 @@ use crate::table::Table;
 pub(crate) struct Transfer(Local<Arc<Progress>>);
 
 type Report = (String, Vec<Table>, Vec<String>);
+/// The names of the tables, the metadata, and the subfolder of dense parameters.
+pub(crate) type Contents = (Option<Vec<String>>, String, Option<String>);
+
+#[derive(FromPyObject)]
+pub(crate) enum SnapshotOf {
+    Ticket(String),
+    Now(Contents),
+}
+
+enum Done {
+    Cut(Ticket),
+    Written,
+    Restored(Restored),
+}
 
 #[derive(Default)]
 struct Progress {
     is_cut: SetOnce<()>,
-    end: SetOnce<Result<Option<Restored>>>,
+    end: SetOnce<Result<Done>>,
     cancelled: Notify,
 }
 
 impl Transfer {
+    pub(crate) fn cut(client: Client, config: Config, contents: Contents, patience: Duration) -> PyResult<Self> {
+        let (names, metadata, dense) = contents;
+        Self::spawn(async move |_| {
+            let job = Job { client: &client, admin: &admin(&config)?, location: "", part: Part::WHOLE, patience };
+            embedps_export::cut(&job, names.as_deref(), Notes { metadata, dense }).await.map(Done::Cut)
+        })
+    }
+
     pub(crate) fn snapshot(
         client: Client,
         config: Config,
         (location, part): (String, Part),
-        names: Option<Vec<String>>,
-        notes: Notes,
+        of: SnapshotOf,
         patience: Duration,
     ) -> PyResult<Self> {
+        let moment = match of {
+            SnapshotOf::Ticket(text) => Moment::Cut(text.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?),
+            SnapshotOf::Now((names, metadata, dense)) => Moment::Now(names, Notes { metadata, dense }),
+        };
         Self::spawn(async move |progress| {
             let job = Job { client: &client, admin: &admin(&config)?, location: &location, part, patience };
-            embedps_export::snapshot(&job, names.as_deref(), notes, || _ = progress.is_cut.set(())).await?;
-            Ok(None)
+            embedps_export::snapshot(&job, moment, || _ = progress.is_cut.set(())).await?;
+            Ok(Done::Written)
         })
     }
 
@@ -61,30 +87,31 @@ impl Transfer {
                 Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
             let restored = embedps_export::restore(&job, names.as_deref()).await;
             let _ = client.close(Duration::ZERO).await;
-            restored.map(Some)
+            restored.map(Done::Restored)
         })
     }
 
     fn spawn(
-        work: impl AsyncFnOnce(&Progress) -> Result<Option<Restored>> + Send + 'static,
+        work: impl AsyncFnOnce(&Progress) -> Result<Done> + Send + 'static,
     ) -> PyResult<Self> {
         let shared = Arc::new(Progress::default());
         let (progress, runtime) =
             (shared.clone(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
         std::thread::Builder::new().name("embedps-snapshot".into()).spawn(move || {
-            let end = runtime.block_on(async {
+            let ending = async {
                 tokio::select! {
                     end = work(&progress) => end,
                     () = progress.cancelled.notified() => Err(anyhow::anyhow!("it was interrupted")),
                 }
-            });
-            let _ = progress.end.set(end);
+            };
+            let end = catch_unwind(AssertUnwindSafe(|| runtime.block_on(ending)));
+            let _ = progress.end.set(end.unwrap_or_else(|_| Err(anyhow::anyhow!("embedps has a bug, and has printed a panic; please report it"))));
             runtime.shutdown_background();
         })?;
         Ok(Self(Local::new(shared)))
     }
 
-    fn outcome(&self, py: Python) -> PyResult<&Option<Restored>> {
+    fn outcome(&self, py: Python) -> PyResult<&Done> {
         block_on(py, self.0.get()?.end.wait())?.as_ref().map_err(exception)
     }
 }
@@ -118,10 +145,16 @@ impl Transfer {
         self.0.get().map(|progress| progress.cancelled.notify_one())
     }
 
+    /// Waits for a cut's ticket.
+    fn ticket(&self, py: Python) -> PyResult<String> {
+        let Done::Cut(ticket) = self.outcome(py)? else { return Err(PyValueError::new_err("it is no cut")) };
+        Ok(ticket.to_string())
+    }
+
     /// Waits for a restore's metadata, tables and warnings.
-    fn restored(&self, py: Python) -> PyResult<Option<Report>> {
-        let tables = |it: &Restored| it.tables.iter().cloned().map(Table).collect();
-        Ok(self.outcome(py)?.as_ref().map(|it| (it.metadata.clone(), tables(it), it.warnings.clone())))
+    fn restored(&self, py: Python) -> PyResult<Report> {
+        let Done::Restored(it) = self.outcome(py)? else { return Err(PyValueError::new_err("it is no restore")) };
+        Ok((it.metadata.clone(), it.tables.iter().cloned().map(Table).collect(), it.warnings.clone()))
     }
 }
 
@@ -140,7 +173,6 @@ fn admin(config: &Config) -> Result<Admin> {
 fn exception(error: &anyhow::Error) -> PyErr {
     match error.downcast_ref() {
         Some(missing @ Error::NoSuchTable(_)) => errors::exception(missing.clone()),
-        _ if error.is::<NoStep>() => PyValueError::new_err(error.to_string()),
         _ => errors::snapshot(format!("{error:#}")),
     }
 }

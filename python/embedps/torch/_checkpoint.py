@@ -73,9 +73,12 @@ def save(
     folder, name, metadata = ranks.gather(plan)[0]
     dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
 
-    def cut() -> Handle[None]:
+    def cut() -> str:
+        return _snapshots.cut(client._connection, metadata, names, timeout, name) if ranks.own == 0 else ""
+
+    def write() -> Handle[None]:
         try:
-            return _snapshots.snapshot(client._connection, folder, metadata, names, part, timeout, name)
+            return _snapshots.write_part(client._connection, folder, ticket, part, timeout)
         except (Error, TypeError, ValueError):
             discard()
             raise
@@ -87,10 +90,11 @@ def save(
 
     try:
         dense.save(state_dict, model.frozen_clusters(), ranks)
+        ticket = ranks.gather(ranks.together(cut))[0]
     except Exception:
         discard()
         raise
-    return ranks.together(cut)
+    return ranks.together(write)
 
 
 def load(

@@ -36,8 +36,11 @@ def meanwhile(step):
     thread.join()
 
 
-def as_part(part: str, step: int) -> list[str]:
-    return ["--part", part, "--metadata", f'{{"step": {step}}}']
+def take_cut(cluster: Cluster, file, *tables: str) -> list:
+    """Returns the option for its parts, which fail if the cut has."""
+    with open(file, "w") as ticket:
+        subprocess.run([PROGRAM, "cut", *tables, "--address", cluster.address], stdout=ticket, timeout=150)
+    return ["--ticket", file]
 
 
 @scenario()
@@ -59,6 +62,7 @@ def snapshot_parts(run):
         for turn, _ in enumerate(rounds(35)):
             path, began, parts = run.folder / "disks" / f"snapshot{turn}", now(), []
             tables = [[], ["sum", "life"], ["sum", "life", "rated"]][turn % 3]
+            ticket, cut = take_cut(cluster, run.folder / "ticket", *tables), now()
             for part in run.rng.sample(range(3), 3):
                 parts.append(
                     subprocess.Popen(
@@ -66,8 +70,9 @@ def snapshot_parts(run):
                             PROGRAM,
                             "snapshot",
                             path,
-                            *tables,
-                            *as_part(f"{part}/3", turn),
+                            *ticket,
+                            "--part",
+                            f"{part}/3",
                             "--address",
                             cluster.address,
                         ]
@@ -76,7 +81,7 @@ def snapshot_parts(run):
                 run.sleep(0, 0.4)
             if turn % 2:
                 harm(run, [cluster.leader()], seconds=(0.2, 1.5))
-            finished, cut = {part.wait(150) for part in parts} == {0}, now()
+            finished = {part.wait(150) for part in parts} == {0}
             if len(tables) == 2:
                 run.fact([33], finished, "a part failed, though none of its tables had changed")
             if not finished:
@@ -105,8 +110,9 @@ def snapshot_late_part(run):
     ledger, client = Ledger(run), embedps.connect(cluster.address)
     path = run.folder / "disks" / "snapshot"
     ledger.push()
+    ticket = take_cut(cluster, run.folder / "ticket", "ledger")
     late = subprocess.Popen(
-        [PROGRAM, "snapshot", path, "ledger", *as_part("0/2", 0), "--address", cluster.address],
+        [PROGRAM, "snapshot", path, *ticket, "--part", "0/2", "--address", cluster.address],
         stdout=subprocess.DEVNULL,
     )
     for _ in rounds(10):

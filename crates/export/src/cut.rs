@@ -1,0 +1,91 @@
+//! Cuts every shard, and names those cuts in a ticket.
+//!
+//! A part of a snapshot takes no cut of its own. It reads the ticket's, or fails. So however late or often a part is run, all parts
+//! with one ticket are of one moment.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use embedps_admin::PARALLEL_REQUESTS;
+use embedps_protocol::{ClusterId, ClusterMap, SignedClaim};
+use embedps_table::{Cursor, Table, TableId};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use crate::job::Job;
+use crate::leases::hold;
+use crate::manifest::sha256;
+use crate::notes::Notes;
+use crate::subject::Described;
+
+/// All that the parts of one snapshot have in common. As text it is one line of JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    cluster: ClusterId,
+    /// Whoever knows it can end the cuts.
+    pub(crate) key: u64,
+    pub(crate) notes: Notes,
+    pub(crate) tables: Vec<(TableId, Described)>,
+    /// For each shard, the entry at which it was cut.
+    pub(crate) cuts: Vec<SignedClaim>,
+}
+
+impl Ticket {
+    /// The [source](crate::manifest::Manifest::source) of its parts, which no other ticket has.
+    pub(crate) fn source(&self) -> Result<String> {
+        Ok(format!("{}/{}", self.cluster, sha256(self.to_string().as_bytes())?))
+    }
+
+    pub(crate) fn check_cluster(&self, map: &ClusterMap) -> Result<()> {
+        let fits = self.cluster == map.cluster && self.cuts.len() == map.shards.len();
+        ensure!(fits, "the ticket is of another cluster; check the address");
+        Ok(())
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let ticket = serde_json::from_str::<Self>(text).ok();
+        let ticket = ticket.filter(|it| it.tables.iter().all(|(_, table)| table.definition.validate().is_ok()));
+        ticket.context("that is no ticket; pass on what `embedps cut` or `client.cut()` gave, unchanged")
+    }
+}
+
+/// Cuts the named tables, or all. The shards keep that cut for one [lease](embedps_protocol::Settings::lease), and then for as long as a
+/// part reads it. The job's location and part are ignored.
+pub async fn cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Result<Ticket> {
+    ensure!(serde_json::from_str::<IgnoredAny>(&notes.metadata).is_ok(), "the metadata is not JSON");
+    let (tables, map, key) = (choose_tables(job, names).await?, job.client.map(), embedps_net::random());
+    let shards: Vec<_> = map.shard_ids().map(|shard| (shard, Cursor::START.into())).collect();
+    let cuts = stream::iter(map.shard_ids()).map(async |shard| {
+        let ids = tables.iter().map(|table| table.id).collect();
+        anyhow::Ok(job.admin.cut(map.clone(), shard, key, ids, job.patience).await?)
+    });
+    let cuts = hold(job, key, &shards, cuts.buffered(PARALLEL_REQUESTS).try_collect()).await?;
+    let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
+    Ok(Ticket { cluster: map.cluster, key, notes, tables, cuts })
+}
+
+/// In the order of their IDs, which is that of a cut's cursors.
+async fn choose_tables(job: &Job<'_>, names: Option<&[String]>) -> Result<Vec<Table>> {
+    let mut tables = job.client.tables(job.patience).await?;
+    if let Some(names) = names {
+        if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.name != **name)) {
+            bail!(embedps_client::Error::NoSuchTable(name.clone()));
+        }
+        tables.retain(|table| names.contains(&table.name));
+    }
+    ensure!(!tables.is_empty(), "there is no table to take a snapshot of");
+    Ok(tables)
+}
+

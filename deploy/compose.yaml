@@ -18,6 +18,8 @@ x-node: &node
   # The three share one machine. Without a limit each would count on 80% of all its memory.
   mem_limit: ${EMBEDPS_NODE_MEMORY:-2g}
   read_only: true
+  # A restore or an import downloads its files from S3 into this.
+  tmpfs: [/tmp]
   cap_drop: [ALL]
 
 # Workers connect to every node at the address under which it listens. Fixed addresses work from the host too,

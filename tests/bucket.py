@@ -2,11 +2,25 @@
 
 import itertools
 import re
+import socket
+import struct
 import threading
 import urllib.request
+from collections.abc import Callable
 from typing import Any
 
 import pytest
+
+
+def _fail(fault: str, request: dict[str, Any], start_response: Any) -> list[bytes]:
+    request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+    if fault == "reset":
+        connection = request["werkzeug.socket"]
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        socket.close(connection.detach())
+        raise ConnectionResetError
+    start_response(fault, [("Content-Type", "application/xml")])
+    return [f"<Error><Code>{fault.split()[1]}</Code></Error>".encode()]
 
 
 class S3:
@@ -18,8 +32,12 @@ class S3:
         self.hang_after(0)
         # Longer answers of `hanging_endpoint` break off there.
         self.most_bytes: int | None = None
+        # For each request to `hanging_endpoint`: None, "reset", or a status with S3's code.
+        self.fault: Callable[[dict[str, Any]], str | None] = lambda _: None
 
         def hanging(*request: Any) -> Any:
+            if fault := self.fault(request[0]):
+                return _fail(fault, *request)
             if self._path in request[0]["PATH_INFO"] and next(self._countdown) <= 0:
                 self.hangs.set()
                 self.wake.wait()

@@ -112,7 +112,11 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: mark, mountPath: /dev/shm}
+            - {name: scratch, mountPath: /tmp}
       volumes:
+        # A restore or an import that runs in this pod downloads its files from S3 into this.
+        - name: scratch
+          emptyDir: {}
         # Holds the mark that proves the disk current. It outlives a crash of the container, and dies with the
         # pod, whose successor asks its peers instead. Never use a hostPath: a mark left on a machine where the
         # pod once ran could vouch for an old snapshot of the volume.

@@ -55,7 +55,13 @@ impl Admin {
     }
 
     /// Begins a scan of the rows as they were at a [cut](Self::cut). Its pages fail if no replica has that any longer.
-    pub fn scan_cut(&self, map: Arc<ClusterMap>, shard: ShardId, cut: SignedClaim, patience: Duration) -> Scan<'_> {
+    pub fn scan_cut(
+        &self,
+        map: Arc<ClusterMap>,
+        shard: ShardId,
+        cut: SignedClaim,
+        patience: Duration,
+    ) -> Scan<'_> {
         Scan::new(Caller::new(self, map, shard, patience), cut, true)
     }
 

@@ -101,7 +101,7 @@ struct Transfer {
 
 #[derive(Args)]
 struct Connection {
-    /// How long a shard may fail to serve
+    /// How long a shard or S3 may fail to serve
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = duration)]
     timeout: Duration,
     #[command(flatten)]
@@ -120,7 +120,8 @@ pub(crate) async fn import(args: Import) -> Outcome {
 
 pub(crate) async fn cut(Cut { contents: Contents { tables, metadata }, connection }: Cut) -> Outcome {
     let notes = Notes { metadata, dense: None };
-    let work = async |job: &Job| embedps_export::cut(job, tables.as_deref(), notes).await.map(|it| it.to_string());
+    let work =
+        async |job: &Job| embedps_export::cut(job, tables.as_deref(), notes).await.map(|it| it.to_string());
     Transfer { location: String::new(), connection }.run(Part::WHOLE, work).await
 }
 
@@ -128,7 +129,10 @@ pub(crate) async fn snapshot(Snapshot { share, transfer, contents, ticket }: Sna
     let moment = match &ticket {
         Some(file) => {
             let text = std::fs::read_to_string(file);
-            Moment::Cut(text.map_err(|error| format!("cannot read the ticket in {}: {error}", file.display()))?.parse()?)
+            Moment::Cut(
+                text.map_err(|error| format!("cannot read the ticket in {}: {error}", file.display()))?
+                    .parse()?,
+            )
         }
         None => Moment::Now(contents.tables, Notes { metadata: contents.metadata, dense: None }),
     };
@@ -160,8 +164,7 @@ impl Transfer {
         let Connection { timeout, cluster } = self.connection;
         let (config, admin) = (Config::new(cluster.address.clone()), cluster.admin()?);
         let client = Client::connect(config, timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
-        let job =
-            Job { client: &client, admin: &admin, location: &self.location, part, patience: timeout };
+        let job = Job { client: &client, admin: &admin, location: &self.location, part, patience: timeout };
         let result = work(&job).await;
         // The work has flushed, or has failed for a reason of its own.
         let _ = client.close(Duration::ZERO).await;

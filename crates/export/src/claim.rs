@@ -20,9 +20,6 @@ use crate::job::Part;
 use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest};
 use crate::subject::Subject;
 
-/// S3 may turn a write away for another that is still under way, and whose file cannot be read yet.
-const TRIES: usize = 3;
-
 /// What all parts in a folder have in common.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
@@ -42,12 +39,7 @@ impl Claim {
     }
 
     pub(crate) fn new<T: Subject>(parts: u32, source: &str) -> Self {
-        Self {
-            noun: T::NOUN.into(),
-            parts,
-            source: (parts > 1).then(|| source.into()),
-            first: None,
-        }
+        Self { noun: T::NOUN.into(), parts, source: (parts > 1).then(|| source.into()), first: None }
     }
 
     /// That of a run which asks for its part to be the first.
@@ -62,24 +54,19 @@ impl Claim {
 
     /// Makes this claim. Returns the one that holds in the folder, for good.
     pub(crate) async fn make<T: Subject>(&self, folder: &Folder) -> Result<Self> {
-        let mut tries = 1..TRIES;
-        loop {
-            let first = async {
-                folder.create(CLAIM_NAME, serde_json::to_vec_pretty(self)?.into()).await?;
-                let first = serde_json::from_reader(BufReader::new(folder.read(CLAIM_NAME).await?));
-                first.with_context(|| {
-                    format!("{CLAIM_NAME} in {} is damaged; name an empty folder", folder.location)
-                })
-            };
-            let first = first.await;
-            if let Some(name) = folder.list().await?.keys().find(|name| name.starts_with(MANIFEST_PREFIX)) {
-                folder.delete(CLAIM_NAME).await?;
-                return Ok(Self::of(&Manifest::<T>::read_part(folder, name).await?));
-            }
-            if first.is_ok() || tries.next().is_none() {
-                return first;
-            }
+        let first = async {
+            folder.create(CLAIM_NAME, serde_json::to_vec_pretty(self)?.into()).await?;
+            let first = serde_json::from_reader(BufReader::new(folder.read(CLAIM_NAME).await?));
+            first.with_context(|| {
+                format!("{CLAIM_NAME} in {} is damaged; name an empty folder", folder.location)
+            })
+        };
+        let first = first.await;
+        if let Some(name) = folder.list().await?.keys().find(|name| name.starts_with(MANIFEST_PREFIX)) {
+            folder.delete(CLAIM_NAME).await?;
+            return Ok(Self::of(&Manifest::<T>::read_part(folder, name).await?));
         }
+        first
     }
 
     /// Says how the claim that holds differs from this one.
@@ -87,7 +74,10 @@ impl Claim {
         let Self { noun, parts, source, .. } = holding;
         ensure!(self.noun == *noun, "it was begun by `embedps {noun}`");
         ensure!(self.parts == *parts, "it was begun with another number of parts, {parts}");
-        ensure!(self.source.as_ref().zip(source.as_ref()).is_none_or(|(ours, theirs)| ours == theirs), T::IF_OTHER_SOURCE);
+        ensure!(
+            self.source.as_ref().zip(source.as_ref()).is_none_or(|(ours, theirs)| ours == theirs),
+            T::IF_OTHER_SOURCE
+        );
         Ok(())
     }
 }

@@ -56,7 +56,8 @@ impl FromStr for Ticket {
 
     fn from_str(text: &str) -> Result<Self> {
         let ticket = serde_json::from_str::<Self>(text).ok();
-        let ticket = ticket.filter(|it| it.tables.iter().all(|(_, table)| table.definition.validate().is_ok()));
+        let ticket =
+            ticket.filter(|it| it.tables.iter().all(|(_, table)| table.definition.validate().is_ok()));
         ticket.context("that is no ticket; pass on what `embedps cut` or `client.cut()` gave, unchanged")
     }
 }
@@ -88,4 +89,3 @@ async fn choose_tables(job: &Job<'_>, names: Option<&[String]>) -> Result<Vec<Ta
     ensure!(!tables.is_empty(), "there is no table to take a snapshot of");
     Ok(tables)
 }
-

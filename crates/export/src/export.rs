@@ -23,7 +23,7 @@ pub(crate) const SHARD_HASHES: u64 = 1 << 32;
 
 /// Exports this part's shards of a table, and says what it has done.
 pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
-    let (folder, map) = (Folder::open(job.location)?, job.client.map());
+    let (folder, map) = (Folder::open(job.location, job.patience)?, job.client.map());
     let table = job.client.open_table(name, job.patience).await?;
     let (publisher, Job { location, part, .. }) = (Publisher { folder: &folder, part: job.part }, job);
     let present = folder.list().await?;

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use object_store::path::Path;
 use object_store::{
     ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
 };
+
+use crate::retry::{Backoff, may_pass, no_retries};
 
 /// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
 const MAX_QUICK_BYTES: usize = 256 << 10;
@@ -48,13 +51,15 @@ pub(crate) struct Folder {
     path: Path,
     /// The same, if it is on this machine.
     local: Option<PathBuf>,
+    /// How long a request may keep failing.
+    patience: Duration,
     /// As the user gave it.
     pub(crate) location: String,
 }
 
 impl Folder {
     /// S3 is set up by the usual `AWS_*` variables.
-    pub(crate) fn open(location: &str) -> Result<Self> {
+    pub(crate) fn open(location: &str, patience: Duration) -> Result<Self> {
         let (mut local, mut uploads) = (None, None);
         let (store, path): (Arc<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
             // It fails only if another part of the program has chosen already.
@@ -62,7 +67,10 @@ impl Folder {
             let _ = rustls::crypto::ring::default_provider().install_default();
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             // An endpoint is plain HTTP only if the user has named one that is.
-            let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+            let builder = AmazonS3Builder::from_env()
+                .with_bucket_name(bucket)
+                .with_allow_http(true)
+                .with_retry(no_retries());
             if std::env::var_os("AWS_TIMEOUT").is_none() {
                 let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
                 uploads = Some(builder.clone().with_config(timeout, UPLOAD_TIMEOUT).build()?);
@@ -75,16 +83,22 @@ impl Folder {
                 Path::from_absolute_path(local.insert(resolve(location)?))?,
             )
         };
-        Ok(Self { store, uploads, path, local, location: location.into() })
+        Ok(Self { store, uploads, path, local, patience, location: location.into() })
     }
 
     /// The folder and the name, if the location is in fact a file.
-    pub(crate) async fn split_file(&mut self) -> Option<(String, u64)> {
-        let bytes = self.store.head(&self.path).await.ok()?.size;
-        let name = self.path.filename()?.to_owned();
+    pub(crate) async fn split_file(&mut self) -> Result<Option<(String, u64)>> {
+        let (name, bytes) =
+            match (self.path.filename(), self.backoff().run(|| self.store.head(&self.path)).await) {
+                (Some(name), Ok(file)) => (name.to_owned(), file.size),
+                (_, Err(error)) if may_pass(&error) => {
+                    return Err(error).context(format!("cannot read {}", self.location));
+                }
+                _ => return Ok(None),
+            };
         self.path = self.path.parent().unwrap_or_default();
         self.location = self.location.strip_suffix(&name).unwrap_or(&self.location).into();
-        Some((name, bytes))
+        Ok(Some((name, bytes)))
     }
 
     pub(crate) fn is_local(&self) -> bool {
@@ -114,7 +128,7 @@ impl Folder {
     }
 
     pub(crate) async fn listing(&self) -> Result<Listing> {
-        let listing = self.store.list_with_delimiter(Some(&self.path)).await;
+        let listing = self.backoff().run(|| self.store.list_with_delimiter(Some(&self.path))).await;
         let listing = listing.with_context(|| format!("cannot list {}", self.location))?;
         // Some tools mark a folder in S3 by an empty object of its name.
         let files = listing.objects.iter().filter(|file| file.location != self.path);
@@ -140,7 +154,8 @@ impl Folder {
     }
 
     pub(crate) async fn has(&self, name: &str) -> Result<bool> {
-        match self.store.head(&self.child(name)?).await {
+        let path = self.child(name)?;
+        match self.backoff().run(|| self.store.head(&path)).await {
             Ok(_) => Ok(true),
             Err(Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(error).with_context(|| format!("cannot look for {name} in {}", self.location)),
@@ -149,19 +164,18 @@ impl Folder {
 
     /// Writes a file, unless there is one of that name. Of two that try at once, one has its way.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, mode) = (self.child(name)?, PutMode::Create.into());
+        let path = self.child(name)?;
+        let put = async |store: &dyn ObjectStore| {
+            self.backoff().run(|| store.put_opts(&path, bytes.clone().into(), PutMode::Create.into())).await
+        };
         let written = match self.uploads.as_ref().filter(|_| bytes.len() > MAX_QUICK_BYTES) {
-            Some(uploads) => {
-                select(uploads.put_opts(&path, bytes.into(), mode), Box::pin(self.silence(&path)))
-                    .await
-                    .factor_first()
-                    .0
-            }
-            None => self.store.put_opts(&path, bytes.into(), mode).await,
+            Some(uploads) => select(pin!(put(uploads)), pin!(self.silence(&path))).await.factor_first().0,
+            None => put(&*self.store).await,
         };
         match written {
-            Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
-            Err(error) => Err(error).with_context(|| format!("cannot write {name} in {}", self.location)),
+            // The library says the same of a conflict with a write that may yet fail.
+            Err(error @ Error::AlreadyExists { .. }) if !may_pass(&error) => Ok(()),
+            other => other.map(drop).with_context(|| format!("cannot write {name} in {}", self.location)),
         }
     }
 
@@ -169,7 +183,7 @@ impl Folder {
     async fn silence<T>(&self, path: &Path) -> Result<T, Error> {
         loop {
             tokio::time::sleep(UPLOAD_CHECK_PERIOD).await;
-            if let Err(error @ Error::Generic { .. }) = self.store.head(path).await {
+            if let Err(error @ Error::Generic { .. }) = self.backoff().run(|| self.store.head(path)).await {
                 return Err(error);
             }
         }
@@ -177,7 +191,8 @@ impl Folder {
 
     /// Renames a file, unless somebody else has done so.
     pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {
-        match self.store.rename(&self.child(from)?, &self.child(to)?).await {
+        let (old, new) = (self.child(from)?, self.child(to)?);
+        match self.backoff().run(|| self.store.rename(&old, &new)).await {
             Err(Error::NotFound { .. }) if self.has(to).await? => Ok(()),
             other => other.with_context(|| format!("cannot rename {from} to {to} in {}", self.location)),
         }
@@ -185,7 +200,8 @@ impl Folder {
 
     /// Deletes a file, unless somebody else has done so.
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {
-        match self.store.delete(&self.child(name)?).await {
+        let path = self.child(name)?;
+        match self.backoff().run(|| self.store.delete(&path)).await {
             Err(Error::NotFound { .. }) => Ok(()),
             other => other.with_context(|| format!("cannot delete {name} in {}", self.location)),
         }
@@ -213,7 +229,7 @@ impl Folder {
     /// A remote file is downloaded to a temporary one, since it may be larger than the memory.
     pub(crate) async fn read(&self, name: &str) -> Result<File> {
         let reading = async {
-            let answer = self.store.get(&self.child(name)?).await?;
+            let answer = self.get(&self.child(name)?, GetOptions::default()).await?;
             if let GetResultPayload::File(file, _) = answer.payload {
                 return Ok(file);
             }
@@ -226,29 +242,36 @@ impl Folder {
     /// Copies these bytes of a file to the same place in another.
     pub(crate) async fn download(&self, name: &str, range: Range<u64>, to: &File) -> Result<()> {
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
-        self.receive(self.store.get_opts(&self.child(name)?, options).await?, to).await
+        self.receive(self.get(&self.child(name)?, options).await?, to).await
     }
 
     async fn receive(&self, answer: GetResult, to: &File) -> Result<()> {
         let (meta, mut left) = (answer.meta.clone(), answer.range.clone());
-        let (mut stream, mut has_moved) = (answer.into_stream(), false);
+        let (mut stream, mut backoff) = (answer.into_stream(), self.backoff());
         while !left.is_empty() {
             match stream.try_next().await {
                 Ok(bytes) => {
                     let bytes = bytes.context("it ends early")?;
                     to.write_all_at(&bytes, left.start)?;
-                    (left.start, has_moved) = (left.start + bytes.len() as u64, true);
+                    (left.start, backoff) = (left.start + bytes.len() as u64, self.backoff());
                 }
-                // The library gives up after a while, even if the bytes move.
-                Err(_) if std::mem::take(&mut has_moved) => {
+                Err(error) => {
+                    backoff.after(error).await?;
                     let (range, if_match) = (Some(left.clone().into()), meta.e_tag.clone());
                     let rest = GetOptions { range, if_match, ..GetOptions::default() };
-                    stream = self.store.get_opts(&meta.location, rest).await?.into_stream();
+                    stream = self.get(&meta.location, rest).await?.into_stream();
                 }
-                Err(error) => return Err(error.into()),
             }
         }
         Ok(())
+    }
+
+    async fn get(&self, path: &Path, options: GetOptions) -> Result<GetResult, Error> {
+        self.backoff().run(|| self.store.get_opts(path, options.clone())).await
+    }
+
+    fn backoff(&self) -> Backoff {
+        Backoff::new(self.patience)
     }
 
     fn child(&self, name: &str) -> Result<Path> {

@@ -35,7 +35,7 @@ pub struct ImportOptions {
 /// Imports this part's files, and says what it has done.
 pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let ImportOptions { table: name, restore_lr, columns: names } = options;
-    let mut folder = Folder::open(job.location)?;
+    let mut folder = Folder::open(job.location, job.patience)?;
     let (manifest, sources) = find_sources(&mut folder).await?;
     ensure!(!restore_lr || manifest.is_some(), "plain files have no learning rate; leave out --restore-lr");
     ensure!(
@@ -104,7 +104,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
 }
 
 async fn find_sources(folder: &mut Folder) -> Result<(Option<Described>, Vec<Source>)> {
-    if let Some(file) = folder.split_file().await {
+    if let Some(file) = folder.split_file().await? {
         return Ok((None, vec![Source::plain(file)]));
     }
     let present = folder.list().await?;

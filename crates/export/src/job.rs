@@ -22,7 +22,7 @@ pub struct Job<'a> {
     pub location: &'a str,
     /// This machine's share.
     pub part: Part,
-    /// How long a shard may fail to serve.
+    /// How long a shard or the storage may fail to serve.
     pub patience: Duration,
 }
 

@@ -58,4 +58,3 @@ async fn keep(mut lease: CutLease<'_>, read_to: &Cell<Cursor>, room: &Semaphore)
         }
     }
 }
-

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 use crate::folder::{Folder, Listing};
+use crate::retry::may_pass;
 
 /// What a table is called, the subfolder that holds its log, and a piece of the name of some file there.
 const TABLE_FORMATS: [(&str, &str, &str); 5] = [
@@ -74,9 +75,11 @@ async fn check_parents(folder: &Folder) -> Result<()> {
         && (is_partition(&name) || name == "data" || name.starts_with("bucket-"))
     {
         for (format, log, file) in TABLE_FORMATS {
-            // A role may be allowed to list only the folder that it is to read.
-            if has_log(&parent, log, file).await.unwrap_or(false) {
-                return refuse(&parent, format);
+            match has_log(&parent, log, file).await {
+                Ok(true) => return refuse(&parent, format),
+                Err(error) if error.downcast_ref().is_some_and(may_pass) => return Err(error),
+                // A role may be allowed to list only the folder that it is to read.
+                _ => {}
             }
         }
         folder = parent;

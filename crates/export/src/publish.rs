@@ -255,7 +255,7 @@ mod tests {
     #[tokio::test]
     async fn only_parts_that_agree_with_the_first_offer_are_offered() {
         let path = tempfile::tempdir().unwrap();
-        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
         let publisher = |part: &str| Publisher { folder: &folder, part: part.parse().unwrap() };
         let first = draft(&publisher("0/2"), "source", "rows").await;
         publisher("0/2").offer(&first).await.unwrap();
@@ -279,7 +279,7 @@ mod tests {
     async fn whichever_wins_of_a_chosen_run_and_one_that_races_it_has_all_its_rows() {
         for chosen_wins in [true, false] {
             let path = tempfile::tempdir().unwrap();
-            let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+            let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
             let publisher = Publisher { folder: &folder, part: Part::WHOLE };
             // As a snapshot of version 0.2.0 is.
             let chosen = run(&publisher, "first").await;
@@ -313,15 +313,17 @@ mod tests {
                 continue;
             }
             let path = tempfile::tempdir().unwrap();
-            let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+            let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
             let mut cleared: [Option<Manifest<Described>>; 4] = Default::default();
             for (at, run) in turns.iter().copied().enumerate() {
                 let publisher = Publisher { folder: &folder, part: RUNS[run].0.parse().unwrap() };
                 if !turns[..at].contains(&run) {
                     let manifest = draft(&publisher, RUNS[run].1, "rows").await;
                     let holding = publisher.settle(&manifest, Duration::ZERO).await;
-                    cleared[run] =
-                        holding.and_then(|it| Claim::of(&manifest).check::<Described>(&it)).ok().map(|()| manifest);
+                    cleared[run] = holding
+                        .and_then(|it| Claim::of(&manifest).check::<Described>(&it))
+                        .ok()
+                        .map(|()| manifest);
                 } else if let Some(manifest) = &cleared[run] {
                     folder.create(&publisher.part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
                     publisher.tidy().await.unwrap();
@@ -338,7 +340,7 @@ mod tests {
     #[tokio::test]
     async fn only_the_first_offer_is_ever_published() {
         let path = tempfile::tempdir().unwrap();
-        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
         let publisher = Publisher { folder: &folder, part: "0/1".parse().unwrap() };
         let first = run(&publisher, "first").await;
         for rows in ["before the first is published", "after it"] {

@@ -26,6 +26,8 @@ use crate::subject::{Described, Snapshot};
 /// How the error of a restore that has changed nothing begins, also if it could not connect.
 pub const NOTHING_RESTORED: &str = "nothing was restored";
 const IN_DOUBT: &str = "the tables may or may not be restored; run it again";
+/// For a caller that has no job: the default of the commands.
+const MANIFEST_PATIENCE: Duration = Duration::from_secs(120);
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
 /// A few of a node's ticks, at each of which it measures its rows.
 const MEASURING_TIME: Duration = Duration::from_millis(100);
@@ -44,7 +46,7 @@ pub struct Restored {
 
 /// Replaces the named tables, or all that the snapshot holds. The job's client must have no other work, and its part is ignored.
 pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored> {
-    let folder = Folder::open(job.location).context(NOTHING_RESTORED)?;
+    let folder = Folder::open(job.location, job.patience).context(NOTHING_RESTORED)?;
     let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
     let Snapshot { notes, tables, .. } = &parts[0].about;
     let tables = choose_tables(tables, names).context(NOTHING_RESTORED)?;
@@ -88,7 +90,8 @@ pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored
 
 /// Those of a snapshot whose parts are all there, and the names of its tables.
 pub async fn snapshot_notes(location: &str) -> Result<(Notes, Vec<String>)> {
-    let Snapshot { notes, tables, .. } = read_parts(&Folder::open(location)?).await?.remove(0).about;
+    let Snapshot { notes, tables, .. } =
+        read_parts(&Folder::open(location, MANIFEST_PATIENCE)?).await?.remove(0).about;
     Ok((notes, tables.into_iter().map(|it| it.table).collect()))
 }
 
@@ -209,7 +212,7 @@ mod tests {
 
     async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
         let path = tempfile::tempdir().unwrap();
-        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
         for (index, metadata) in (0..).zip(metadata) {
             let definition = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
             let tables = vec![Described { table: "t".into(), definition, lr: 1.0, lr_is_chosen: false }];

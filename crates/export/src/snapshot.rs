@@ -39,7 +39,7 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
         *part == Part::WHOLE || matches!(moment, Moment::Cut(_)),
         "the parts of a snapshot must read one cut: run `embedps cut > FILE` once, and give each part --ticket FILE"
     );
-    let folder = Folder::open(location)?;
+    let folder = Folder::open(location, job.patience)?;
     let (publisher, present) = (Publisher { folder: &folder, part: job.part }, folder.list().await?);
     publisher.check_folder::<Snapshot>(&present).await?;
     // Then a part that does not belong need not write its rows to learn that.
@@ -67,8 +67,13 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
     Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part})."))
 }
 
-async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, ticket: &Ticket) -> Result<(Vec<Listed>, ShardPositions)> {
-    let tables = Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
+async fn draft(
+    job: &Job<'_>,
+    publisher: &Publisher<'_>,
+    ticket: &Ticket,
+) -> Result<(Vec<Listed>, ShardPositions)> {
+    let tables =
+        Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
     let map = job.client.map();
     let shards = map.shard_ids().filter(|shard| job.part.takes(shard.0 as usize));
     let shards: Vec<Progress> = shards.map(|shard| (shard, Cursor::START.into())).collect();
@@ -82,13 +87,15 @@ async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, ticket: &Ticket) -> Res
         let mut files = Vec::new();
         for (nth, table) in tables.iter().enumerate() {
             let prefix = format!("{prefix}{nth}-{}-", file_name(&table.name));
-            let written = write_rows(publisher, &mut scan, table, &prefix, &bar, |to| read_to.set(to)).await?;
+            let written =
+                write_rows(publisher, &mut scan, table, &prefix, &bar, |to| read_to.set(to)).await?;
             files.extend(written.into_iter().map(|it| Listed { table: Some(table.name.clone()), ..it }));
         }
         read_to.set(Cursor::END);
         anyhow::Ok(files)
     });
-    let mut files = hold(job, ticket.key, &shards, drafts.buffer_unordered(PARALLEL_FILES).try_concat()).await?;
+    let mut files =
+        hold(job, ticket.key, &shards, drafts.buffer_unordered(PARALLEL_FILES).try_concat()).await?;
     files.sort_by(|a, b| a.name.cmp(&b.name));
     Ok((files, positions.take()))
 }

@@ -53,7 +53,8 @@ impl Subject for Described {
     const TO_FINISH: &str = "; run `embedps export` for it";
     type Other = Snapshot;
     const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
-    const IF_OTHER_SOURCE: &str = "it was begun with another table, as when one is dropped or restored between two parts";
+    const IF_OTHER_SOURCE: &str =
+        "it was begun with another table, as when one is dropped or restored between two parts";
 }
 
 /// What the manifest of a snapshot's part says besides its files.

@@ -46,10 +46,16 @@ struct Progress {
 }
 
 impl Transfer {
-    pub(crate) fn cut(client: Client, config: Config, contents: Contents, patience: Duration) -> PyResult<Self> {
+    pub(crate) fn cut(
+        client: Client,
+        config: Config,
+        contents: Contents,
+        patience: Duration,
+    ) -> PyResult<Self> {
         let (names, metadata, dense) = contents;
         Self::spawn(async move |_| {
-            let job = Job { client: &client, admin: &admin(&config)?, location: "", part: Part::WHOLE, patience };
+            let job =
+                Job { client: &client, admin: &admin(&config)?, location: "", part: Part::WHOLE, patience };
             embedps_export::cut(&job, names.as_deref(), Notes { metadata, dense }).await.map(Done::Cut)
         })
     }
@@ -62,7 +68,9 @@ impl Transfer {
         patience: Duration,
     ) -> PyResult<Self> {
         let moment = match of {
-            SnapshotOf::Ticket(text) => Moment::Cut(text.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?),
+            SnapshotOf::Ticket(text) => {
+                Moment::Cut(text.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?)
+            }
             SnapshotOf::Now((names, metadata, dense)) => Moment::Now(names, Notes { metadata, dense }),
         };
         Self::spawn(async move |progress| {
@@ -91,9 +99,7 @@ impl Transfer {
         })
     }
 
-    fn spawn(
-        work: impl AsyncFnOnce(&Progress) -> Result<Done> + Send + 'static,
-    ) -> PyResult<Self> {
+    fn spawn(work: impl AsyncFnOnce(&Progress) -> Result<Done> + Send + 'static) -> PyResult<Self> {
         let shared = Arc::new(Progress::default());
         let (progress, runtime) =
             (shared.clone(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
@@ -105,7 +111,9 @@ impl Transfer {
                 }
             };
             let end = catch_unwind(AssertUnwindSafe(|| runtime.block_on(ending)));
-            let _ = progress.end.set(end.unwrap_or_else(|_| Err(anyhow::anyhow!("embedps has a bug, and has printed a panic; please report it"))));
+            let _ = progress.end.set(end.unwrap_or_else(|_| {
+                Err(anyhow::anyhow!("embedps has a bug, and has printed a panic; please report it"))
+            }));
             runtime.shutdown_background();
         })?;
         Ok(Self(Local::new(shared)))
@@ -153,7 +161,9 @@ impl Transfer {
 
     /// Waits for a restore's metadata, tables and warnings.
     fn restored(&self, py: Python) -> PyResult<Report> {
-        let Done::Restored(it) = self.outcome(py)? else { return Err(PyValueError::new_err("it is no restore")) };
+        let Done::Restored(it) = self.outcome(py)? else {
+            return Err(PyValueError::new_err("it is no restore"));
+        };
         Ok((it.metadata.clone(), it.tables.iter().cloned().map(Table).collect(), it.warnings.clone()))
     }
 }

@@ -1,0 +1,71 @@
+//! Rides out the errors that S3 gives in ordinary use: resets, throttling, timeouts and conflicts.
+//!
+//! The library's own retries are off. They leave out conflicts, idle uploads, and any write that may have arrived. But each request
+//! that a [folder](crate::folder) makes has the same effect when it is repeated.
+
+use std::time::Duration;
+
+use object_store::{Error, RetryConfig};
+use tokio::time::{Instant, sleep};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_secs(5);
+/// The library tells the status and S3's code only in the text of its errors.
+const SIGNS_OF_PASSING_ERRORS: [&str; 8] = [
+    "HTTP error",
+    "status code: 5",
+    "status code: 408",
+    "status code: 409",
+    "status code: 429",
+    "RequestTimeout",
+    "InternalError",
+    "SlowDown",
+];
+
+pub(crate) fn no_retries() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+/// Whether the same request may succeed later.
+pub(crate) fn may_pass(error: &Error) -> bool {
+    let text = error.to_string();
+    !matches!(error, Error::NotFound { .. }) && SIGNS_OF_PASSING_ERRORS.iter().any(|sign| text.contains(sign))
+}
+
+/// The pauses between the tries of one request.
+pub(crate) struct Backoff {
+    patience: Duration,
+    /// The patience counts from here, since an upload may have been moving for long.
+    first_failure: Option<Instant>,
+}
+
+impl Backoff {
+    pub(crate) fn new(patience: Duration) -> Self {
+        Self { patience, first_failure: None }
+    }
+
+    /// Waits for the next try, or gives the error back if there is to be none.
+    pub(crate) async fn after(&mut self, error: Error) -> Result<(), Error> {
+        let failing_for = self.first_failure.get_or_insert_with(Instant::now).elapsed();
+        if !may_pass(&error) || failing_for >= self.patience {
+            return Err(error);
+        }
+        tracing::warn!("trying again: {error}");
+        let jitter = 0.5 + (embedps_net::random() % 512) as f32 / 1024.0;
+        sleep(failing_for.clamp(FIRST_PAUSE, MAX_PAUSE).mul_f32(jitter).min(self.patience - failing_for))
+            .await;
+        Ok(())
+    }
+
+    pub(crate) async fn run<T, F>(mut self, request: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        loop {
+            match request().await {
+                Err(error) => self.after(error).await?,
+                answer => return answer,
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+"""The errors that S3 gives in ordinary use cost time, up to the timeout. Others are told at once."""
+
+import time
+from collections import Counter
+from typing import Any
+
+import pytest
+
+import embedps
+from bucket import S3
+from cluster import PATIENCE_S
+from test_snapshots import count, counts, remote, s3
+
+__all__ = ["remote", "s3"]  # fixtures
+
+
+def assert_round_trip(client: embedps.Client, name: str, remote: str) -> None:
+    count(table := client.table(name, 128))
+    client.snapshot(remote, tables=[name]).result(2 * PATIENCE_S)
+    count(table)
+    client.restore(remote)
+    assert counts(table) == {1}
+
+
+@pytest.mark.parametrize(
+    "fault", ["reset", "503 SlowDown", "500 InternalError", "409 ConditionalRequestConflict", "400 RequestTimeout"]
+)
+def test_every_request_may_fail_at_its_first_try(
+    s3: S3, client: embedps.Client, name: str, remote: str, fault: str
+) -> None:
+    tries: Counter[tuple[str, str]] = Counter()
+
+    def fail_every_other(request: dict[str, Any]) -> str | None:
+        tries[key := (request["REQUEST_METHOD"], request["PATH_INFO"])] += 1
+        return fault if tries[key] % 2 and not (fault[:3] == "400" and key[0] == "HEAD") else None
+
+    s3.fault = fail_every_other
+    assert_round_trip(client, name, remote)
+    assert {method for method, _ in tries} >= {"GET", "PUT", "HEAD"}
+
+
+def test_throttling_is_ridden_out_until_the_timeout(s3: S3, client: embedps.Client, name: str, remote: str) -> None:
+    until = time.monotonic() + 15
+    s3.fault = lambda it: "503 SlowDown" if "_draft" in it["PATH_INFO"] and time.monotonic() < until else None
+    assert_round_trip(client, name, remote)
+
+
+@pytest.mark.parametrize("fault", ["503 SlowDown", "409 ConditionalRequestConflict", "403 AccessDenied"])
+def test_an_error_that_lasts_fails_the_snapshot(
+    s3: S3, client: embedps.Client, name: str, remote: str, fault: str
+) -> None:
+    tries = []
+
+    def fail_the_manifest(request: dict[str, Any]) -> str | None:
+        if request["REQUEST_METHOD"] == "PUT" and "_manifest" in request["PATH_INFO"]:
+            tries.append(request)
+            return fault
+        return None
+
+    s3.fault = fail_the_manifest
+    with pytest.raises(embedps.SnapshotError, match=f"cannot write _manifest.*{fault.split()[1]}"):
+        client.snapshot(remote, tables=[client.table(name, 1)], timeout=3).result(PATIENCE_S)
+    assert (len(tries) == 1) == (fault == "403 AccessDenied")

@@ -1,7 +1,7 @@
 # 1350: A snapshot is cut once, and its parts read that cut
 
 **Problem.** Each part took its own cut, and only the metadata said which parts belonged together. A part that was run again a step
-later, as the docs advised, finished a snapshot with rows of two steps. `test_a_retry_that_is_noticed_late_does_not_mix_two_steps` showed it.
+later, as the docs advised, finished a snapshot with rows of two steps. `test_parts_of_two_steps_do_not_pass_for_one_snapshot` has the sequence.
 Entry 541 argued that no fix was possible. That holds only while each part promises the pushes before its own call.
 
 **Options.**
@@ -22,3 +22,6 @@ a failed part usually needs a new snapshot. `embedps.torch.save` has two more co
 earlier releases have nothing else in common. The claim on the folder stays too: without it, two tickets that race could each finish one part, and both fail.
 
 **Tests.** Three of them had used the bug to make a snapshot whose shards disagree on a writer. They now let the writer die within a batch.
+
+**A wrong guess.** A new test demanded that a part fail after its only node has restarted, and the part succeeded. If the cut is the log's last entry, the node takes it
+again as it applies that. In 24 runs, 12 with no push after the cut restored the cut's rows, and 12 with one failed. The test now demands one of the two.

@@ -116,16 +116,18 @@ def test_a_part_whose_cut_is_gone_fails_and_takes_no_later_rows(
             client.restore(folder)
 
 
+@pytest.mark.parametrize("pushes", [0, 1])
 @pytest.mark.parametrize("nodes", [1, 3])
 def test_a_ticket_gives_no_later_rows_after_all_nodes_have_restarted(
-    start_cluster: StartCluster, tmp_path: Path, nodes: int
+    start_cluster: StartCluster, tmp_path: Path, nodes: int, pushes: int
 ) -> None:
     """A replica that replays the cut's entry may hold the cut again. Otherwise the snapshot fails."""
     cluster = start_cluster(nodes, replicas=nodes)
     with cluster.connect() as client:
         count(table := client.table("t", 1))
         ticket = client.cut()
-        count(table).result(PATIENCE_S)
+        for _ in range(pushes):
+            count(table).result(PATIENCE_S)
         for node in cluster.nodes:
             node.kill()
         cluster.start()
@@ -691,7 +693,7 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
 
 
 @pytest.mark.parametrize("metadata", [("first", "second"), ("first", "first"), (None, None)], ids=str)
-def test_a_retry_that_is_noticed_late_does_not_mix_two_steps(
+def test_parts_of_two_steps_do_not_pass_for_one_snapshot(
     start_cluster: StartCluster, tmp_path: Path, metadata: tuple[Any, Any]
 ) -> None:
     """Rank 1 misses a snapshot. A step later both try again, and rank 1 is done before rank 0 begins.

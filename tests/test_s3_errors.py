@@ -23,7 +23,8 @@ def assert_round_trip(client: embedps.Client, name: str, remote: str) -> None:
 
 
 @pytest.mark.parametrize(
-    "fault", ["reset", "503 SlowDown", "500 InternalError", "409 ConditionalRequestConflict", "400 RequestTimeout"]
+    "fault",
+    ["reset", "503 SlowDown", "500 InternalError", "409 ConditionalRequestConflict", "400 RequestTimeout"],
 )
 def test_every_request_may_fail_at_its_first_try(
     s3: S3, client: embedps.Client, name: str, remote: str, fault: str
@@ -39,7 +40,9 @@ def test_every_request_may_fail_at_its_first_try(
     assert {method for method, _ in tries} >= {"GET", "PUT", "HEAD"}
 
 
-def test_throttling_is_ridden_out_until_the_timeout(s3: S3, client: embedps.Client, name: str, remote: str) -> None:
+def test_throttling_is_ridden_out_until_the_timeout(
+    s3: S3, client: embedps.Client, name: str, remote: str
+) -> None:
     until = time.monotonic() + 15
     s3.fault = lambda it: "503 SlowDown" if "_draft" in it["PATH_INFO"] and time.monotonic() < until else None
     assert_round_trip(client, name, remote)

@@ -9,7 +9,7 @@ import pytest
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S
-from test_snapshots import count, counts, remote, s3
+from snapshots import count, counts, remote, s3
 
 __all__ = ["remote", "s3"]  # fixtures
 

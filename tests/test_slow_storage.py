@@ -6,8 +6,8 @@ import pytest
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster
 from network import shell
-from test_snapshots import remote as remote
-from test_snapshots import s3 as s3
+from snapshots import remote as remote
+from snapshots import s3 as s3
 
 
 @pytest.mark.isolated

@@ -15,6 +15,7 @@ mod directories;
 mod grants;
 mod group;
 mod io;
+mod leader;
 mod link;
 mod machine;
 mod memory;
@@ -26,6 +27,7 @@ mod reserve;
 mod testing;
 mod transfer;
 mod trust;
+mod view;
 mod worker;
 
 pub use config::{Config, Limits};

@@ -1,6 +1,7 @@
 //! What the parts' unit tests build on. There is no replica and no node in it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
@@ -11,9 +12,13 @@ use embedps_table::{Init, Optimizer, Table, TableId, TableSet, TableSpec, batch}
 
 use crate::Limits;
 use crate::consensus::{Engine, Log};
-use crate::context::{Env, Outbox};
+use crate::context::{Disk, Env, Outbox};
+use crate::disk::{Found, Meta, Origin};
+use crate::link::Links;
 use crate::machine::{Applied, Host, Machine, State};
 use crate::memory::Memory;
+use crate::push::Journal;
+use crate::view::{Peer, Peers, Standing, View};
 
 pub(crate) const SHARD: ShardId = ShardId(0);
 pub(crate) const TABLE: TableId = TableId(1);
@@ -40,6 +45,11 @@ pub(crate) struct Scene {
     pub(crate) env: Env,
     pub(crate) out: Outbox,
     pub(crate) memory: Memory,
+    pub(crate) disk: Disk,
+    pub(crate) links: Links,
+    pub(crate) journal: Journal,
+    pub(crate) meta: Meta,
+    pub(crate) peers: Peers,
     pub(crate) engine: Engine,
     pub(crate) machine: Machine,
 }
@@ -75,7 +85,25 @@ impl Scene {
         state.tables = tables;
         machine.replace(state, 0);
         machine.found(&env.limits, position(1), members.clone(), None);
+        let mut peers = Peers::default();
+        peers.meet_all(&members);
+        let meta = Meta {
+            id: ReplicaId(1),
+            term: 1,
+            vote: None,
+            commit: 1,
+            trust: crate::disk::Trust::Current,
+            members,
+            lives: Default::default(),
+            origin: Origin::Checkpoint(position(1)),
+            halted: None,
+        };
         Self {
+            disk: Disk::new(&Found::default(), env.now),
+            links: Links::new(&env.limits, 0),
+            journal: Journal::default(),
+            meta,
+            peers,
             out: Outbox::new(&env.limits),
             memory: Memory::default(),
             engine: Engine::out(Log::after(position(1))),
@@ -84,17 +112,44 @@ impl Scene {
         }
     }
 
+    /// The view, and what a part may change beside it.
+    pub(crate) fn parts(&mut self) -> (View<'_>, &mut Outbox, &mut Links) {
+        let Self { env, disk, journal, meta, engine, machine, peers, out, links, .. } = self;
+        (View { env, disk, is_durable: true, journal, meta, engine, machine, peers }, out, links)
+    }
+
+    pub(crate) fn view(&mut self) -> View<'_> {
+        self.parts().0
+    }
+
+    /// That replica has just said that it is in the group, and can write.
+    pub(crate) fn hear(&mut self, id: u64) -> &mut Peer {
+        let peer = self.peers.meet(ReplicaId(id), &member(id).node);
+        (peer.heard, peer.standing, peer.prospects.can_write) = (Some(self.env.now), Standing::InGroup, true);
+        peer
+    }
+
+    pub(crate) fn map_mut(&mut self) -> &mut ClusterMap {
+        Arc::make_mut(self.env.map.as_mut().unwrap())
+    }
+
+    pub(crate) fn wait(&mut self, span: Duration) {
+        self.env.now = self.env.now + span;
+    }
+
     pub(crate) fn append(&mut self, command: Command, payload: Bytes) -> u64 {
         let index = self.engine.log().last().index + 1;
         self.engine.log_mut().append(Entry { position: position(index), command, payload });
         index
     }
 
-    /// Takes the whole log for committed.
+    /// Takes the whole log for synced and committed.
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
+        self.meta.commit = self.engine.log().last().index;
+        self.engine.log_mut().synced = self.meta.commit;
         let history = &self.machine.members().history.clone();
         let history_age = HistoryAge { history: history.id, at_least: Default::default() };
-        let host = Host { commit: self.engine.log().last().index, history, history_age, is_exact: true };
+        let host = Host { commit: self.meta.commit, history, history_age, is_exact: true };
         self.machine.apply_next(&self.env, &mut self.out, &mut self.memory, self.engine.log_mut(), &host)
     }
 

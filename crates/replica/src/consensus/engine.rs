@@ -229,6 +229,11 @@ impl Engine {
     pub(crate) fn translate(&self, message: &Outbound) -> Option<(ReplicaId, RaftMessage)> {
         messages::to_wire(message, self.log())
     }
+
+    /// The leader, unless that is this replica.
+    pub(crate) fn followed(&self) -> Option<ReplicaId> {
+        self.leader().filter(|id| self.raft().is_some_and(|raft| raft.id != id.0))
+    }
 }
 
 /// Elections. The library's own timer is not used for them: see [`super::ElectionTimer`].

@@ -22,7 +22,7 @@ impl Replica {
                 Some(Event::Pushed { .. }) | None => {}
             }
             if let Some(leader) = &mut self.leader {
-                leader.applied(entry.position.index, &entry.command, outcome);
+                leader.handle_applied(&entry, outcome);
             }
         }
     }

@@ -141,7 +141,7 @@ impl Replica {
     }
 
     pub(super) fn continue_checkpoint(&mut self, cx: &mut Context) {
-        let synced = self.is_meta_synced(cx).then_some(self.log().synced);
+        let synced = self.view(cx).is_meta_synced().then_some(self.log().synced);
         match self.checkpoints.poll(cx.disk.checkpoint_credit_bytes > 0, synced, || cx.out.ticket()) {
             Some(CheckpointStep::Cut { ticket, from }) => {
                 let max_bytes = cx.limits.piece_bytes;

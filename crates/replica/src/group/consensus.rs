@@ -1,16 +1,16 @@
 //! Drives Raft: its messages, its timers, and who may vote or stand.
 
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
-use embedps_protocol::{Command, Entry, LeaderHint, Membership, Position, Reign, ReplicaId};
+use embedps_protocol::{Command, Entry, Membership, Position, Reign, ReplicaId};
 use embedps_table::mix;
 use rand::Rng;
 
-use super::leader::Leader;
 use super::{Replica, Stage};
 use crate::consensus::{Decisions, Log, MAX_INDEX, Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
-use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
+use crate::leader::Leader;
+use crate::trust::{Accepted, EarlyCommit, Recovery};
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.machine.applied()`.
@@ -89,12 +89,12 @@ impl Replica {
             return cx.cover("append dropped until the promotion is committed");
         }
         let position = message.position;
-        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) && self.may_be_fourth(cx) {
+        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) && self.view(cx).may_be_fourth() {
             // It cannot stand, so its log must not count against one who can.
             message.position = position.max(self.log().last());
         }
         let Some(checked) = self.engine.check(from, &message) else { return };
-        self.note_bids(cx, from, &message);
+        self.peers.note_bids(cx, self.meta.term, from, &message);
         match message.kind {
             RaftKind::PreVote | RaftKind::Vote if self.floor().is_none_or(|floor| position < floor) => {
                 return cx.cover("vote withheld below the floor");
@@ -117,7 +117,8 @@ impl Replica {
             RaftKind::Append
                 if (message.commit.term == message.term || position.index < message.commit.index)
                     && message.entries.iter().any(|e| !e.payload.is_empty())
-                    && (self.is_backlogged(cx) || !self.take_room_for_append(cx, &message.entries)) =>
+                    && (self.view(cx).is_backlogged()
+                        || !self.take_room_for_append(cx, &message.entries)) =>
             {
                 self.dropped.note(cx.now, message.position.index + 1);
                 return cx.cover("append dropped by a backlogged follower");
@@ -131,14 +132,16 @@ impl Replica {
             RaftKind::AppendResponse => {
                 self.peers.knows(from, message.commit.index);
                 let is_progress = !message.reject && message.position.index > self.engine.matched(from);
-                if let Some(leader) = self.leader.as_mut().filter(|it| is_progress && it.term == message.term)
+                if let Some(leader) =
+                    self.leader.as_mut().filter(|it| is_progress && it.term() == message.term)
                 {
-                    leader.followers.confirm(from);
+                    leader.handle_confirmation(from);
                     if let Some(peer) = self.peers.get_mut(from) {
                         peer.stopwatch.confirm(cx.now, message.position.index, &cx.limits);
                     }
                     // The library fills the window again at once.
-                    self.engine.limit_appends(from, self.window_for(cx, from, message.position.index));
+                    let window = leader.window_for(view!(self, cx), from, message.position.index);
+                    self.engine.limit_appends(from, window);
                 }
             }
             _ => {}
@@ -157,10 +160,7 @@ impl Replica {
         if is_accepted && let Some(recovery) = &mut self.recovery {
             recovery.note_confirmed(append.end.index);
         }
-        if is_accepted
-            && self.recovery.is_none()
-            && !is_bare_majority(cx.settings(), self.machine.members().voters.len())
-        {
+        if is_accepted && self.recovery.is_none() && !self.view(cx).is_bare_majority() {
             let next_change = self.log().memberships.front().map(|members| members.index);
             self.early_commit.accept(append, self.machine.members(), next_change);
         }
@@ -215,7 +215,7 @@ impl Replica {
                 self.recount(cx);
             }
         }
-        if leads != self.leader.as_ref().map(|leader| leader.term) {
+        if leads != self.leader.as_ref().map(|leader| leader.term()) {
             self.end_leadership(cx);
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
@@ -252,16 +252,11 @@ impl Replica {
             RaftKind::AppendResponse => return self.journal.hold(to, Body::Raft(message)),
             _ => false,
         };
-        if about_synced_entries && self.is_meta_synced(cx) {
+        if about_synced_entries && self.view(cx).is_meta_synced() {
             self.release(cx, to, Body::Raft(message));
         } else {
             self.send_after_sync(cx, to, Body::Raft(message));
         }
-    }
-
-    /// The commit index as far as a restart cannot take the entries away.
-    pub(super) fn known_commit(&self) -> u64 {
-        self.meta.commit.min(self.log().synced)
     }
 
     /// Takes note that `position` is committed, if this log has it.
@@ -321,8 +316,9 @@ impl Replica {
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
-        let voters = self.voters(cx);
-        self.election_timer.note_term(self.meta.term, self.committed_position().term == self.meta.term);
+        let voters = self.view(cx).voters(&cx.delays);
+        self.election_timer
+            .note_term(self.meta.term, self.view(cx).committed_position().term == self.meta.term);
         if self.leader.is_none() {
             return self.await_leader(cx, &voters);
         }
@@ -338,15 +334,15 @@ impl Replica {
     /// Stands once the leader has been silent for as long as the [`crate::consensus::ElectionTimer`] allows.
     fn await_leader(&mut self, cx: &mut Context, voters: &Voters) {
         // Silence is not counted while it may not stand, or all ranks would then be overdue at once.
-        if cx.arrival.forbids_standing() && self.followed().is_none() {
+        if cx.arrival.forbids_standing() && self.engine.followed().is_none() {
             return;
         }
         let situation = Situation {
             term: self.meta.term,
-            has_leader: self.followed().is_some(),
+            has_leader: self.engine.followed().is_some(),
             rank: self.rank(cx, voters),
             round_trip: voters.round_trip(self.last_leader),
-            sync_time: self.sync_time(cx),
+            sync_time: self.view(cx).sync_time(),
         };
         let wait = self.election_timer.wait(&cx.env.limits, situation, || cx.rng.random());
         let may_stand = self.may_stand(cx);
@@ -362,7 +358,7 @@ impl Replica {
     /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
     /// differs between shards. The last leader comes after them, and so does one that would lead badly.
     fn rank(&self, cx: &Context, voters: &Voters) -> u32 {
-        let (members, preferred) = (&self.machine.members().voters, self.target(cx).first());
+        let (members, preferred) = (&self.machine.members().voters, self.view(cx).target().first());
         let order = |id: ReplicaId, node| {
             (Some(id) == self.last_leader, Some(node) != preferred, mix(mix(id.0) ^ u64::from(self.shard.0)))
         };
@@ -374,8 +370,9 @@ impl Replica {
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
     pub(crate) fn stand_if_wanted(&mut self, cx: &mut Context) {
-        let wanted = self.target(cx).first() == Some(&cx.address) || self.machine.members().voters.len() == 1;
-        if wanted && self.may_stand(cx) && self.leader_hint(cx).is_none() {
+        let wanted =
+            self.view(cx).target().first() == Some(&cx.address) || self.machine.members().voters.len() == 1;
+        if wanted && self.may_stand(cx) && self.view(cx).leader_hint().is_none() {
             self.engine.stand();
             self.absorb(cx, Vec::new());
         }
@@ -390,32 +387,15 @@ impl Replica {
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.
     pub(super) fn is_eligible(&self, cx: &Context) -> bool {
-        self.pending_removal().unwrap_or(self.machine.members()).is_voter(self.meta.id)
+        self.view(cx).pending_removal().unwrap_or(self.machine.members()).is_voter(self.meta.id)
             && self.recovery.is_none()
             && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
-            && self.is_able(cx)
+            && self.view(cx).is_able()
     }
 
-    /// Whether nothing about the node speaks against leading from it.
-    pub(super) fn is_able(&self, cx: &Context) -> bool {
-        !(cx.stopping || self.durable && cx.disk_trouble())
-    }
-
-    /// Whether more entries would take this follower past its bounds. The leader sends them again.
-    pub(super) fn is_backlogged(&self, cx: &Context) -> bool {
-        let waiting_bytes = self.log().cached_bytes_after(self.machine.applied().min(self.log().synced));
-        let stalled =
-            self.machine.applied() < self.meta.commit || self.log().synced < self.log().last().index;
-        (stalled && waiting_bytes > cx.backlog_bytes())
-            || self.machine.lacks_room(cx)
-            || (self.journal.is_open()
-                && (cx.disk.log_full || cx.disk.log_offset() >= cx.disk.log_overrun_at))
-    }
-
-    pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {
-        let term = self.engine.term()?;
-        let node =
-            if self.leader.is_some() { &cx.address } else { &self.peers.get(self.engine.leader()?)?.node };
-        Some(LeaderHint { term, node: node.clone() })
+    /// Says whether the node can hold these entries until they are synced and applied.
+    pub(super) fn take_room_for_append(&self, cx: &mut Context, entries: &[Entry]) -> bool {
+        let bytes = entries.iter().filter(|it| !self.log().holds(it.position)).map(Entry::cost_bytes).sum();
+        bytes <= cx.backlog_bytes() || cx.buffers.large_appends.take(&cx.env.limits, bytes)
     }
 }

@@ -6,7 +6,6 @@ use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId, ShardId, Time};
 use embedps_table::{Cursor, Piece};
 
-use super::peers::{Peer, Standing};
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::consensus::{Engine, Log, MAX_INDEX};
@@ -14,6 +13,7 @@ use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin, Ticket};
 use crate::machine::State;
 use crate::transfer::{Copy, Fetch};
+use crate::view::{Peer, Standing};
 
 /// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
 /// could outlast its patience, and be sent again and again.
@@ -83,7 +83,8 @@ impl Replica {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let (is_backlogged, fits) = (self.is_backlogged(cx), self.machine.has_room_for_piece(cx, &cx.memory));
+        let (is_backlogged, fits) =
+            (self.view(cx).is_backlogged(), self.machine.has_room_for_piece(cx, &cx.memory));
         let Stage::Copying(copy) = &mut self.stage else { return };
         let source = copy.source().and_then(|id| self.peers.get(id));
         let is_alive = source.is_some_and(|peer| peer.heard_within(cx.election_timeout(), cx.now));
@@ -259,6 +260,38 @@ impl Replica {
     pub(super) fn send_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Piece) {
         if let Some((copier, nonce, parcel)) = self.source.finish_cut(ticket, piece) {
             self.send(cx, copier, Body::Parcel { nonce, parcel: Some(Box::new(parcel)) });
+        }
+    }
+
+    /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a
+    /// copy. Only if it lacks a committed entry do the others hold all that it has confirmed.
+    fn is_stuck_behind(&self, cx: &Context, committed: Position) -> bool {
+        let may_copy = self.leader.is_none() && self.floor().is_some();
+        self.machine.lacks_room(cx) && may_copy && committed.index > self.log().last().index
+    }
+
+    /// One that is ahead may have gone another way from an old disk. It then halts at this question.
+    pub(super) fn ask_if_held(&self, cx: &mut Context, to: ReplicaId, committed: Position) {
+        if self.is_stuck_behind(cx, committed) {
+            self.send(cx, to, Body::IsHeld(self.view(cx).proven_position()));
+        }
+    }
+
+    pub(super) fn confirm_if_held(&self, cx: &mut Context, to: ReplicaId, position: Position) {
+        if self.engine.is_in_group() && !self.view(cx).lacks_entry(&self.view(cx).claim_at(position)) {
+            self.send(cx, to, Body::Held(position));
+        }
+    }
+
+    /// The one that has `committed` so much has the entry at `held`.
+    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, held: Position, committed: Position) {
+        if self.is_stuck_behind(cx, committed) && held == self.view(cx).proven_position() {
+            cx.cover("replica without room for its log takes a copy");
+            match self.stage {
+                Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => self.hollow_out(cx, committed),
+                Stage::Copying(_) => self.restart_copy(cx),
+                _ => {}
+            }
         }
     }
 }

@@ -27,28 +27,14 @@ use crate::context::Context;
 const PARTING_TICKS: u64 = 4;
 
 impl Replica {
-    /// Or a later entry. `None` if one that it has not applied may be an update.
-    fn last_update(&self) -> Option<Position> {
-        let applied = self.machine.state().lineage.last();
-        let is_idle =
-            |index| self.log().get(index).is_some_and(|entry| !self.machine.is_update(&entry.command));
-        let is_known = applied.index > 0 && (applied.index + 1..=self.log().last().index).all(is_idle);
-        is_known.then(|| self.machine.state().last_update.unwrap_or(applied))
-    }
-
-    /// A busy group spares the bytes: whoever lacks its leader's reign lacks an update too.
-    pub(super) fn last_update_to_show(&self) -> Option<Position> {
-        self.last_update().filter(|it| self.meta.halted.is_some() || !self.committed_position().covers(*it))
-    }
-
     /// Whether it may have saved pushes that these members, of which it is none, lack. The catalog has its map for that.
-    pub(super) fn may_have_forked_from(&self, members: &Membership) -> bool {
+    pub(super) fn may_have_forked_from(&self, cx: &Context, members: &Membership) -> bool {
         self.shard != ShardId::CATALOG
             && members.history.id == self.history().id
             && self.is_whole()
             && !(self.is_retiring() || matches!(self.stage, Stage::Founding | Stage::Copying(_)))
-            && !members.position().covers(self.proven_position())
-            && !self.has_entry(members.position())
+            && !members.position().covers(self.view(cx).proven_position())
+            && !self.view(cx).has_entry(members.position())
     }
 
     /// A replica of the catalog cannot tell later members from former ones that have gone their own way. Its node's map can.
@@ -56,11 +42,6 @@ impl Replica {
         self.shard == ShardId::CATALOG
             && *holder != Holder::Catalog
             && members.may_lack_pushes_of(&self.meta.members)
-    }
-
-    /// The newest committed entry, also if only an update shows that. A restart or the loss of the leader can hide the rest.
-    pub(super) fn proven_position(&self) -> Position {
-        self.log().reign_of_update_after(self.meta.commit).unwrap_or(self.committed_position())
     }
 
     pub(super) fn is_parting(&self) -> bool {
@@ -96,7 +77,7 @@ impl Replica {
     }
 
     fn ask_to_be_dismissed(&mut self, cx: &mut Context) {
-        let body = Body::Parting { last_update: self.last_saved_update(), is_sure: self.is_established() };
+        let body = Body::Parting { last_update: self.last_saved_update(cx), is_sure: self.is_established() };
         for voter in self.successors.iter().flat_map(|it| &it.voters) {
             self.peers.meet(voter.id, &voter.node);
             self.send(cx, voter.id, body.clone());
@@ -104,17 +85,21 @@ impl Replica {
     }
 
     /// Or a later entry. A deposed leader has updates that the members lack, so for uncommitted ones only their reign counts.
-    fn last_saved_update(&self) -> Position {
+    fn last_saved_update(&self, cx: &Context) -> Position {
         let is_applied = self.is_established() && self.machine.applied() == self.meta.commit;
-        let applied =
-            self.machine.state().last_update.filter(|_| is_applied).unwrap_or(self.committed_position());
+        let applied = self
+            .machine
+            .state()
+            .last_update
+            .filter(|_| is_applied)
+            .unwrap_or(self.view(cx).committed_position());
         self.log().reign_of_update_after(self.meta.commit).unwrap_or(applied)
     }
 
     fn dismiss(&mut self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
         self.peers.meet(id, node);
-        if self.are_members_settled(cx) {
-            let is_sure = last_update.index == 0 || self.has_entry(last_update);
+        if self.view(cx).are_members_settled() {
+            let is_sure = last_update.index == 0 || self.view(cx).has_entry(last_update);
             let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
             self.send(cx, id, Body::Dismissed { members, last_update, is_sure, pushes });
         }
@@ -123,7 +108,7 @@ impl Replica {
     /// Whether the node's map lists these members, and this log did not lead to them. A map that is merely old does not count.
     fn is_mapped_to_other_branch(&self, cx: &Context, members: &Membership) -> bool {
         cx.placement(self.shard).is_some_and(|it| it.members == *members)
-            && self.lacks_entry(&members.claim())
+            && self.view(cx).lacks_entry(&members.claim())
     }
 
     /// Returns whether the note is dealt with, and must not be taken for a sign of a loss.
@@ -139,7 +124,7 @@ impl Replica {
         }
         if let Body::Dismissed { members, last_update: named, is_sure, pushes } = body {
             let has_more = if self.shard == ShardId::CATALOG {
-                self.lacks_entry(&last_update.map_or(committed, |it| self.claim_at(it)))
+                self.view(cx).lacks_entry(&last_update.map_or(committed, |it| self.view(cx).claim_at(it)))
             } else {
                 *is_sure
                     && *pushes > self.machine.state().updates
@@ -147,11 +132,11 @@ impl Replica {
             };
             let is_former =
                 (members.is_newer_than(&self.meta.members) || has_more) && !members.contains(self.meta.id);
-            let is_answer = self.is_parting() && self.last_saved_update() == *named;
+            let is_answer = self.is_parting() && self.last_saved_update(cx) == *named;
             if !is_sure && members.may_lack_pushes_of(&self.meta.members) {
                 cx.cover("former member is older than the members remember");
                 self.is_kept_aside = self.is_parting();
-            } else if is_answer || (is_former && self.last_update() == Some(*named)) {
+            } else if is_answer || (is_former && self.view(cx).last_update() == Some(*named)) {
                 cx.cover("former member is dismissed");
                 self.give_way_to(cx, members);
             }
@@ -162,7 +147,7 @@ impl Replica {
         }
         let is_stranger = !self.meta.members.contains(from) && self.meta.halted.is_none();
         if let Body::Parting { last_update, is_sure } = *body {
-            let is_held = !self.lacks_entry(&self.claim_at(last_update));
+            let is_held = !self.view(cx).lacks_entry(&self.view(cx).claim_at(last_update));
             if is_held && is_stranger {
                 self.dismiss(cx, (from, node), last_update);
             }
@@ -173,14 +158,16 @@ impl Replica {
         // One that has halted may have heard of a loss that this side has too.
         let missed = match body {
             Body::Halted(loss) => Some(loss.claim),
-            _ if is_decided(&committed) && self.lacks_entry(&committed) => None,
+            _ if is_decided(&committed) && self.view(cx).lacks_entry(&committed) => None,
             _ => return false,
         };
         // A later term is no sign of another way, but of a leader that this one has not heard of.
         let is_later =
             committed.position.index > self.meta.commit && committed.position.term > self.meta.term;
-        let mut lacking =
-            missed.into_iter().chain([self.claim_at(last_update)]).filter(|it| self.lacks_entry(it));
+        let mut lacking = missed
+            .into_iter()
+            .chain([self.view(cx).claim_at(last_update)])
+            .filter(|it| self.view(cx).lacks_entry(it));
         match lacking.next() {
             _ if is_later && missed.is_none() => false,
             // A follower may only be behind. Its leader is told too.

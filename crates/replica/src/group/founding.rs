@@ -117,11 +117,6 @@ impl Replica {
         }
     }
 
-    /// Whether this very entry is in its log, or has been applied.
-    pub(crate) fn has_entry(&self, position: Position) -> bool {
-        self.log().holds(position) || self.machine.state().lineage.reigns_since(position).is_some()
-    }
-
     /// Starts the group anew from this replica, which is whole.
     pub(crate) fn take_over(&mut self, cx: &mut Context, takeover: Takeover) {
         self.leave_group(cx);

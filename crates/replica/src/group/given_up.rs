@@ -170,7 +170,7 @@ impl Replica {
                 let trace = Trace { cluster: map.cluster, members: self.meta.members.clone(), proof };
                 cx.given_up.traces.insert((self.shard, self.meta.id), trace);
             }
-            if self.is_retiring() && !self.is_meta_synced(cx) {
+            if self.is_retiring() && !self.view(cx).is_meta_synced() {
                 cx.given_up.retirements.insert(self.shard, self.journal.last_meta_write());
             }
         }

@@ -28,10 +28,6 @@ impl Replica {
         self.journal.saved_commit(is_on_disk.then(|| cx.write(Record::Meta(self.shard, self.meta.clone()))));
     }
 
-    pub(super) fn is_meta_synced(&self, cx: &Context) -> bool {
-        cx.disk.is_synced(self.journal.last_meta_write())
-    }
-
     /// Adds the entry to the log, in place of any from its index on. Those are uncommitted, since a later leader lacks them.
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         let index = entry.position.index;
@@ -126,7 +122,7 @@ impl Replica {
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
         if cx.disk.is_synced(self.journal.last_write())
             && !self.journal.holds_messages()
-            && !self.has_backlog(cx)
+            && !self.view(cx).has_backlog()
         {
             self.release(cx, to, body);
         } else {
@@ -134,21 +130,14 @@ impl Replica {
         }
     }
 
-    /// Whether many committed entries wait for the rows. A follower then holds back its confirmations,
-    /// which slows its leader down before anything has to be dropped and sent again.
-    fn has_backlog(&self, cx: &Context) -> bool {
-        let committed_bytes = self.log().cached_bytes_between(self.machine.applied(), self.meta.commit);
-        self.engine.is_in_group() && committed_bytes > cx.replication_bytes() / 2
-    }
-
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
-        self.former_life = self.former_life.filter(|_| !self.is_meta_synced(cx));
+        self.former_life = self.former_life.filter(|_| !self.view(cx).is_meta_synced());
         while let Some(end) = self.journal.pop_synced(|write| cx.disk.is_synced(write)) {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);
         }
         self.commit_early(cx);
-        while !self.has_backlog(cx)
+        while !self.view(cx).has_backlog()
             && let Some((to, body)) = self.journal.pop_released(|write| cx.disk.is_synced(write))
         {
             self.release(cx, to, body);
@@ -168,8 +157,10 @@ impl Replica {
                         .for_each(|it| peer.stopwatch.send(cx.now, it.position.index));
                 }
             }
-            Body::Raft(message) if message.kind == RaftKind::AppendResponse && self.is_meta_synced(cx) => {
-                message.commit = self.log().position(self.known_commit()).unwrap_or(message.commit);
+            Body::Raft(message)
+                if message.kind == RaftKind::AppendResponse && self.view(cx).is_meta_synced() =>
+            {
+                message.commit = self.log().position(self.view(cx).known_commit()).unwrap_or(message.commit);
             }
             Body::Tell { .. } => {
                 let vias = self.peers.get_mut(to).map(|peer| std::mem::take(&mut peer.asked_via));
@@ -226,9 +217,9 @@ impl Replica {
     }
 
     /// Of the entries that wait for this follower's own disk or rows, and for no other node.
-    pub(crate) fn followed_bytes(&self) -> usize {
+    pub(crate) fn followed_bytes(&self, cx: &Context) -> usize {
         let log = self.log();
-        let committed_bytes = log.cached_bytes_between(self.machine.applied(), self.known_commit());
+        let committed_bytes = log.cached_bytes_between(self.machine.applied(), self.view(cx).known_commit());
         let bytes =
             log.cached_bytes_after(log.synced) + committed_bytes + self.machine.rows().applying_bytes();
         if self.leader.is_some() { 0 } else { bytes }

@@ -43,7 +43,7 @@ impl Replica {
                 cx.cover("replica hears of its later life");
                 self.distrust_disk(cx);
             }
-            self.note_life(id, life);
+            self.note_life(cx, id, life);
             is_news = true;
         }
         if is_news {
@@ -54,28 +54,24 @@ impl Replica {
     /// Call it once every other voter has been heard, since the disk may not know the latest number.
     pub(super) fn begin_life(&mut self, cx: &mut Context, life: u64) {
         self.former_life.get_or_insert(life - 1);
-        self.note_life(self.meta.id, life);
+        self.note_life(cx, self.meta.id, life);
         self.save_meta(cx);
     }
 
     /// What goes with a note. It is empty until a member has rebooted.
-    pub(super) fn lives_for(&self, to: ReplicaId) -> Lives {
-        let lives = self.meta.lives.0.iter().filter(|(id, _)| *id == to || self.is_member(*id));
+    pub(super) fn lives_for(&self, cx: &Context, to: ReplicaId) -> Lives {
+        let lives = self.meta.lives.0.iter().filter(|(id, _)| *id == to || self.view(cx).is_member(*id));
         let told = |&(id, life)| (id, self.former_life.filter(|_| id == self.meta.id).unwrap_or(life));
         Lives(lives.map(told).collect())
     }
 
-    fn note_life(&mut self, id: ReplicaId, life: u64) {
+    fn note_life(&mut self, cx: &Context, id: ReplicaId, life: u64) {
         self.meta.lives.0.retain(|(other, _)| *other != id);
         self.meta.lives.0.push((id, life));
-        let strangers = self.meta.lives.0.iter().enumerate().filter(|(_, (id, _))| !self.is_member(*id));
+        let strangers =
+            self.meta.lives.0.iter().enumerate().filter(|(_, (id, _))| !self.view(cx).is_member(*id));
         if let Some((oldest, _)) = strangers.rev().nth(MAX_STRANGERS) {
             self.meta.lives.0.remove(oldest);
         }
-    }
-
-    /// Raft goes by the applied members, which may be older than the newest.
-    pub(super) fn is_member(&self, id: ReplicaId) -> bool {
-        id == self.meta.id || self.meta.members.contains(id) || self.machine.members().contains(id)
     }
 }

@@ -15,6 +15,22 @@
 //! knows the replica. The path of a push is [`leader`], [`room`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
 //! [`leader`]; that of a pull is [`reads`].
 
+/// As [`Replica::view`], but field by field, so that the other parts and the outbox can be changed meanwhile.
+macro_rules! view {
+    ($replica:ident, $cx:ident) => {
+        &crate::view::View {
+            env: &$cx.env,
+            disk: &$cx.disk,
+            is_durable: $replica.durable,
+            journal: &$replica.journal,
+            meta: &$replica.meta,
+            engine: &$replica.engine,
+            machine: &$replica.machine,
+            peers: &$replica.peers,
+        }
+    };
+}
+
 mod apply;
 mod checkpoint;
 mod consensus;
@@ -26,28 +42,23 @@ mod given_up;
 mod handover;
 mod impasses;
 mod journal;
-mod leader;
+mod leading;
 mod lives;
 mod load;
-mod log_room;
 mod members;
 mod notes;
-mod peers;
+
 mod reads;
 mod recovery;
 mod report;
 mod rereads;
 mod retirement;
 mod rollbacks;
-mod room;
 mod showing;
 mod status;
 mod stop;
 mod stragglers;
-mod tables;
 mod tails;
-mod vetting;
-mod windows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,10 +70,8 @@ use embedps_protocol::{
 
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
 pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
-use self::leader::Leader;
 pub(crate) use self::load::Flaw;
 use self::load::Load;
-use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
 use crate::RowResult;
 use crate::asker::Asker;
@@ -70,14 +79,15 @@ use crate::catalog::FormerNodes;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Meta, Origin, Ticket, Trust};
+use crate::leader::Leader;
 use crate::link::{Dropped, Lag};
 use crate::machine::{Machine, State};
-use crate::memory::Promise;
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
 use crate::read::{Barriers, Proofs, Pulls};
 use crate::transfer::{Checkpoints, Copy, Intake, Source};
 use crate::trust::{EarlyCommit, Probation, Recovery};
+use crate::view::{Peers, View};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -100,7 +110,6 @@ pub(crate) struct Replica {
     pulls: Pulls,
     barriers: Barriers,
     change_readers: ChangeReaders,
-    promise: Promise,
     checkpoints: Checkpoints,
     source: Source,
     /// The [`Body::WantTail`]s that it has yet to answer.
@@ -202,7 +211,6 @@ impl Replica {
             pulls: Pulls::default(),
             barriers: Barriers::default(),
             change_readers: ChangeReaders::default(),
-            promise: Promise::default(),
             checkpoints: Checkpoints::new(0, cx.now),
             wanted_tails: BTreeMap::new(),
             source: Source::default(),
@@ -252,7 +260,10 @@ impl Replica {
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
-            RowResult::Weighed(growth) => self.handle_weighed(ticket, growth),
+            RowResult::Weighed(growth) => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_weighed(ticket, growth));
+                self.machine.handle_rows(ticket, result);
+            }
             RowResult::Measured { ref mut lost_cuts, .. } => {
                 let lost_cuts = std::mem::take(lost_cuts);
                 self.machine.handle_rows(ticket, result);
@@ -275,10 +286,11 @@ impl Replica {
             return self.end(cx, Fate::Abandoned);
         }
         self.machine.tick(&cx.limits);
+        let log_rate = self.log_rate(cx);
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
+            leader.throttle_pushes(view!(self, cx), log_rate);
         }
-        self.throttle_pushes(cx);
         self.watch_leader(cx);
         self.try_lane_to_leader(cx);
         self.probe_links(cx);
@@ -377,7 +389,11 @@ impl Replica {
     }
 
     fn applied_position(&self) -> Position {
-        self.log().position(self.machine.applied()).expect("the log reaches back to the applied entry")
+        self.machine.applied_position(self.log())
+    }
+
+    pub(crate) fn view<'a>(&'a self, cx: &'a Context) -> View<'a> {
+        *view!(self, cx)
     }
 
     fn log(&self) -> &Log {
@@ -386,19 +402,19 @@ impl Replica {
 
     fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
         if let Some(peer) = self.peers.get(to) {
-            cx.send(&peer.node, self.note_for(to, body));
+            cx.send(&peer.node, self.note_for(cx, to, body));
         }
     }
 
-    fn note_for(&self, to: ReplicaId, body: Body) -> Note {
-        let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
+    fn note_for(&self, cx: &Context, to: ReplicaId, body: Body) -> Note {
+        let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(cx, to));
         // An append names its leader's newest commit anyway.
         let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
         let committed = match body {
-            Body::Parting { .. } | Body::IsHeld(_) => Some(self.proven_position()),
-            _ => Some(self.committed_position()).filter(|_| !is_append),
+            Body::Parting { .. } | Body::IsHeld(_) => Some(self.view(cx).proven_position()),
+            _ => Some(self.view(cx).committed_position()).filter(|_| !is_append),
         };
-        let (history, last_update) = (self.history().id, self.last_update_to_show());
+        let (history, last_update) = (self.history().id, self.view(cx).last_update_to_show());
         Note::Replica { shard, from, to, lives, history, committed, last_update, body }
     }
 
@@ -417,7 +433,7 @@ impl Replica {
             .as_ref()
             .filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
-        let leader = self.leader_hint(cx).filter(|_| !self.cannot_relay(cx));
+        let leader = self.view(cx).leader_hint().filter(|_| !self.cannot_relay(cx));
         cx.respond_with_claim(to, leader, map_claim, result);
     }
 

@@ -40,14 +40,14 @@ impl Replica {
 
     /// Says who leads, whether a pull would be worth sending here, and whether a late push may just be queueing.
     pub(crate) fn handle_enquiry(&self, cx: &mut Context, asker: Asker) {
-        if self.durable && cx.disk_trouble() {
+        if self.view(cx).has_disk_trouble() {
             return self.respond(cx, asker, Err(self.why_not(cx, Decline::DiskTrouble)));
         }
         if let Some(wait) = self.queue_time(cx) {
             cx.cover("a leader tells of its backlog");
             return self.respond(cx, asker, Ok(Answer::Backlog { wait }));
         }
-        let is_slow = self.voters(cx).is_struggling(self.meta.id);
+        let is_slow = self.view(cx).voters(&cx.delays).is_struggling(self.meta.id);
         let is_ready = self.engine.is_in_group() && self.recovery.is_none() && !is_slow;
         let is_ready = self.leader.is_some() || (is_ready && self.machine.members().is_voter(self.meta.id));
         self.respond(
@@ -62,7 +62,7 @@ impl Replica {
     }
 
     fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
-        let caught_up = pull.claims.iter().all(|signed| self.holds(&signed.claim))
+        let caught_up = pull.claims.iter().all(|signed| self.view(cx).holds(&signed.claim))
             && self.machine.state().tables.version >= pull.tables_version;
         if !self.is_fresh(pull.arrived) || (!caught_up && !self.is_worth_waiting(cx, &pull)) {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
@@ -97,7 +97,7 @@ impl Replica {
                 let limit_bytes = self.change_readers.handle_query(cx.now, cx.change_bytes());
                 cx.out.rows(self.shard, RowJob::LimitChanges(limit_bytes));
                 query.max_bytes = changes::page_bytes(&query, &cx.limits);
-                let claim = cx.sign(self.shard, self.claim_at(self.applied_position()));
+                let claim = cx.sign(self.shard, self.view(cx).claim_at(self.applied_position()));
                 RowJob::Changes { ticket, claim, query }
             }
         };
@@ -127,7 +127,7 @@ impl Replica {
 
     pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, answer: Answer) {
         let Some((asker, room)) = self.pulls.finish_gathering(ticket) else { return };
-        if self.may_show(cx, self.machine.last_visible()) {
+        if self.view(cx).may_show(self.machine.last_visible()) {
             return self.respond(cx, asker, Ok(answer));
         }
         cx.cover("rows wait for the third voter of five");
@@ -172,7 +172,8 @@ impl Replica {
                 self.conclude_proofs();
             }
             // A shard's answer is only a claim.
-            let may_show = self.shard != ShardId::CATALOG || self.may_show(cx, self.machine.last_visible());
+            let may_show =
+                self.shard != ShardId::CATALOG || self.view(cx).may_show(self.machine.last_visible());
             let result = if self.leader.is_none() {
                 Err(Decline::NotLeader)
             } else if self.proofs.has_proven(round) && may_show {
@@ -180,7 +181,7 @@ impl Replica {
                     Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),
                     Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),
                     None => Answer::Saved {
-                        claim: cx.sign(self.shard, self.claim_at(self.applied_position())),
+                        claim: cx.sign(self.shard, self.view(cx).claim_at(self.applied_position())),
                         credit_bytes: 0,
                     },
                 })
@@ -199,7 +200,7 @@ impl Replica {
     pub(super) fn trusted_commit(&self, cx: &Context) -> Option<Position> {
         let Stage::Joined { started_at } = self.stage else { return None };
         self.log().position(self.meta.commit).filter(|committed| {
-            *committed >= started_at && self.recovery.is_none() && !self.awaits_next_majority(cx)
+            *committed >= started_at && self.recovery.is_none() && !self.view(cx).awaits_next_majority()
         })
     }
 
@@ -220,7 +221,7 @@ impl Replica {
 
     /// Notes its own answer to the round that the node has just begun.
     pub(super) fn join_round(&mut self, cx: &Context) {
-        self.proofs.begin(cx.links.rounds.newest(), cx.now, self.meta.id, self.committed_position());
+        self.proofs.begin(cx.links.rounds.newest(), cx.now, self.meta.id, self.view(cx).committed_position());
     }
 
     /// At each tick.
@@ -252,7 +253,7 @@ impl Replica {
         (key, index): (u64, u64),
         skip: u32,
     ) {
-        if !self.may_show(cx, self.machine.last_visible().min(index)) {
+        if !self.view(cx).may_show(self.machine.last_visible().min(index)) {
             return self.respond(cx, asker, Err(Decline::Behind));
         }
         let why_not =

@@ -1,14 +1,14 @@
 //! Both ends of a [recovery](crate::trust::Recovery), and the extra care while a group regrows.
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Address, Holder, Member, Membership, Position, ReplicaId};
+use embedps_protocol::{Address, Holder, Member, Position, ReplicaId};
 
 use super::{Replica, Sender, Stage};
-use crate::consensus::{MAX_INDEX, Role, is_sound};
+use crate::consensus::{MAX_INDEX, Role};
 use crate::context::Context;
 use crate::disk::{MarkedLife, Trust};
 use crate::link::forwarding;
-use crate::trust::{EarlyCommit, Own, Recovery, is_bare_majority};
+use crate::trust::{EarlyCommit, Own, Recovery};
 
 /// Stands for a vote that may have been cast and forgotten.
 const NOBODY: ReplicaId = ReplicaId(u64::MAX);
@@ -83,7 +83,7 @@ impl Replica {
     ) {
         let Some(peer) = self.peers.get(to) else { return };
         for via in vias {
-            let note = forwarding::wrap(&cx.address, &peer.node, self.note_for(to, body.clone()));
+            let note = forwarding::wrap(&cx.address, &peer.node, self.note_for(cx, to, body.clone()));
             cx.send(via, note);
         }
     }
@@ -163,40 +163,10 @@ impl Replica {
         }
     }
 
-    /// The members that the next change in the log makes, if it ends a bare majority. See `trust/regrowth.rs`.
-    fn fourth_promotion(&self, cx: &Context) -> Option<&Membership> {
-        let voters = self.machine.members().voters.len();
-        let next = self.log().memberships.front().filter(|next| next.voters.len() > voters && is_sound(next));
-        next.filter(|_| is_bare_majority(cx.settings(), voters))
-    }
-
-    /// The members that the next change in the log makes, if it takes a voter away and leaves the majority as large as it is.
-    ///
-    /// Those who stay may have committed that, and begun new lives of which the removed voter has never heard. Its vote could
-    /// then elect a stale mark (`lives.rs`). So it counts no more, and does not stand.
-    pub(super) fn pending_removal(&self) -> Option<&Membership> {
-        let members = self.machine.members();
-        let next = self.log().memberships.front().filter(|next| is_sound(next));
-        next.filter(|next| next.voters.len() < members.voters.len() && next.majority() == members.majority())
-    }
-
     /// Tells Raft whose votes and confirmations count. Call it when the changes in the log are no longer the same.
     pub(super) fn recount(&mut self, cx: &Context) {
-        let rest = self.pending_removal().filter(|rest| rest.is_voter(self.meta.id));
-        let members = self.fourth_promotion(cx).or(rest).unwrap_or(self.machine.members()).clone();
+        let rest = self.view(cx).pending_removal().filter(|rest| rest.is_voter(self.meta.id));
+        let members = self.view(cx).fourth_promotion().or(rest).unwrap_or(self.machine.members()).clone();
         self.engine.count_among(&members);
-    }
-
-    /// With such a change in the log, a majority of the present voters may be unable to elect. They must not serve pulls either,
-    /// or `recover` would take the group for alive.
-    pub(super) fn awaits_next_majority(&self, cx: &Context) -> bool {
-        self.fourth_promotion(cx).or(self.pending_removal()).is_some() && self.leader_hint(cx).is_none()
-    }
-
-    /// Whether this replica may be the fourth voter by another's log, and does not know that to be committed.
-    pub(super) fn may_be_fourth(&self, cx: &Context) -> bool {
-        is_bare_majority(cx.settings(), self.machine.members().voters.len())
-            && !self.machine.members().is_voter(self.meta.id)
-            && self.log().memberships.front().is_none_or(|next| next.index > self.meta.commit)
     }
 }

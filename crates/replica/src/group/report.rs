@@ -1,7 +1,7 @@
 //! What a replica says of itself, to operators, to its leader and to the clients that it turns away.
 
 use embedps_protocol::peer::Headway;
-use embedps_protocol::{Address, Decline, Gauges, Impasse, Member, Phase, ReplicaReport, Time};
+use embedps_protocol::{Decline, Gauges, Impasse, Phase, ReplicaReport, Time};
 use embedps_table::Cursor;
 
 use super::{Replica, Stage};
@@ -12,23 +12,12 @@ impl Replica {
     /// The lack of a majority if that is the trouble, and otherwise `decline`.
     pub(super) fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
         let members = &self.meta.members;
-        let mut missing = self.missing(cx, &members.voters);
+        let mut missing = self.view(cx).missing(&members.voters);
         let hopeless = members.voters.len() - missing.len() < members.majority() || self.floor().is_none();
         if missing.is_empty() {
-            missing = self.missing(cx, &self.awaited());
+            missing = self.view(cx).missing(&self.awaited());
         }
         if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
-    }
-
-    /// The nodes of those `voters` that are silent or lost.
-    fn missing(&self, cx: &Context, voters: &[Member]) -> Vec<Address> {
-        let is_there = |id| {
-            let peer = self.peers.get(id);
-            id == self.meta.id
-                || peer
-                    .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout() * 2, cx.now))
-        };
-        voters.iter().filter(|voter| !is_there(voter.id)).map(|voter| voter.node.clone()).collect()
     }
 
     /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.
@@ -41,12 +30,12 @@ impl Replica {
                 "it is no member, and too old for the members to tell whether they have its pushes; empty the folder to give those up"
             }
             _ if !self.engine.is_in_group() => return None,
-            _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",
-            None if self.followed().is_none() => "it knows no leader",
+            _ if self.view(cx).has_disk_trouble() => "its disk does not finish writes",
+            None if self.engine.followed().is_none() => "it knows no leader",
             None => return None,
-            Some(_) if self.durable && cx.disk.log_full => "its log is full",
+            Some(_) if self.view(cx).is_log_full() => "its log is full",
             Some(_) if !self.is_in_office() => "it leads, but takes no pushes yet",
-            Some(_) if self.has_too_few_replicas(cx) => {
+            Some(_) if self.view(cx).has_too_few_replicas() => {
                 "it saves nothing until a majority of its replicas are rebuilt"
             }
             Some(_) if is_late && self.has_entries_under_way() => {
@@ -78,10 +67,10 @@ impl Replica {
             whole: self.is_whole(),
             retiring: self.is_retiring(),
             term: self.meta.term,
-            last: self.last_kept(),
+            last: self.last_kept(cx),
             applied: self.machine.applied(),
             members: self.meta.members.clone(),
-            missing: self.missing(cx, &self.meta.members.voters),
+            missing: self.view(cx).missing(&self.meta.members.voters),
             unreached: voters.filter(|node| cx.links.loses_large_packets(node)).cloned().collect(),
             awaited: self.awaited(),
             impasse: self.impasse(cx),

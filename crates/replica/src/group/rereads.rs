@@ -100,7 +100,7 @@ pub(crate) fn repeat_failed_reads(cx: &mut Context) {
 impl Replica {
     /// Whether it lacks rows, and hears no voter that could send them.
     pub(crate) fn is_stranded(&self, cx: &Context) -> bool {
-        !self.is_whole() && !self.meta.members.voters.iter().any(|voter| self.hears(cx, voter.id))
+        !self.is_whole() && !self.meta.members.voters.iter().any(|voter| self.view(cx).hears(voter.id))
     }
 
     /// It has promised nothing and written nothing, so to its group this is a crash.

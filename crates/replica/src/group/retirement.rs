@@ -51,7 +51,7 @@ impl Replica {
     /// Whether it could still help to save a push, if only after a restart.
     pub(crate) fn may_save(&self, cx: &Context) -> bool {
         let is_out = self.is_retiring() || self.meta.halted.is_some();
-        self.fate().is_none() && !(is_out && self.is_meta_synced(cx))
+        self.fate().is_none() && !(is_out && self.view(cx).is_meta_synced())
     }
 
     fn retire(&mut self, cx: &mut Context) {
@@ -68,9 +68,9 @@ impl Replica {
     }
 
     /// The end of its log, or of the part that it will leave in its last checkpoint.
-    pub(super) fn last_kept(&self) -> Position {
+    pub(super) fn last_kept(&self, cx: &Context) -> Position {
         if self.is_retiring() && self.shard == ShardId::CATALOG {
-            self.committed_position()
+            self.view(cx).committed_position()
         } else {
             self.log().last()
         }

@@ -17,13 +17,14 @@
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{
-    Address, Claim, ClaimFate, Command, Decline, History, HistoryAge, Holder, Loss, Position, Progress,
-    ReplicaId, SignedClaim, Verdict,
+    Address, Claim, ClaimFate, Command, Decline, History, HistoryAge, Holder, Loss, Progress, ReplicaId,
+    SignedClaim, Verdict,
 };
 
 use super::{Replica, Stage};
 use crate::catalog::Records;
 use crate::context::Context;
+use crate::leader::Leader;
 use crate::trust::Probation;
 
 /// How often a replica that has halted tells the others.
@@ -40,39 +41,6 @@ impl Replica {
         HistoryAge { history: self.history().id, at_least: cx.now - self.in_history_since }
     }
 
-    pub(super) fn claim_at(&self, position: Position) -> Claim {
-        Claim { history: self.history().id, position }
-    }
-
-    /// Of the newest entry that it knows to be committed.
-    pub(super) fn committed_position(&self) -> Position {
-        self.log().position(self.meta.commit).unwrap_or_default()
-    }
-
-    /// By the applied state. The default claim names no entry, and says nothing.
-    fn judge(&self, claim: &Claim) -> Verdict {
-        if claim.position.index == 0 {
-            Verdict::Held
-        } else {
-            self.machine.state().lineage.judge(self.history(), claim)
-        }
-    }
-
-    pub(super) fn holds(&self, claim: &Claim) -> bool {
-        self.judge(claim) == Verdict::Held
-    }
-
-    /// Whether the claim says nothing against the applied state.
-    pub(crate) fn has_reached(&self, claim: &Claim) -> bool {
-        !matches!(self.judge(claim), Verdict::Ahead | Verdict::Contradicted)
-    }
-
-    /// Whether the claim names an entry that is neither applied nor in the log.
-    pub(crate) fn lacks_entry(&self, claim: &Claim) -> bool {
-        let is_in_log = || claim.history == self.history().id && self.log().holds(claim.position);
-        !(self.has_reached(claim) || is_in_log())
-    }
-
     /// Looks at the claims of a client's request. If it passes, a leader's log holds them all.
     pub(super) fn check_claims(&mut self, cx: &mut Context, claims: &[SignedClaim]) -> Result<(), Decline> {
         if claims.len() > MAX_CLAIMS {
@@ -84,13 +52,13 @@ impl Replica {
         for signed @ SignedClaim { claim, .. } in claims {
             let is_old =
                 self.machine.state().lineage.reigns_since(claim.position) > Some(cx.limits.reigns / 2);
-            let fate = match self.judge(claim) {
+            let fate = match self.view(cx).judge(claim) {
                 Verdict::Held if is_old => {
-                    ClaimFate::Renewed(cx.sign(self.shard, self.claim_at(self.applied_position())))
+                    ClaimFate::Renewed(cx.sign(self.shard, self.view(cx).claim_at(self.applied_position())))
                 }
                 Verdict::Replaced => ClaimFate::Lost,
                 Verdict::Forgotten => ClaimFate::Unknown,
-                _ if self.leader.is_some() && self.lacks_entry(claim) => {
+                _ if self.leader.is_some() && self.view(cx).lacks_entry(claim) => {
                     if cx.is_genuine(self.shard, signed) {
                         self.challenge(cx, Loss { claim: *claim, holder: Holder::Client });
                     } else if self.is_fresh(cx.now) {
@@ -107,9 +75,8 @@ impl Replica {
 
     /// Has a leader propose to halt the group, if its log lacks this genuine claim.
     pub(crate) fn challenge(&mut self, cx: &mut Context, loss: Loss) {
-        let is_lacking = self.lacks_entry(&loss.claim);
-        if let Some(leader) = self.leader.as_mut().filter(|leader| is_lacking && !leader.is_halting) {
-            leader.is_halting = true;
+        let is_lacking = self.view(cx).lacks_entry(&loss.claim);
+        if is_lacking && self.leader.as_mut().is_some_and(Leader::begin_halting) {
             cx.cover("halt proposed");
             self.propose(cx, Command::Halt(loss), Bytes::new());
         }
@@ -123,13 +90,16 @@ impl Replica {
         }
         if let Body::Halted(loss) = body {
             self.halt(cx, loss.clone());
-        } else if position.index <= self.meta.commit && self.lacks_entry(&claim) {
+        } else if position.index <= self.meta.commit && self.view(cx).lacks_entry(&claim) {
             cx.cover("replica hears of another committed entry");
             self.halt(cx, loss());
         } else if matches!(body, Body::Raft(message) if self.log().shows_second_leader(message)) {
             cx.cover("replica hears of a second leader of a term");
             self.halt(cx, loss());
-        } else if self.leader.is_some() && position.term <= self.meta.term && self.lacks_entry(&claim) {
+        } else if self.leader.is_some()
+            && position.term <= self.meta.term
+            && self.view(cx).lacks_entry(&claim)
+        {
             self.challenge(cx, loss());
             self.halt_if_elected_again(cx, loss());
             // Such a follower confirms its own entries, and Raft would take them for the leader's.
@@ -141,7 +111,9 @@ impl Replica {
     /// For a leader that lacks the entry of this loss. One that was merely deposed wins no election before it has it.
     fn halt_if_elected_again(&mut self, cx: &mut Context, loss: Loss) {
         let earlier = self.lacked.take();
-        match earlier.filter(|(it, _)| it.claim.history == self.history().id && self.lacks_entry(&it.claim)) {
+        match earlier
+            .filter(|(it, _)| it.claim.history == self.history().id && self.view(cx).lacks_entry(&it.claim))
+        {
             Some((earlier, term)) if term < self.meta.term => {
                 cx.cover("leader is elected again without a committed entry");
                 self.halt(cx, earlier);
@@ -210,9 +182,8 @@ impl Replica {
     pub(crate) fn handle_recorded(&mut self, cx: &mut Context, recorded: Claim) {
         self.probation.hear(recorded);
         self.challenge(cx, Loss { claim: recorded, holder: Holder::Catalog });
-        let is_reached = self.has_reached(&recorded);
-        if let Some(leader) = self.leader.as_mut().filter(|_| is_reached) {
-            leader.checked = Some(recorded);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_recorded(view!(self, cx), recorded);
         }
     }
 
@@ -221,7 +192,7 @@ impl Replica {
         if probation == Probation::Over || self.trusted_commit(cx).is_none() {
             return;
         }
-        if probation.advance(cx.now, cx.limits.catalog_patience, |claim| self.has_reached(claim)) {
+        if probation.advance(cx.now, cx.limits.catalog_patience, |claim| self.view(cx).has_reached(claim)) {
             tracing::warn!(shard = %self.shard, "the catalog does not answer, so the replica serves before it is checked");
             cx.cover("replica serves unchecked");
         }
@@ -230,7 +201,7 @@ impl Replica {
 
     /// Whether something waits for the catalog's answer.
     pub(crate) fn awaits_record(&self) -> bool {
-        let is_unchecked = self.leader.as_ref().is_some_and(|leader| leader.checked.is_none());
+        let is_unchecked = self.leader.as_ref().is_some_and(|leader| leader.checked().is_none());
         is_unchecked || (matches!(self.probation, Probation::Waiting { .. }) && self.engine.is_in_group())
     }
 
@@ -241,9 +212,9 @@ impl Replica {
         let checked = self
             .leader
             .as_ref()?
-            .checked
-            .filter(|_| self.is_in_office() && !self.has_too_few_replicas(cx))?;
-        Some(Progress { checked, committed: self.claim_at(self.applied_position()) })
+            .checked()
+            .filter(|_| self.is_in_office() && !self.view(cx).has_too_few_replicas())?;
+        Some(Progress { checked, committed: self.view(cx).claim_at(self.applied_position()) })
     }
 
     /// In the catalog's leader, unless a deposed one could still believe in them.

@@ -9,18 +9,11 @@ use embedps_protocol::Decline;
 
 use super::Replica;
 use crate::context::Context;
-use crate::trust::is_bare_majority;
 
 impl Replica {
-    /// Whether the effects of the applied entry at `index` may be shown.
-    pub(super) fn may_show(&self, cx: &Context, index: u64) -> bool {
-        !is_bare_majority(cx.settings(), self.machine.members().voters.len())
-            || self.voters_that_know(index) >= cx.majority()
-    }
-
     /// Declines if the last change may not be shown, and a voter is missed that would have to take it.
     pub(super) fn check_showing(&self, cx: &Context) -> Result<(), Decline> {
-        if !self.may_show(cx, self.machine.last_visible()) && self.has_too_few_replicas(cx) {
+        if !self.view(cx).may_show(self.machine.last_visible()) && self.view(cx).has_too_few_replicas() {
             return Err(Decline::TooFewReplicas(self.history_age(cx)));
         }
         Ok(())
@@ -29,7 +22,7 @@ impl Replica {
     /// Answers the pulls whose rows have waited for the third voter, or declines them.
     pub(super) fn release_withheld(&mut self, cx: &mut Context) {
         while let Some((index, since)) = self.pulls.oldest_withheld()
-            && let may_show = self.may_show(cx, index)
+            && let may_show = self.view(cx).may_show(index)
             && (may_show || cx.now - since >= cx.election_timeout())
         {
             let (asker, answer) = self.pulls.release().expect("just seen");

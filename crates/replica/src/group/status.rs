@@ -3,8 +3,8 @@
 //! It is written as its frame leaves, so it is later than the round that the frame echoes. It says how things are
 //! and not what has changed, so the next one makes up for any that is lost.
 
-use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Status};
-use embedps_protocol::{Position, ReplicaId};
+use embedps_protocol::peer::{Beat, Body, LogRate, RaftKind, RaftMessage, Status};
+use embedps_protocol::{Position, ReplicaId, ShardId};
 
 use super::Replica;
 use crate::consensus::Patience;
@@ -20,7 +20,7 @@ impl Replica {
         let mut last = ReplicaId(0);
         while let Some((id, peer)) = self.peers.after(last) {
             last = id;
-            let asks = id != self.meta.id && self.is_member(id);
+            let asks = id != self.meta.id && self.view(cx).is_member(id);
             if (asks || peer.awaits_status) && cx.links.is_status_due(&peer.node) {
                 let status = Status { asks, ..self.status_for(cx, id) };
                 self.send(cx, id, Body::Status(status));
@@ -30,19 +30,19 @@ impl Replica {
 
     fn status_for(&mut self, cx: &Context, to: ReplicaId) -> Status {
         self.peers.get_mut(to).into_iter().for_each(|peer| peer.awaits_status = false);
-        let is_synced = self.is_meta_synced(cx);
+        let is_synced = self.view(cx).is_meta_synced();
         Status {
             asks: false,
             beat: if is_synced { self.beat_for(to) } else { None },
-            knows: if is_synced { self.known_commit() } else { 0 },
+            knows: if is_synced { self.view(cx).known_commit() } else { 0 },
             trusted: self.trusted_commit(cx).is_some(),
             checked: self.probation == Probation::Over,
-            fit: self.proofs.cover(cx.now) && self.is_able(cx),
+            fit: self.proofs.cover(cx.now) && self.view(cx).is_able(),
             prospects: self.prospects(cx),
-            room: self.promise.room(),
+            room: self.machine.room(),
             log_rate: self.log_rate(cx),
             disk_is_outgrown: cx.disk.is_outgrown,
-            want: self.want_of(to),
+            want: self.leader.as_ref().and_then(|leader| leader.account().want_of(&self.view(cx), to)),
             backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }
     }
@@ -107,10 +107,10 @@ impl Replica {
         if let Some(beat) = status.beat.filter(|beat| self.is_for_raft(cx, from, *beat)) {
             self.handle_raft(cx, from, beat.message());
         }
-        if matches!(status.beat, Some(Beat::Leads { .. })) && self.followed() == Some(from) {
+        if matches!(status.beat, Some(Beat::Leads { .. })) && self.engine.followed() == Some(from) {
             self.patience = Patience::new(status.prospects.doublings);
             self.retreat.note_successor();
-            self.promise.hear(status.want);
+            self.machine.hear_want(status.want);
         }
         // With the leader gone, this lets the follower that heard less from it serve too.
         self.learn_commit(committed);
@@ -120,7 +120,7 @@ impl Replica {
     /// copies. So it sees one only when nothing is on its way. Whatever is unconfirmed by then was lost.
     fn is_for_raft(&mut self, cx: &mut Context, from: ReplicaId, beat: Beat) -> bool {
         let Beat::Follows { term, has_answered } = beat else { return true };
-        if self.leader.as_ref().is_none_or(|leader| leader.term != term) {
+        if self.leader.as_ref().is_none_or(|leader| leader.term() != term) {
             return true;
         }
         let have_passed = self
@@ -152,11 +152,18 @@ impl Replica {
         for member in self.machine.members().others(self.meta.id) {
             let last_append = self.peers.get(member.id).and_then(|peer| peer.append_round);
             if self.engine.matched(member.id) < self.log().synced
-                && self.is_present(cx, member.id)
+                && self.view(cx).is_present(member.id)
                 && last_append.is_some_and(|round| cx.links.is_overdue(round))
             {
                 cx.links.hurry(&member.node);
             }
         }
+    }
+
+    /// What this replica tells its leader. Slower pushes would not help a disk that does not work.
+    pub(super) fn log_rate(&self, cx: &Context) -> Option<LogRate> {
+        let is_paced = self.durable && self.shard != ShardId::CATALOG;
+        (is_paced && !cx.disk_trouble() && !self.has_failed_checkpoint())
+            .then(|| cx.disk.log_pace.rate_of(self.shard, cx.replicas))
     }
 }

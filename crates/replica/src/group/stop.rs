@@ -9,7 +9,7 @@
 //! In its group it would promise what the disk does not hold. So it enters only once its record has been cleared,
 //! and that has been synced. It clears it only when it hears a majority: alone it could do nothing but lose it.
 
-use embedps_protocol::{Durability, ReplicaId, ShardId};
+use embedps_protocol::{Durability, ShardId};
 
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
@@ -52,24 +52,14 @@ impl Replica {
             return true;
         }
         if self.durable && !cx.saving {
-            if !self.hears_majority(cx) {
+            if !self.view(cx).hears_majority() {
                 return false;
             }
             cx.cover("replica on the disk moves to memory");
             self.durable = false;
             self.close_journal(cx);
         }
-        !cx.saving && self.is_meta_synced(cx)
-    }
-
-    fn hears_majority(&self, cx: &Context) -> bool {
-        self.meta.members.is_majority(|id| id == self.meta.id || self.hears(cx, id))
-    }
-
-    pub(super) fn hears(&self, cx: &Context, id: ReplicaId) -> bool {
-        self.peers
-            .get(id)
-            .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout(), cx.now))
+        !cx.saving && self.view(cx).is_meta_synced()
     }
 
     /// Makes itself heard while it waits for a majority. After a stop of all, nobody else would speak first.
@@ -107,7 +97,7 @@ impl Replica {
             Stage::Whole | Stage::Copying(_) => {
                 self.durable
                     && self.takeover.is_none()
-                    && self.is_meta_synced(cx)
+                    && self.view(cx).is_meta_synced()
                     && !self.owes_checkpoint(cx)
             }
         }

@@ -4,9 +4,9 @@
 //! a node whose link is the limit, or that has more room than the replica ([`crate::grants::Congestion`]).
 
 use super::Replica;
-use super::peers::{Peer, Standing};
 use crate::context::Context;
 use crate::grants::{Need, PERIODS_TO_GAIN};
+use crate::view::{Peer, Standing};
 
 /// A replica this far behind cannot serve. While it is waited for, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;
@@ -25,7 +25,7 @@ impl Replica {
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
         let best =
             self.machine.members().members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
-        let voters = self.voters(cx);
+        let voters = self.view(cx).voters(&cx.delays);
         let round_trip = voters.round_trip(None);
         let is_far = round_trip > cx.election_timeout() / 2;
         // Room for twice what is sent at once holds nobody back, however much more this node has.
@@ -55,7 +55,7 @@ impl Replica {
                 && !self
                     .leader
                     .as_ref()
-                    .is_some_and(|leader| peer.stopwatch.is_slow_beside(&leader.stopwatch, distance))
+                    .is_some_and(|leader| peer.stopwatch.is_slow_beside(leader.stopwatch(), distance))
             {
                 let times = cx.backlog_bytes().div_ceil(bytes.max(1)).try_into().unwrap_or(u32::MAX);
                 need.times_less_room = need.times_less_room.max(times);

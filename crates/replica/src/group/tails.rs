@@ -28,7 +28,7 @@ impl Replica {
         let Some(floor) = recovery.floor().filter(|floor| last < *floor) else { return };
         let Some(witness) = recovery.poll_source(cx.now, &cx.limits, last) else { return };
         let fetched = recovery.fetched();
-        let committed = self.committed_position();
+        let committed = self.view(cx).committed_position();
         let after = fetched.filter(|it| it.index > committed.index && self.log().holds(*it));
         self.send(cx, witness, Body::WantTail { after: after.unwrap_or(committed), floor });
     }
@@ -37,7 +37,7 @@ impl Replica {
     fn may_take_tail(&self, cx: &Context) -> bool {
         matches!(self.stage, Stage::Joined { .. })
             && self.machine.members().is_voter(self.meta.id)
-            && !self.is_backlogged(cx)
+            && !self.view(cx).is_backlogged()
     }
 
     /// A request waits here for entries that are only on the disk. By the asker's next try they could be evicted again.
@@ -73,7 +73,7 @@ impl Replica {
                 Body::Tail(Box::new(Tail { after, floor, commit, entries }))
             };
             if let Some(peer) = self.peers.get(to).filter(|peer| cx.links.loses_large_packets(&peer.node)) {
-                let note = self.note_for(to, tail(entries.clone(), after == wanted));
+                let note = self.note_for(cx, to, tail(entries.clone(), after == wanted));
                 cx.links.post_in_fragments(&peer.node, self.shard, note);
             }
             self.send(cx, to, tail(entries, !is_loading));

@@ -24,8 +24,10 @@ use self::row_work::RowWork;
 pub(crate) use self::state::{
     State, describe_checkpoint, map_in, may_hold_other_pushes, proof_of_pushes, tables_in,
 };
+use crate::consensus::Log;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
+use crate::memory::Promise;
 use crate::push::sessions::Sessions;
 use crate::read::Cuts;
 use crate::{Limits, RowJob, RowResult};
@@ -39,6 +41,7 @@ pub(crate) struct Machine {
     applied_lately: VecDeque<u64>,
     rows: RowWork,
     cuts: Cuts,
+    promise: Promise,
     /// Of the entry after `applied`.
     next_weight: Weight,
     /// Since when that entry, or the next piece of its checkpoint, has waited for memory.
@@ -55,6 +58,7 @@ impl Machine {
             applied_lately: VecDeque::new(),
             rows: RowWork::default(),
             cuts: Cuts::default(),
+            promise: Promise::default(),
             next_weight: Weight::Unknown,
             short_of_room_since: None,
         }
@@ -187,5 +191,13 @@ impl Machine {
     /// The last table that a restore has staged here, and its key.
     pub(crate) fn staged_restore(&self) -> Option<(TableId, u64)> {
         self.state.tables.tables.iter().rev().find_map(|table| Some((table.id, table.staged?)))
+    }
+
+    pub(crate) fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub(crate) fn applied_position(&self, log: &Log) -> Position {
+        log.position(self.applied).expect("the log reaches back to the applied entry")
     }
 }

@@ -1,6 +1,7 @@
 //! The machine [counts memory](crate::memory) before it hands an entry or a piece to its rows, and waits if there is none.
 
 use bytes::Bytes;
+use embedps_protocol::peer::{Room, Want};
 use embedps_protocol::{Command, Entry, ShardId};
 use embedps_table::{Growth, Piece, batch};
 
@@ -8,7 +9,7 @@ use super::Machine;
 use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
-use crate::memory::Memory;
+use crate::memory::{Allotment, Memory};
 
 /// What a batch really adds to the rows.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -88,5 +89,24 @@ impl Machine {
         self.take_room(memory, piece.memory_bytes());
         self.rows.note_changed_rows();
         out.rows(self.shard, RowJob::Install { ticket, piece });
+    }
+
+    /// What the leader may add to these rows.
+    pub(crate) fn room(&self) -> Room {
+        self.promise.room()
+    }
+
+    pub(crate) fn hear_want(&mut self, want: Option<Want>) {
+        self.promise.hear(want);
+    }
+
+    /// What it has promised, and its rows have yet to take.
+    pub(crate) fn promised_bytes(&self) -> u64 {
+        self.promise.owed_bytes(self.rows.bytes())
+    }
+
+    /// See [`crate::memory::Promise::renew`].
+    pub(crate) fn renew_promise(&mut self, allotment: &mut Allotment) -> bool {
+        self.promise.renew(self.rows.measured_index(), self.rows.bytes(), allotment)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{Claim, ClusterMap, Lineage, Membership, Position, Relic, ShardId};
-use embedps_table::TableSet;
+use embedps_table::{Table, TableSet};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{FormerNodes, Records};
@@ -76,6 +76,20 @@ impl State {
             state.updated_reign = Some(postcard::from_bytes(rest).ok()?);
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
+    }
+
+    /// Those on which the node's map [is behind](TableSet::is_behind) or has another rate, unless it is known to be the later.
+    /// `recover` keeps them, and asks about the rates.
+    pub(crate) fn stray_tables<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+    ) -> impl Iterator<Item = (Claim, &'a Table)> {
+        let claim = self.tables_claim.filter(|claim| !map.succeeds(claim));
+        let differs = |table: &&Table| {
+            map.tables.is_behind(table) || map.tables.get(table.id).is_some_and(|it| it.rate != table.rate)
+        };
+        let lacking = move || self.tables.visible().filter(differs);
+        claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 }
 

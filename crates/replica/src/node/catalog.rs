@@ -83,7 +83,7 @@ impl Node {
         });
         let Some(catalog) = self.replicas.get(&ShardId::CATALOG) else { return };
         // It may be a catalog of former members, whose records would halt the present ones.
-        if maps.iter().any(|map| catalog.lacks_entry(&map.claim)) {
+        if maps.iter().any(|map| catalog.view(&self.cx).lacks_entry(&map.claim)) {
             return;
         }
         let Some((records, map)) = catalog.records(&self.cx).zip(catalog.map()) else { return };
@@ -99,7 +99,8 @@ impl Node {
             }
         }
         if !recorded.is_empty() {
-            let earlier_maps = maps.iter().map(|it| it.claim).filter(|it| catalog.has_reached(it)).collect();
+            let earlier_maps =
+                maps.iter().map(|it| it.claim).filter(|it| catalog.view(&self.cx).has_reached(it)).collect();
             self.cx.send(from, Note::Recorded { process, shards: recorded, map: map.claim(), earlier_maps });
         }
     }

@@ -220,7 +220,7 @@ impl Node {
             } else {
                 it.used_bytes -= bytes;
             }
-            it.led.extend(replica.leader_hint(&self.cx).map(|_| *shard));
+            it.led.extend(replica.view(&self.cx).leader_hint().map(|_| *shard));
             it.stalled.extend(replica.stalled_for(grace).map(|node| (*shard, node.clone())));
         }
         it

@@ -598,7 +598,10 @@ impl Node {
     pub fn report(&self, now: Time) -> NodeReport {
         let cx = &self.cx;
         let replicas = self.replicas.values().filter(|replica| replica.fate().is_none());
-        let strays = cx.map.iter().flat_map(|map| replicas.clone().flat_map(|it| it.stray_tables(map)));
+        let strays = cx
+            .map
+            .iter()
+            .flat_map(|map| replicas.clone().flat_map(|it| it.machine().state().stray_tables(map)));
         let strays: BTreeMap<_, _> =
             strays.map(|(claim, it)| ((it.id, it.version, it.rate.lr.to_bits()), (claim, it))).collect();
         NodeReport {

@@ -106,7 +106,8 @@ impl Node {
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
-            let is_named = matches!(order.source, Source::Replica(last) if replica.has_entry(last));
+            let is_named =
+                matches!(order.source, Source::Replica(last) if replica.view(&self.cx).has_entry(last));
             return is_named.then_some(()).ok_or(CHANGED);
         }
         let Some(relic) = self.relic(order.shard) else {

@@ -296,7 +296,7 @@ impl Node {
         let (cx, replicas) = (&mut self.cx, self.replicas.values());
         let reads = replicas.clone().filter(|replica| replica.is_reading_back()).count();
         cx.buffers.read_backs.tick(reads, replicas.clone().map(Replica::read_back_bytes).sum());
-        let backlogs = replicas.map(Replica::followed_bytes).filter(|bytes| *bytes > cx.backlog_bytes());
+        let backlogs = replicas.map(|it| it.followed_bytes(cx)).filter(|bytes| *bytes > cx.backlog_bytes());
         cx.buffers.large_appends.held_bytes = backlogs.sum();
     }
 

@@ -7,77 +7,77 @@ use std::time::Duration;
 use embedps_protocol::peer::{Body, Headway, LogRate, Prospects, Room};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
-use super::handover::Bids;
+use super::bids::Bids;
 use crate::grants::{Stopwatch, Straggler};
 
 /// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
 const MAX_STRANGERS: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Peers(BTreeMap<ReplicaId, Peer>);
+pub(crate) struct Peers(BTreeMap<ReplicaId, Peer>);
 
-pub(super) struct Peer {
-    pub(super) node: Address,
-    pub(super) heard: Option<Time>,
+pub(crate) struct Peer {
+    pub(crate) node: Address,
+    pub(crate) heard: Option<Time>,
     /// When it was last heard from again after a silence.
-    pub(super) returned: Option<Time>,
-    pub(super) standing: Standing,
+    pub(crate) returned: Option<Time>,
+    pub(crate) standing: Standing,
     /// Whether the last word was from its node, which does not have it.
-    pub(super) absent: bool,
+    pub(crate) absent: bool,
     /// Since when its node has said that without a break.
     absent_since: Option<Time>,
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     reappeared: bool,
-    pub(super) out_of_memory: bool,
+    pub(crate) out_of_memory: bool,
     /// Of its node.
-    pub(super) map_version: u64,
-    pub(super) prospects: Prospects,
-    pub(super) room: Room,
-    pub(super) log_rate: Option<LogRate>,
-    pub(super) disk_is_outgrown: bool,
+    pub(crate) map_version: u64,
+    pub(crate) prospects: Prospects,
+    pub(crate) room: Room,
+    pub(crate) log_rate: Option<LogRate>,
+    pub(crate) disk_is_outgrown: bool,
     /// When a push last waited in vain for its word on room.
-    pub(super) ignored_want: Option<Time>,
+    pub(crate) ignored_want: Option<Time>,
     /// Of entries, as it last said.
-    pub(super) backlog_bytes: Option<usize>,
+    pub(crate) backlog_bytes: Option<usize>,
     /// Whether it has asked for a status since the last one.
-    pub(super) awaits_status: bool,
+    pub(crate) awaits_status: bool,
     /// The term of its heartbeat that the next status is to answer.
-    pub(super) unanswered_beat: Option<u64>,
+    pub(crate) unanswered_beat: Option<u64>,
     /// The round in which it was last sent an append.
-    pub(super) append_round: Option<u64>,
+    pub(crate) append_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
-    pub(super) fit_since: Option<Time>,
+    pub(crate) fit_since: Option<Time>,
     /// Since when it has been in the group and able to write, but without a freshness proof.
-    pub(super) proofless_since: Option<Time>,
+    pub(crate) proofless_since: Option<Time>,
     /// The elections in which it has stood as an heir since it was last seen to lead for a while.
-    pub(super) bids: Option<Bids>,
+    pub(crate) bids: Option<Bids>,
     /// Since when it has said without a break that it cannot recover.
     stuck_since: Option<Time>,
     /// It needs no entry up to here.
-    pub(super) progress: u64,
+    pub(crate) progress: u64,
     /// When that last changed.
-    pub(super) progressed: Option<Time>,
-    pub(super) straggler: Straggler,
+    pub(crate) progressed: Option<Time>,
+    pub(crate) straggler: Straggler,
     /// Of the appends that it is sent.
-    pub(super) stopwatch: Stopwatch,
+    pub(crate) stopwatch: Stopwatch,
     /// As it last said while it was away.
-    pub(super) headway: Headway,
+    pub(crate) headway: Headway,
     /// It has synced the log up to here, and knows that much to be committed.
-    pub(super) knows: u64,
+    pub(crate) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
-    pub(super) told: u64,
+    pub(crate) told: u64,
     /// The nonce of its last recovery.
-    pub(super) asked: Option<u64>,
+    pub(crate) asked: Option<u64>,
     /// The nodes that have forwarded its question since the last answer.
-    pub(super) asked_via: BTreeSet<Address>,
+    pub(crate) asked_via: BTreeSet<Address>,
     /// The round of this node's that its last status echoed.
-    pub(super) echoed_round: Option<u64>,
+    pub(crate) echoed_round: Option<u64>,
     /// Since when it has reached more voters than this replica.
-    pub(super) reaches_more_since: Option<Time>,
+    pub(crate) reaches_more_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     InGroup,
     /// Loading, recovering or copying.
     Away,
@@ -87,7 +87,7 @@ pub(super) enum Standing {
 
 impl Peer {
     /// Takes in what a note shows of its sender's standing. `timeout` is that of elections.
-    pub(super) fn hear(&mut self, now: Time, timeout: Duration, body: &Body, is_replaceable: bool) {
+    pub(crate) fn hear(&mut self, now: Time, timeout: Duration, body: &Body, is_replaceable: bool) {
         let was_heard = self.standing != Standing::InGroup && self.heard_within(timeout / 2, now);
         if self.heard.is_some() && !self.heard_within(timeout, now) {
             self.returned = Some(now);
@@ -116,32 +116,32 @@ impl Peer {
         }
     }
 
-    pub(super) fn note_progress(&mut self, index: u64, now: Time) {
+    pub(crate) fn note_progress(&mut self, index: u64, now: Time) {
         if std::mem::replace(&mut self.progress, index) != index {
             self.progressed = Some(now);
         }
     }
 
-    pub(super) fn heard_within(&self, span: Duration, now: Time) -> bool {
+    pub(crate) fn heard_within(&self, span: Duration, now: Time) -> bool {
         self.heard.is_some_and(|heard| now - heard <= span)
     }
 }
 
 impl Peers {
-    pub(super) fn get(&self, id: ReplicaId) -> Option<&Peer> {
+    pub(crate) fn get(&self, id: ReplicaId) -> Option<&Peer> {
         self.0.get(&id)
     }
 
-    pub(super) fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Peer> {
+    pub(crate) fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Peer> {
         self.0.get_mut(&id)
     }
 
     /// The next in the order of IDs.
-    pub(super) fn after(&self, id: ReplicaId) -> Option<(ReplicaId, &Peer)> {
+    pub(crate) fn after(&self, id: ReplicaId) -> Option<(ReplicaId, &Peer)> {
         self.0.range((Bound::Excluded(id), Bound::Unbounded)).next().map(|(id, peer)| (*id, peer))
     }
 
-    pub(super) fn meet(&mut self, id: ReplicaId, node: &Address) -> &mut Peer {
+    pub(crate) fn meet(&mut self, id: ReplicaId, node: &Address) -> &mut Peer {
         self.0.entry(id).or_insert_with(|| Peer {
             node: node.clone(),
             heard: None,
@@ -179,14 +179,14 @@ impl Peers {
         })
     }
 
-    pub(super) fn meet_all(&mut self, members: &Membership) {
+    pub(crate) fn meet_all(&mut self, members: &Membership) {
         for member in members.members() {
             self.meet(member.id, &member.node);
         }
     }
 
     /// Forgets all but the most recently heard of those that are in neither membership.
-    pub(super) fn forget_strangers(&mut self, newest: &Membership, applied: &Membership) {
+    pub(crate) fn forget_strangers(&mut self, newest: &Membership, applied: &Membership) {
         if self.0.len() <= MAX_STRANGERS {
             return;
         }
@@ -198,13 +198,13 @@ impl Peers {
         }
     }
 
-    pub(super) fn knows(&mut self, id: ReplicaId, index: u64) {
+    pub(crate) fn knows(&mut self, id: ReplicaId, index: u64) {
         if let Some(peer) = self.0.get_mut(&id) {
             peer.knows = peer.knows.max(index);
         }
     }
 
-    pub(super) fn is_lost(&self, id: ReplicaId) -> bool {
+    pub(crate) fn is_lost(&self, id: ReplicaId) -> bool {
         self.get(id).is_some_and(|peer| peer.standing == Standing::Lost)
     }
 }

@@ -1,0 +1,271 @@
+//! Hands requests to the [leader](crate::leader), appends the entries that it makes of them, and sends its answers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use embedps_protocol::{
+    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Progress, PushTag, ShardId, SignedClaim,
+};
+
+use super::Replica;
+use crate::asker::Asker;
+use crate::context::Context;
+use crate::leader::{Admission, Leader, Vetted};
+use crate::memory::Allotment;
+use crate::push::Proposal;
+use crate::trust::Probation;
+
+impl Replica {
+    pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
+        let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
+        let (tag, waiter) = (proposal.tag(), proposal.waiter());
+        let taken = self.check_leading(cx, claims, proposal.saves()).and_then(|()| {
+            let leader = self.leader.as_mut().ok_or(Decline::NotLeader)?;
+            leader.take_in(view!(self, cx), &mut cx.out, &cx.buffers.push_reserve, asker, proposal)
+        });
+        if let Err(decline) = taken {
+            cx.out.counters.declined_pushes += u64::from(tag.is_some());
+            self.put_off(cx, asker, waiter, decline);
+        }
+    }
+
+    pub(crate) fn handle_offer(&mut self, cx: &mut Context, asker: Asker, tag: PushTag, bytes: u32) {
+        let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
+            self.leader.as_mut().ok_or(Decline::NotLeader)?.take_offer(view!(self, cx), asker, tag, bytes)
+        });
+        if let Err(decline) = taken {
+            self.put_off(cx, asker, Some(tag), decline);
+        }
+    }
+
+    fn put_off(&mut self, cx: &mut Context, asker: Asker, waiter: Option<PushTag>, decline: Decline) {
+        if let (Some(leader), Some(waiter)) = (&mut self.leader, waiter) {
+            leader.note_waiting(view!(self, cx), waiter);
+        }
+        self.respond(cx, asker, Err(decline));
+    }
+
+    /// Moves what has arrived into the log. Returns whether the next request waits for memory.
+    pub(super) fn admit(&mut self, cx: &mut Context) -> bool {
+        let (true, Some(leader)) = (self.is_in_office(), &mut self.leader) else { return false };
+        for command in leader.follow_tables(view!(self, cx)).into_iter().flatten() {
+            self.propose(cx, command, Bytes::new());
+        }
+        while self.has_admissible(cx)
+            && let Some(leader) = &mut self.leader
+            && let Some(admission) =
+                leader.admit_next(view!(self, cx), &mut cx.out, &cx.memory, &mut cx.links)
+        {
+            self.log_or_decline(cx, admission);
+        }
+        self.answer_offers(cx);
+        self.leader.as_ref().is_some_and(Leader::awaits_memory)
+    }
+
+    fn log_or_decline(&mut self, cx: &mut Context, Admission { asker, entry, ignored_by }: Admission) {
+        for id in ignored_by {
+            self.peers.get_mut(id).into_iter().for_each(|peer| peer.ignored_want = Some(cx.now));
+        }
+        match entry {
+            Ok(Vetted { before, command, payload }) => {
+                if let Some(before) = before {
+                    self.propose(cx, before, Bytes::new());
+                }
+                let index = self.propose(cx, command, payload);
+                if let Some((leader, entry)) = self.leader.as_mut().zip(self.engine.log().get(index)) {
+                    leader.note_logged(entry);
+                }
+            }
+            Err(decline) => self.respond(cx, asker, Err(decline)),
+        }
+    }
+
+    fn answer_offers(&mut self, cx: &mut Context) {
+        let Some(leader) = &mut self.leader else { return };
+        for asker in leader.doubt_offers(cx) {
+            cx.cover("an offer is asked for again");
+            self.respond(cx, asker, Ok(Answer::OfferAgain));
+        }
+        while let Some(leader) = &mut self.leader
+            && let Some((asker, grant)) = leader.grant_next(view!(self, cx), &cx.buffers.push_reserve)
+        {
+            cx.cover("an offer is granted");
+            self.respond(cx, asker, Ok(grant));
+        }
+    }
+
+    /// Whether something waits to be admitted that now could be.
+    pub(super) fn has_admissible(&self, cx: &Context) -> bool {
+        self.is_in_office()
+            && self.leader.as_ref().is_some_and(|leader| leader.has_admissible(&self.view(cx)))
+            && !cx.congestion.is_waiting()
+    }
+
+    /// At each tick.
+    pub(super) fn age(&mut self, cx: &mut Context) {
+        if self.is_in_office()
+            && let Some(leader) = &mut self.leader
+            && let Some(sweep) = leader.poll_sweep(view!(self, cx))
+        {
+            self.propose(cx, Command::Sweep(sweep), Bytes::new());
+        }
+    }
+
+    /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
+    pub(crate) fn send_entries(&mut self, cx: &mut Context) -> bool {
+        let Some(leader) = &self.leader else { return false };
+        let mut has_sent = false;
+        for follower in self.machine.members().others(self.meta.id).map(|member| member.id) {
+            let window = leader.window_for(&self.view(cx), follower, self.engine.matched(follower));
+            self.engine.limit_appends(follower, window);
+            has_sent |= self.engine.send_entries(follower);
+        }
+        self.absorb(cx, Vec::new());
+        has_sent
+    }
+
+    /// See [`Leader::windows`].
+    pub(super) fn windows(&self, cx: &Context) -> usize {
+        self.leader.as_ref().map_or(1, |leader| leader.windows(&self.view(cx)))
+    }
+
+    /// Answers for the entries that a majority know to be committed.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context) {
+        let age = self.history_age(cx);
+        while let Some(leader) = &mut self.leader
+            && let Some((asker, result)) = leader.answer_next(view!(self, cx), &mut cx.congestion, age)
+        {
+            self.respond(cx, asker, result);
+        }
+    }
+
+    /// Sends every client that still waits to the next leader.
+    pub(super) fn end_leadership(&mut self, cx: &mut Context) {
+        let Some(leader) = self.leader.take() else { return };
+        // Its heir's requests for votes may reach nobody.
+        if let Some(heir) = leader.last_heir() {
+            self.peers.count_bid(cx, heir, leader.term().saturating_add(1));
+        }
+        tracing::debug!(shard = %self.shard, term = leader.term(), "no longer leads");
+        for asker in leader.close() {
+            self.respond(cx, asker, Err(Decline::NotLeader));
+        }
+    }
+
+    /// From a leader, the claim for its tables if the node's map cannot confirm it.
+    pub(crate) fn open_tables_claim(&self, map: &ClusterMap) -> Option<Claim> {
+        self.leader.as_ref()?.tables().open_claim(self.machine.state(), map)
+    }
+
+    /// See [`Leader::handle_descent`].
+    pub(crate) fn handle_descent(&mut self, earlier: &[Claim], to: Claim) {
+        self.leader.iter_mut().for_each(|leader| leader.handle_descent(self.machine.state(), earlier, to));
+    }
+
+    /// Declines unless this replica may take a request for the log now. Only pushes have claims.
+    fn check_leading(
+        &mut self,
+        cx: &mut Context,
+        claims: Option<&[SignedClaim]>,
+        saves: bool,
+    ) -> Result<(), Decline> {
+        claims.map_or(Ok(()), |claims| self.check_claims(cx, claims))?;
+        match self.leader {
+            _ if self.view(cx).has_disk_trouble() => Err(self.why_not(cx, Decline::DiskTrouble)),
+            None => Err(self.why_not(cx, Decline::NotLeader)),
+            Some(_) if cx.stopping => Err(Decline::Stopping),
+            Some(_) if saves && self.view(cx).has_too_few_replicas() => {
+                cx.cover("request declined until the group has regrown");
+                Err(Decline::TooFewReplicas(self.history_age(cx)))
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
+    pub(crate) fn is_in_office(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.is_ready(&self.machine))
+            && self.probation == Probation::Over
+            && !self.engine.is_handing_over()
+    }
+
+    /// The longest that anybody in line has waited for room in the log, if there is a line.
+    pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
+        let arrived = self.leader.as_ref()?.oldest_in_line()?;
+        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - arrived)
+    }
+
+    pub(crate) fn has_entries_under_way(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_entries_under_way)
+    }
+
+    /// It has won an election, but no majority has taken an entry from it yet.
+    pub(crate) fn is_unconfirmed_leader(&self) -> bool {
+        self.is_leader() && !self.engine.has_committed_in_term()
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// The map, if this replica leads the catalog and neither a change to it nor a halt is under way.
+    pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
+        let is_change = |entry: &Entry| {
+            matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_) | Command::Halt(_))
+        };
+        self.machine.state().map.as_deref().filter(|_| {
+            self.is_in_office() && !self.log().cached_after(self.machine.applied()).any(is_change)
+        })
+    }
+
+    pub(crate) fn has_waiting_requests(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_requests)
+    }
+
+    /// Proposes changes that were decided on the [`Self::settled_map`].
+    pub(crate) fn change_map(&mut self, cx: &mut Context, changes: Vec<Change>) {
+        self.propose(cx, Command::Catalog(changes), Bytes::new());
+    }
+
+    /// Has the catalog keep what the shards' leaders have reported.
+    pub(crate) fn record(&mut self, cx: &mut Context, reports: Vec<(ShardId, Progress)>) {
+        self.propose(cx, Command::Record(reports), Bytes::new());
+    }
+
+    /// Hurries the link to each follower that holds more than it knows to be committed.
+    pub(super) fn tell_commit(&mut self, cx: &mut Context) {
+        if self.leader.is_none() {
+            return;
+        }
+        for member in self.machine.members().others(self.meta.id) {
+            let index = self.engine.matched(member.id).min(self.meta.commit);
+            if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told.max(peer.knows) < index)
+            {
+                peer.told = index;
+                cx.links.hurry(&peer.node);
+            }
+        }
+    }
+
+    /// At each tick. Returns what this replica has promised, and its rows have yet to take.
+    pub(crate) fn review_promise(&mut self) -> u64 {
+        if let Some(leader) = &self.leader {
+            self.machine.hear_want(leader.account().want_until(self.machine.rows().measured_index()));
+        } else if self.engine.followed().is_none() {
+            self.machine.hear_want(None);
+        }
+        self.machine.promised_bytes()
+    }
+
+    pub(crate) fn give_room(&mut self, cx: &mut Context, allotment: &mut Allotment) {
+        if self.machine.renew_promise(allotment)
+            && let Some(leader) = self.engine.followed().and_then(|id| self.peers.get(id))
+        {
+            cx.links.hurry(&leader.node);
+        }
+    }
+
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_throttled)
+    }
+}

@@ -1,0 +1,73 @@
+//! When the lead passes from a leader that is still there to another voter.
+//!
+//! The leader *hands over* when its node stops, or to a voter that reaches more of the others, or else to the one that the
+//! catalog prefers. So beside a cut link the voter in the middle leads, and both ends get entries. It is *voted out* when its
+//! node's [delay](crate::link::Delays) holds the group up. It *gives way* when it gets nothing done ([`super::impasses`]).
+//! Each ends in an election, so none bears on safety.
+
+use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
+
+use super::Leader;
+use crate::link::{Delays, Links};
+use crate::view::View;
+
+impl Leader {
+    pub(crate) fn note_handover(&mut self, now: Time, heir: ReplicaId) {
+        (self.last_handover, self.last_heir) = (now, Some(heir));
+    }
+
+    /// To whom it last tried to hand over.
+    pub(crate) fn last_heir(&self) -> Option<ReplicaId> {
+        self.last_heir
+    }
+
+    /// The voter that should lead instead, if one should and can.
+    pub(crate) fn heir(&self, view: &View, links: &Links, delays: &Delays) -> Option<ReplicaId> {
+        let target = view.target();
+        let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
+        let unreached = view.unreached_voters(links);
+        if rank(&view.env.address) == 0 && unreached == 0 && !view.env.stopping {
+            return None;
+        }
+        let voters = view.voters(delays);
+        let order = |voter: &&Member| {
+            let rank = rank(&voter.node);
+            let unreached = view.prospects_of(voter.id).unreached;
+            (rank == usize::MAX, !view.wants_lead(voter.id), voters.is_slow(voter.id), unreached, rank)
+        };
+        let best = view.fit_voters().min_by_key(order)?;
+        if view.env.stopping {
+            return Some(best.id);
+        }
+        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
+        let (delay, peer) = (view.env.limits.handover_delay, view.peers.get(best.id)?);
+        let is_as_good = view.wants_lead(best.id)
+            && voters.is_about_as_quick(best.id, view.meta.id)
+            && peer.bids.is_none_or(|it| it.allow_retry(view.env));
+        let steady = view.env.now - self.last_handover >= delay
+            && view.env.now - peer.fit_since? >= delay
+            && (is_as_good || view.is_leaving(&view.env.address))
+            && peer.returned.is_none_or(|at| view.env.now - at >= view.env.limits.reconnect_time + delay / 2);
+        // When a node goes or comes, the voters do not all notice at once.
+        let reaches_more = peer
+            .reaches_more_since
+            .is_some_and(|at| view.env.now - at >= view.env.limits.reconnect_time + delay / 2);
+        let better = (reaches_more && rank(&best.node) < usize::MAX)
+            || (rank(&best.node) == 0 && peer.prospects.unreached <= unreached)
+            || (rank(&view.env.address) == usize::MAX && rank(&best.node) < usize::MAX);
+        (steady && better).then_some(best.id)
+    }
+}
+
+/// The catalog's leader has the map from its own log.
+pub(super) fn has_newer_map(view: &View, id: ReplicaId) -> bool {
+    view.shard() != ShardId::CATALOG
+        && view.is_present(id)
+        && view.peers.get(id).is_some_and(|peer| peer.map_version > view.env.map_version())
+}
+
+pub(crate) fn heir_with_newer_map(view: &View) -> Option<ReplicaId> {
+    let heirs = view.fit_voters().map(|voter| voter.id).filter(|id| has_newer_map(view, *id));
+    let heirs = heirs.filter(|id| view.prospects_of(*id).can_write);
+    heirs.max_by_key(|id| (view.wants_lead(*id), view.engine.matched(*id)))
+}

@@ -1,0 +1,207 @@
+//! All that a replica keeps and decides only while it leads.
+//!
+//! Requests are [admitted](admission) in order, if there is [`room`] for them and they pass [`vetting`], and get their [`answers`]
+//! once a majority know that they are committed. The leader also keeps the [`tables`] and the [members](steering) in step with the
+//! catalog. It appends and sends nothing itself: it returns entries and answers, and its replica carries them out.
+
+mod admission;
+mod answers;
+mod bounds;
+mod handover;
+mod impasses;
+mod room;
+pub(crate) mod steering;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod vetting;
+mod windows;
+
+use embedps_protocol::{Claim, Entry, ReplicaId, Time};
+use embedps_table::Growth;
+
+pub(crate) use self::admission::Admission;
+pub(crate) use self::handover::heir_with_newer_map;
+use self::room::{Account, Next};
+use self::steering::Steering;
+pub(crate) use self::steering::Trial;
+use self::tables::Tables;
+pub(crate) use self::vetting::Vetted;
+use self::vetting::Vetting;
+use crate::asker::Asker;
+use crate::consensus::Impasses;
+use crate::context::Env;
+use crate::disk::Ticket;
+use crate::grants::{Followers, Inbox, Pipe, Stopwatch, Throttle};
+use crate::machine::{Machine, State};
+use crate::push::{Aging, Outcome, Proposal, Unanswered};
+use crate::view::View;
+
+type Requests = Inbox<Asker, (Asker, Proposal)>;
+
+/// Lives as long as one term of leadership.
+pub(crate) struct Leader {
+    term: u64,
+    /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
+    first_index: u64,
+    /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
+    inbox: Requests,
+    next: Option<Next>,
+    /// In the log. `majority` counts their bytes.
+    unanswered: Unanswered,
+    account: Account,
+    vetting: Vetting,
+    tables: Tables,
+    aging: Aging,
+    steering: Steering,
+    impasses: Impasses,
+    /// What is under way to a majority, and to each follower.
+    majority: Pipe,
+    followers: Followers,
+    throttle: Throttle,
+    stopwatch: Stopwatch,
+    /// When it was elected, or last tried to hand over.
+    last_handover: Time,
+    last_heir: Option<ReplicaId>,
+    checked: Option<Claim>,
+    /// Whether it has proposed to halt the group.
+    is_halting: bool,
+}
+
+impl Leader {
+    pub(crate) fn new(term: u64, first_index: u64, now: Time) -> Self {
+        Self {
+            term,
+            first_index,
+            inbox: Inbox::default(),
+            next: None,
+            unanswered: Unanswered::default(),
+            account: Account::new(first_index),
+            vetting: Vetting::default(),
+            tables: Tables::new(),
+            aging: Aging::after_election(now),
+            steering: Steering::default(),
+            impasses: Impasses::default(),
+            majority: Pipe::default(),
+            followers: Followers::default(),
+            throttle: Throttle::default(),
+            stopwatch: Stopwatch::default(),
+            last_handover: now,
+            last_heir: None,
+            checked: None,
+            is_halting: false,
+        }
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub(crate) fn account(&self) -> &Account {
+        &self.account
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub(crate) fn steering(&self) -> &Steering {
+        &self.steering
+    }
+
+    pub(crate) fn steering_mut(&mut self) -> &mut Steering {
+        &mut self.steering
+    }
+
+    /// Of the majority.
+    pub(crate) fn stopwatch(&self) -> &Stopwatch {
+        &self.stopwatch
+    }
+
+    /// Whether it knows all that earlier leaders did, and is not about to halt.
+    pub(crate) fn is_ready(&self, machine: &Machine) -> bool {
+        machine.applied() >= self.first_index && !self.is_halting
+    }
+
+    /// Returns whether the halt has yet to be proposed.
+    pub(crate) fn begin_halting(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_halting, true)
+    }
+
+    /// The catalog's claim, once that has been found in order in this term. See [`crate::trust`].
+    pub(crate) fn checked(&self) -> Option<Claim> {
+        self.checked
+    }
+
+    pub(crate) fn handle_recorded(&mut self, view: &View, recorded: Claim) {
+        if view.has_reached(&recorded) {
+            self.checked = Some(recorded);
+        }
+    }
+
+    /// The catalog says that its map `to` came after all of `earlier`.
+    pub(crate) fn handle_descent(&mut self, state: &State, earlier: &[Claim], to: Claim) {
+        self.tables.handle_descent(state, earlier, to);
+    }
+
+    pub(crate) fn handle_weighed(&mut self, ticket: Ticket, growth: Growth) {
+        self.next.iter_mut().for_each(|next| next.weight.hear(ticket, growth));
+    }
+
+    pub(crate) fn handle_applied(&mut self, entry: &Entry, outcome: Outcome) {
+        self.vetting.handle_applied(&entry.command);
+        self.tables.handle_applied(&entry.command);
+        self.unanswered.handle_applied(entry.position.index, outcome);
+    }
+
+    pub(crate) fn tick(&mut self, env: &Env) {
+        self.inbox.tick(env.now, 2 * env.limits.rate_period);
+        self.vetting.tick(env);
+        self.majority.tick(env.now, env.limits.rate_period);
+        self.followers.tick(env.now, 2 * env.limits.rate_period);
+        if env.ticks.is_multiple_of(env.limits.election_ticks as u64) {
+            self.unanswered.give_back_room();
+        }
+    }
+
+    /// Of all that has been taken in and not yet answered.
+    pub(crate) fn pending_bytes(&self) -> usize {
+        self.inbox.bytes()
+            + self.next.as_ref().map_or(0, |it| it.proposal.cost_bytes())
+            + self.majority.bytes()
+    }
+
+    pub(crate) fn has_requests(&self) -> bool {
+        self.next.is_some() || self.inbox.has_requests()
+    }
+
+    /// Since when the request that is next to be answered has been in the log, or in line for it.
+    pub(crate) fn oldest_unanswered(&self) -> Option<Time> {
+        let logged = self.unanswered.iter().next();
+        let next = self.next.as_ref().map(|next| next.since);
+        logged.map(|pending| pending.admitted).into_iter().chain(next).chain(self.inbox.oldest()).min()
+    }
+
+    /// When the entry that is next to be answered went into the log, and its size.
+    fn oldest_entry(&self) -> Option<(Time, usize)> {
+        let oldest = self.unanswered.iter().next()?;
+        Some((oldest.admitted, oldest.cost_bytes))
+    }
+
+    /// Of the entry that is next to be answered.
+    fn oldest_index(&self) -> Option<u64> {
+        self.unanswered.iter().next().map(|oldest| oldest.index)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.oldest_unanswered().is_none()
+    }
+
+    pub(crate) fn oldest_in_line(&self) -> Option<Time> {
+        self.inbox.oldest()
+    }
+
+    pub(crate) fn has_entries_under_way(&self) -> bool {
+        self.majority.bytes() > 0
+    }
+}

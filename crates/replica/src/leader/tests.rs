@@ -1,0 +1,112 @@
+use bytes::Bytes;
+use embedps_protocol::{Answer, Command, Decline, HistoryAge, PushTag, Refusal, ReplicaId, SessionId};
+use embedps_table::{Growth, batch};
+
+use super::*;
+use crate::asker::{Asker, Route};
+use crate::grants::Congestion;
+use crate::machine::Applied;
+use crate::memory::Memory;
+use crate::push::Proposal;
+use crate::reserve::Reserve;
+use crate::testing::{Scene, gradient, member, tag};
+use crate::view::Standing;
+use crate::{ConnectionId, Output, RowJob};
+
+const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct };
+
+/// A push that deletes a row needs no memory.
+fn deletion() -> Bytes {
+    [&batch::Action::Delete.header(crate::testing::TABLE, 0, 1)[..], &7u64.to_le_bytes()].concat().into()
+}
+
+fn elected() -> (Scene, Leader, SessionId) {
+    let mut scene = Scene::new();
+    let (session, leader) = (scene.open_session(), Leader::new(1, 1, scene.env.now));
+    (scene, leader, session)
+}
+
+fn submit(scene: &mut Scene, leader: &mut Leader, tag: PushTag, batch: Bytes) {
+    let push =
+        Proposal::Push { tag, writer: None, claims: [].into(), tables_version: 1, batch, screened: None };
+    let (view, out, _) = scene.parts();
+    leader.take_in(&view, out, &Reserve::new(0), ASKER, push).unwrap();
+}
+
+/// Appends the next entry, and returns its command.
+fn admit(scene: &mut Scene, leader: &mut Leader) -> Option<Result<Command, Decline>> {
+    let (view, out, links) = scene.parts();
+    let entry = leader.admit_next(&view, out, &Memory::default(), links)?.entry;
+    Some(entry.map(|Vetted { command, payload, .. }| {
+        scene.append(command.clone(), payload);
+        command
+    }))
+}
+
+#[test]
+fn pushes_are_vetted_against_the_end_of_the_log() {
+    let (mut scene, mut leader, session) = elected();
+    let entries = [0, 0, 2, 1].map(|sequence| {
+        submit(&mut scene, &mut leader, tag(session, sequence), deletion());
+        admit(&mut scene, &mut leader).unwrap()
+    });
+    let (first, second) = (tag(session, 0), tag(session, 1));
+    assert_eq!(
+        entries,
+        [Ok(Command::Push(first)), Ok(Command::Repeat(first)), Err(Decline::Gap), Ok(Command::Push(second))]
+    );
+}
+
+#[test]
+fn an_applied_push_is_answered_only_once_a_majority_know_that_it_is_committed() {
+    let (mut scene, mut leader, session) = elected();
+    submit(&mut scene, &mut leader, tag(session, 0), deletion());
+    admit(&mut scene, &mut leader);
+    let Applied { entry, outcome, .. } = scene.apply_next().unwrap();
+    leader.handle_applied(&entry, outcome);
+    let age = HistoryAge { history: Default::default(), at_least: Default::default() };
+    let mut answer = |knows| {
+        scene.hear(2).knows = knows;
+        leader.answer_next(&scene.view(), &mut Congestion::default(), age)
+    };
+    assert!(answer(entry.position.index - 1).is_none());
+    assert!(
+        matches!(answer(entry.position.index), Some((_, Ok(Answer::Saved { claim, .. }))) if claim.claim.position == entry.position)
+    );
+}
+
+#[test]
+fn a_push_beyond_the_room_is_weighed_then_asked_for_and_refused_if_one_voter_declines() {
+    let (mut scene, mut leader, session) = elected();
+    submit(&mut scene, &mut leader, tag(session, 0), gradient());
+    assert_eq!(admit(&mut scene, &mut leader), None);
+    let [Output::Rows(_, RowJob::Weigh { ticket, .. })] = scene.out.outputs[..] else {
+        panic!("it is not weighed")
+    };
+    leader.handle_weighed(ticket, Growth { bytes: 100, ..Growth::default() });
+    assert_eq!(admit(&mut scene, &mut leader), None);
+    let want = leader.account().want_of(&scene.view(), ReplicaId(2)).unwrap();
+    assert_eq!(want.bytes, 100);
+    scene.hear(2).room.answer = Some((want.id, false));
+    assert_eq!(
+        admit(&mut scene, &mut leader),
+        Some(Ok(Command::Refuse(tag(session, 0), Refusal::OutOfMemory)))
+    );
+}
+
+#[test]
+fn new_tables_go_into_the_log_once() {
+    let (mut scene, mut leader, _) = elected();
+    scene.map_mut().tables.version += 1;
+    assert!(matches!(leader.follow_tables(&scene.view()), [Some(Command::TablesOf(..)), None]));
+    assert_eq!(leader.follow_tables(&scene.view()), [None, None]);
+}
+
+#[test]
+fn a_lost_voter_is_removed_only_while_a_majority_of_the_rest_are_there() {
+    let mut scene = Scene::new();
+    scene.hear(3).standing = Standing::Lost;
+    assert_eq!(steering::next_members(&scene.view()), None);
+    scene.hear(2);
+    assert_eq!(steering::next_members(&scene.view()).unwrap().0.voters, [member(1), member(2)]);
+}

@@ -1,0 +1,195 @@
+//! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer.
+//!
+//! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
+//! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::{ClusterMap, Command, Decline, PushTag, Refusal, SessionId, Time, WriterTag, codec};
+use embedps_table::{TableSet, batch};
+
+use super::Requests;
+use super::room::Fit;
+use crate::Screened;
+use crate::context::{Env, Outbox};
+use crate::grants::Openings;
+use crate::push::screening;
+use crate::view::View;
+
+const CROWDED: &str = "too many of a table's rows would have like hashes for the shard to be copied; use other \
+    IDs or, if the table has admission, more candidates";
+
+/// A push that has found room, or been told that there is none.
+pub(super) struct Push {
+    pub(super) tag: PushTag,
+    pub(super) writer: Option<Box<WriterTag>>,
+    pub(super) tables_version: u64,
+    pub(super) batch: Bytes,
+    pub(super) screened: Option<Screened>,
+    pub(super) fit: Fit,
+}
+
+/// The entry for a request.
+#[derive(Debug)]
+pub(crate) struct Vetted {
+    /// Another that must go into the log just before it.
+    pub(crate) before: Option<Command>,
+    pub(crate) command: Command,
+    pub(crate) payload: Bytes,
+}
+
+impl From<Command> for Vetted {
+    fn from(command: Command) -> Self {
+        Self { before: None, command, payload: Bytes::new() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Vetting {
+    /// Sessions' next sequence numbers, as they will be at the end of the log.
+    next_sequences: BTreeMap<SessionId, u64>,
+    openings: Openings,
+    /// When it last turned a push away because its client knew newer tables.
+    declined_for_tables: Option<Time>,
+}
+
+impl Vetting {
+    pub(super) fn tick(&mut self, env: &Env) {
+        self.openings.tick(env.now, env.limits.push_patience);
+    }
+
+    pub(super) fn handle_applied(&mut self, command: &Command) {
+        if let Command::Push(tag) | Command::Write(tag, _) | Command::Refuse(tag, _) = command
+            && self.next_sequences.get(&tag.session) == Some(&tag.sequence.wrapping_add(1))
+        {
+            self.next_sequences.remove(&tag.session);
+        }
+    }
+
+    /// Whether a client has lately seemed to know newer tables.
+    pub(super) fn lacks_tables(&self, env: &Env) -> bool {
+        self.declined_for_tables.is_some_and(|at| env.now - at < env.limits.push_patience)
+    }
+
+    /// No opening may end a session that is new, or still waits for its first turn. Its client would open another and go to
+    /// the back of the line, so with more clients than sessions, hardly any would get anything done.
+    pub(super) fn vet_command(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        inbox: &Requests,
+        command: Command,
+    ) -> Result<Vetted, Decline> {
+        let Command::OpenSession { key, max_sessions, .. } = command else { return Ok(command.into()) };
+        // Until the last one is applied, there is no telling whom this one would end.
+        let is_next = self.openings.is_next(key) && self.openings.last_index() <= view.machine.applied();
+        let new_after = view.machine.applied_earlier().unwrap_or(0);
+        let may_end = |(session, has_pushed): (SessionId, bool)| {
+            is_next && session.index <= new_after && (has_pushed || !inbox.is_waiting(session))
+        };
+        // A push that is in the log spares its session, and any other may end in its place.
+        let sessions = &view.machine.state().sessions;
+        let is_spared = |id| self.next_sequences.get(&id).copied() > sessions.next_sequence(id);
+        let doomed: Vec<_> = sessions.would_end(max_sessions as usize).collect();
+        let is_unsure = doomed.iter().any(|(id, _)| is_spared(*id));
+        if !doomed.into_iter().all(may_end) || (is_unsure && !sessions.all().all(may_end)) {
+            out.cover("opening declined until its turn");
+            self.openings.keep_place(view.env.now, key);
+            return Err(Decline::Busy);
+        }
+        self.openings.admit(key, view.engine.log().last().index + 1);
+        Ok(command.into())
+    }
+
+    /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
+    /// that a deposed leader cannot give one.
+    pub(super) fn vet_push(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        inbox: &mut Requests,
+        tables: &TableSet,
+        push: Push,
+    ) -> Result<Vetted, Decline> {
+        let Push { tag, writer, tables_version, batch, screened, fit } = push;
+        let proposed = self.next_sequences.get(&tag.session).copied();
+        match proposed.or_else(|| view.machine.state().sessions.next_sequence(tag.session)) {
+            Some(next) if tag.sequence == next => {}
+            Some(next) if tag.sequence > next && tag.answered_below <= next => {
+                out.cover("push declined for a gap");
+                return Err(Decline::Gap);
+            }
+            _ => {
+                out.counters.repeated_pushes += 1;
+                return Ok(Command::Repeat(tag).into());
+            }
+        }
+        if tables_version > tables.version {
+            self.declined_for_tables = Some(view.env.now);
+            return Err(Decline::Behind);
+        }
+        let map = view.env.map.clone().ok_or(Decline::Uninitialized)?;
+        self.next_sequences.insert(tag.session, tag.sequence + 1);
+        inbox.count_pusher(tag.session);
+        let verdict = screening::check(&batch, view.shard(), &map, tables, screened.as_ref());
+        let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {
+            Some(writer) => check_write(view, tables, writer, &batch, fit),
+            None => check_memory(fit),
+        });
+        match verdict {
+            Ok(()) => {
+                let command = writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer));
+                Ok(Vetted { before: None, command, payload: batch })
+            }
+            Err(refusal) => {
+                out.cover("push refused");
+                out.counters.refused_pushes += 1;
+                Ok(refuse(tables, tag, refusal, &batch))
+            }
+        }
+    }
+}
+
+pub(super) fn check_size(view: &View, map: &ClusterMap, batch: &[u8]) -> Result<(), Refusal> {
+    let max_bytes = map.max_part_bytes(view.members());
+    if batch.len() as u64 > max_bytes { Err(Refusal::TooLarge { max_bytes }) } else { Ok(()) }
+}
+
+/// A batch that the shard has already needs no memory, and must be reported as saved.
+fn check_write(
+    view: &View,
+    tables: &TableSet,
+    writer: &WriterTag,
+    batch: &[u8],
+    fit: Fit,
+) -> Result<(), Refusal> {
+    writer.batch.iter().try_for_each(|numbered| screening::check_number(numbered, tables))?;
+    check_memory(fit).or_else(|full| match view.machine.state().writers.judge(writer) {
+        Ok(held) if batch::sections(batch).flatten().all(|section| held.contains(&section.table)) => Ok(()),
+        Err(Refusal::Fenced) => Err(Refusal::Fenced),
+        _ => Err(full),
+    })
+}
+
+fn check_memory(fit: Fit) -> Result<(), Refusal> {
+    match fit {
+        Fit::Fits(_) => Ok(()),
+        Fit::TooMuch => Err(Refusal::OutOfMemory),
+        Fit::OutOfDisk => Err(Refusal::OutOfDisk),
+        Fit::Crowded => Err(Refusal::Invalid(CROWDED.into())),
+    }
+}
+
+/// A refusal carries the batch's IDs, so that their rows do not expire. If it cannot name them all, an entry before it keeps every row.
+fn refuse(tables: &TableSet, tag: PushTag, refusal: Refusal, payload: &[u8]) -> Vetted {
+    let batch = codec::named_rows(payload);
+    let is_cut_short = codec::left_out(payload).is_some() && batch::sections(batch).any(|it| it.is_err());
+    let kept = Some(batch::keeping(batch, tables)).filter(|it| it.len() <= MAX_PAYLOAD_BYTES);
+    Vetted {
+        before: (kept.is_none() || is_cut_short).then_some(Command::KeepAll),
+        command: Command::Refuse(tag, refusal),
+        payload: kept.unwrap_or_default().into(),
+    }
+}

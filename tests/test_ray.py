@@ -21,7 +21,8 @@ DRIVER = """
 import os, sys, numpy as np, ray, embedps, embedps.ray
 address, data, port, way = sys.argv[1:]
 ray.init(address=address, _node_ip_address="127.0.0.2")
-cluster = embedps.ray.start(data, nodes=3, port=int(port), init_arguments=["--durability", "memory"])
+in_memory = ["--durability", "memory"]
+cluster = embedps.ray.start(data, create=True, nodes=3, port=int(port), init_arguments=in_memory)
 with embedps.connect(cluster.address, 90) as client:
     client.table("t", dim=1).push(np.arange(1000), np.full((1000, 1), -1, np.float32)).result(90)
 if way == "it stops the cluster":
@@ -37,7 +38,7 @@ import os, signal, sys, threading, numpy as np, ray, embedps, embedps.ray
 from test_ray import pid_of
 address, data, port = sys.argv[1:]
 ray.init(address=address, _node_ip_address="127.0.0.2")
-cluster = embedps.ray.start(data, nodes=1, port=int(port), init_arguments=["--replicas", "1"])
+cluster = embedps.ray.start(data, create=True, nodes=1, port=int(port), init_arguments=["--replicas", "1"])
 table = embedps.connect(cluster.address, 90).table("t", dim=1)
 node = pid_of(cluster.address, data)
 waking = threading.Timer(3, os.kill, (node, signal.SIGCONT))
@@ -103,8 +104,10 @@ def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Pa
     with reserve_port() as reservation:
         options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
         with pytest.raises(embedps.Error, match="did not start"):
-            start("/dev/null/no-folder", **options)
-        with start(str(tmp_path), **options, init_arguments=["--shards", "4", "--grace", "5s"]) as cluster:
+            start("/dev/null/no-folder", create=True, **options)
+        with start(
+            str(tmp_path), create=True, **options, init_arguments=["--shards", "4", "--grace", "5s"]
+        ) as cluster:
             crashed, lost, _ = first = cluster.address.split(",")
             assert holders() == first and ray.get(train.remote(cluster.address)) == [1]
 
@@ -136,7 +139,7 @@ def test_a_start_goes_where_the_data_is(
     with reserve_port() as reservation:
         options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
         with (
-            start(str(tmp_path), **options) as cluster,
+            start(str(tmp_path), create=True, **options) as cluster,
             embedps.connect(cluster.address, PATIENCE_S) as client,
         ):
             table = client.table("t", dim=1, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
@@ -169,7 +172,9 @@ def test_a_busy_spare_is_passed_over(machines: Any, tmp_path: Path) -> None:
     with reserve_port() as reservation:
         port, worker = reservation.getsockname()[1], Worker.remote()  # type: ignore[attr-defined]
         ray.get(worker.run.remote(), timeout=PATIENCE_S)
-        with start(str(tmp_path), nodes=1, port=port, init_arguments=["--replicas", "1"]) as cluster:
+        with start(
+            str(tmp_path), create=True, nodes=1, port=port, init_arguments=["--replicas", "1"]
+        ) as cluster:
             machines.remove_node(machine_of(machines, cluster.address), allow_graceful=False)
             eventually(lambda: pid_of(f"127.0.0.5:{port}", tmp_path), "a node on the spare that has room")
 

@@ -55,7 +55,7 @@ def test_no_empty_cluster_is_formed_beside_the_data(
 ) -> None:
     """The machines come back with their disks and other IP addresses, or `start` is given another port.
     It must bring the tables back or raise: a new cluster is only for machines that hold no data."""
-    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+    with start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE) as cluster:
         fill(cluster.address)
     if change == "new IP addresses":
         for nth, machine in enumerate(list(machines.worker_nodes)):
@@ -67,9 +67,33 @@ def test_no_empty_cluster_is_formed_beside_the_data(
             cluster = start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE)
         except embedps.Error:
             assert change != "control"
+            with pytest.raises(embedps.Error, match="other IP addresses or another port"):
+                start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE).stop()
             return
         with cluster:
             assert rows(cluster.address) == [1]
+
+
+def test_a_cluster_is_new_only_if_that_was_asked_for(machines: Any, tmp_path: Path, port: int) -> None:
+    """While the machines with the data are away from Ray, it looks as if there were none."""
+    with pytest.raises(embedps.Error, match="pass create=True"):
+        start(str(tmp_path), nodes=3, port=port).stop()
+    assert not list(tmp_path.iterdir())
+
+    # The folders that a failed attempt leaves hold no cluster.
+    with pytest.raises(embedps.Error, match="cannot start the cluster"):
+        start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=["--replicas", "5"]).stop()
+    with pytest.raises(embedps.Error, match="pass create=True"):
+        start(str(tmp_path), nodes=3, port=port).stop()
+
+    with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
+        fill(cluster.address)
+        addresses = cluster.address.split(",")
+    with pytest.raises(embedps.Error, match="already holds"):
+        start(str(tmp_path), create=True, nodes=3, port=port).stop()
+    assert not any(pid_of(address, tmp_path) for address in addresses)
+    with start(str(tmp_path), nodes=3, port=port) as cluster:
+        assert rows(cluster.address) == [1]
 
 
 @pytest.mark.parametrize("spares", [0, 2], ids=["control", "spares"])
@@ -79,7 +103,7 @@ def test_machines_that_return_with_their_data_get_nodes(
     """Ray loses two of the three machines at once, and they come back with their disks.
     The shards must serve again, though spares were given empty nodes meanwhile."""
     machines.remove_node(machine_of(machines, "127.0.0.6:"))
-    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+    with start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE) as cluster:
         fill(cluster.address)
         for nth in range(spares):
             add_machine(machines, f"127.0.0.{7 + nth}")
@@ -108,7 +132,7 @@ def test_a_node_whose_actor_dies_is_started_again(
 
     # Otherwise `stop` would wait for a quarter of an hour for an actor that has no CPUs.
     monkeypatch.setattr("embedps.ray._STOP_TIMEOUT_S", 10.0)
-    with start(str(tmp_path), nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
+    with start(str(tmp_path), create=True, nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
         _running = [train.remote() for _ in range(tasks)]
         time.sleep(3)
         for address in cluster.address.split(","):
@@ -122,7 +146,7 @@ def test_a_node_whose_actor_dies_is_started_again(
 def test_a_majority_is_enough_to_start(machines: Any, tmp_path: Path, port: int, fault: str) -> None:
     """One of the three machines that hold data cannot run its node: here its port is taken.
     The other two are a majority of every shard, so `start` must bring the tables back."""
-    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+    with start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE) as cluster:
         fill(cluster.address)
         host = cluster.address.rpartition(",")[2].partition(":")[0]
     taken = nullcontext() if fault == "control" else socket.create_server((host, port))
@@ -138,7 +162,7 @@ def test_a_spare_whose_node_cannot_start_gives_way_to_another(
     The cluster must get its third node all the same."""
     add_machine(machines, "127.0.0.7")
     taken = nullcontext() if spare == "control" else socket.create_server(("127.0.0.6", port))
-    with taken, start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE):
+    with taken, start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE):
         machines.remove_node(machine_of(machines, "127.0.0.5:"))
         sound = f"127.0.0.{6 if spare == 'control' else 7}:{port}"
         eventually(lambda: pid_of(sound, tmp_path), "a node on a sound spare", 45)
@@ -151,7 +175,7 @@ def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_it
     def train() -> None:
         time.sleep(3 * PATIENCE_S)
 
-    with start(str(tmp_path), nodes=3, port=port) as cluster:
+    with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
         late = cluster.address.split(",")[0]
     machines.remove_node(machine_of(machines, late))
     with start(str(tmp_path), nodes=3, cpus=2, port=port):
@@ -163,7 +187,10 @@ def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_it
 def test_a_second_start_does_not_take_the_nodes_of_the_first_for_its_own(
     machines: Any, tmp_path: Path, port: int
 ) -> None:
-    with start(str(tmp_path), nodes=3, port=port), pytest.raises(embedps.Error, match="did not start"):
+    with (
+        start(str(tmp_path), create=True, nodes=3, port=port),
+        pytest.raises(embedps.Error, match="did not start"),
+    ):
         start(str(tmp_path), nodes=3, port=port)
 
 
@@ -174,9 +201,11 @@ def test_machines_that_ray_knows_by_name_find_their_data_among_other_folders(
     monkeypatch.setattr(ray, "nodes", lambda: [{**node, "NodeManagerAddress": "localhost"}])
     for other in "2024-01", "run-7":
         (tmp_path / other / "log").mkdir(parents=True)
-    with start(str(tmp_path), port=port, init_arguments=["--replicas", "1"]) as cluster:
+    with start(str(tmp_path), create=True, port=port, init_arguments=["--replicas", "1"]) as cluster:
         fill(cluster.address)
     with reserve_port() as another, pytest.raises(embedps.Error, match="another port"):
-        start(str(tmp_path), port=another.getsockname()[1], init_arguments=["--replicas", "1"]).stop()
+        start(
+            str(tmp_path), create=True, port=another.getsockname()[1], init_arguments=["--replicas", "1"]
+        ).stop()
     with start(str(tmp_path), port=port, init_arguments=["--replicas", "1"]) as cluster:
         assert rows(cluster.address) == [1]

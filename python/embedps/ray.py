@@ -314,7 +314,7 @@ class Cluster:
         self._stopping.wait(_WATCH_PERIOD_S)
         self._tend()
 
-    def _form(self, arguments: Sequence[str]) -> None:
+    def _form(self, create: bool, arguments: Sequence[str]) -> None:
         holders, strays = self._find_data()
         # These start alone at first, so that a start that fails leaves no folder on any other machine.
         is_new = not (holders and self._resume(holders))
@@ -322,7 +322,17 @@ class Cluster:
             raise Error(
                 f"{self._data} holds the data of nodes with other IP addresses or another port: "
                 f"{', '.join(strays)}. A node's address cannot change, so start them under those that they "
-                "had. For a new, empty cluster, give another `data`, or remove these folders"
+                "had. For a new, empty cluster, pass create=True with another `data`"
+            )
+        if is_new and not create:
+            raise Error(
+                f"no machine in Ray holds a cluster's data in {self._data}. Bring the machines that hold it "
+                "into Ray, or pass create=True for a new, empty cluster"
+            )
+        if create and not is_new:
+            raise Error(
+                f"{self._data} already holds a cluster's data, of the nodes {', '.join(holders)}. Leave out "
+                "create=True to start that cluster, or give another `data` for a new one"
             )
         deadline = time.monotonic() + _PLACEMENT_TIMEOUT_S
         self._fill_up()
@@ -396,16 +406,16 @@ def _run(*arguments: str) -> "subprocess.CompletedProcess[str]":
 def start(
     data: str,
     *,
+    create: bool = False,
     nodes: int | None = None,
     cpus: int = 1,
     port: int = 7400,
     serve_arguments: Sequence[str] = (),
     init_arguments: Sequence[str] = (),
 ) -> Cluster:
-    """Starts a cluster on the Ray cluster that `ray.init` has connected to, or starts it again on its data.
+    """Starts a cluster from its data, or creates one, on the Ray cluster that `ray.init` has connected to.
 
     Every machine that holds data gets a node, even beyond `nodes`, and even if it comes into Ray later.
-    The cluster is new only if none does.
 
     The nodes get this process's `EMBEDPS_*` variables, and Ray carries those unencrypted. With
     `EMBEDPS_TOKEN_FILE` it carries only the path, and each node reads the secret on its own machine.
@@ -413,6 +423,8 @@ def start(
 
     Args:
         data: A folder on each machine's own disk.
+        create: Forms a new, empty cluster. Pass it the first time only: machines that are away from Ray
+            cannot be asked whether they hold data.
         nodes: How many machines to use; by default all that have `cpus`. The others are spares.
         cpus: Reserved in Ray for each node, which runs as many threads.
         port: The same on every machine.
@@ -420,12 +432,13 @@ def start(
         init_arguments: Added to `embedps init`, such as `["--shards", "64"]`.
 
     Raises:
-        Error: The cluster did not form, the machines with its data are no majority, or that data is of
-            other IP addresses or another port. Nothing is left running.
+        Error: There is data with `create`, or none without it. Or the cluster did not form, the machines with
+            its data are no majority, or that data is of other IP addresses or another port. Nothing is left
+            running.
     """
     cluster = Cluster(nodes, data, port, cpus, serve_arguments)
     try:
-        cluster._form(init_arguments)
+        cluster._form(create, init_arguments)
     except BaseException:
         cluster.stop()
         raise

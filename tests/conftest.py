@@ -13,6 +13,7 @@ import pytest
 
 import embedps
 from cluster import MEMORY, Cluster, Node, StartCluster
+from embedps import _exit_code
 from load import Load, StartLoad
 
 RUNNING: list[Cluster] = []
@@ -23,6 +24,8 @@ for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "TLS_CA", "TLS_CERT", "TLS_KE
 # Nor may they read or create the developer's default secret.
 _STATE = tempfile.TemporaryDirectory(prefix="embedps-test-")
 os.environ["XDG_STATE_HOME"] = _STATE.name
+# Tests lose pushes on purpose, and this process's exit code is their verdict.
+_exit_code.fail = lambda message, failure=None: _exit_code.warn(message)
 
 
 def pytest_unconfigure() -> None:

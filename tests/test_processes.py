@@ -189,8 +189,8 @@ def test_calls_that_wait_release_the_gil_and_yield_to_ctrl_c(start_cluster: Star
     with when_ready(worker):
         cluster.nodes[0].pause()
     code, stdout, stderr = finish(worker)
-    assert (code, stdout) == (0, "interrupted\n" * 8), stderr
-    assert "in doubt" in stderr
+    assert (code, stdout) == (1, "interrupted\n" * 8), stderr
+    assert "in doubt" in stderr and "Traceback" not in stderr
 
 
 SAME_NUMBER = """

@@ -5,7 +5,6 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 """
 
 import math
-import sys
 import time
 import weakref
 from collections.abc import Callable, MutableMapping
@@ -14,7 +13,7 @@ from functools import partial
 from threading import Thread, current_thread
 from typing import Any
 
-from embedps import _callers, _ending, _native
+from embedps import _callers, _ending, _exit_code, _native
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
@@ -66,7 +65,7 @@ class _Own:
             try:
                 self._report_last_push()
             except Error as error:
-                warn(error)
+                _exit_code.warn(_lost(error))
             raise
         self._report_last_push()
 
@@ -76,13 +75,15 @@ class _Own:
         self.late.pop(current_thread(), None)
         self.native.flush(0.0)
 
-    def close_or_warn(self, timeout: float) -> None:
+    def close_unattended(self, timeout: float, is_expected: bool = False) -> None:
+        """For when nothing can be raised. What the program has seen already is its own business."""
         try:
+            self.native.dismiss_seen()
             self.close(timeout)
         except Exception as error:
-            warn(error)
+            (_exit_code.warn if is_expected else _exit_code.fail)(_lost(error))
         except KeyboardInterrupt:
-            self.close_or_warn(0.0)
+            self.close_unattended(0.0)
             raise
 
 
@@ -131,11 +132,14 @@ class Connection:
                 if (late := send()) is not None:
                     own.late.update(dict.fromkeys(makers, late))
 
+        own.native.check_pushes(False)
         own.background.push(job, lambda: self.in_order(timeout))
 
     def raise_late(self) -> None:
+        """Raises, once, for a push of this thread that has failed since it was accepted."""
         if own := self._by_process.get(_native.this_process()):
             own.raise_late()
+            own.native.check_pushes(False)
 
     def flush(self, timeout: float) -> None:
         native, left_s = self.in_order(timeout, is_flush=True)
@@ -149,8 +153,14 @@ class Connection:
         try:
             own.close(timeout)
         except KeyboardInterrupt:
-            own.close_or_warn(0.0)
+            own.close_unattended(0.0)
             raise
+
+    def close_after(self, exception: BaseException, timeout: float) -> None:
+        """The caller must see that exception and no other. One of ours says enough about the pushes."""
+        self._closed = True
+        if own := self._by_process.get(_native.this_process()):
+            own.close_unattended(timeout, is_expected=isinstance(exception, Error))
 
     def _own(self) -> _Own:
         return self._own_within(math.inf)[0]
@@ -167,11 +177,14 @@ class Connection:
 
     def _adopt(self, native: _native.Client) -> _Own:
         own = _Own(native)
-        _ending.close_with(self, partial(own.close_or_warn, DEFAULT_TIMEOUT_S))
+        _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
 
 
+def _lost(error: Exception) -> str:
+    return f"pushes may be lost: {error}"
+
+
 def warn(error: Exception) -> None:
-    """For a failure that cannot be raised. It is printed, because a warning could be filtered out."""
-    print(f"embedps: WARNING: pushes may be lost: {error}", file=sys.stderr, flush=True)
+    _exit_code.warn(_lost(error))

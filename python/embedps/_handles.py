@@ -22,11 +22,13 @@ class Handle(Generic[T]):
         connection: Connection,
         native: _native.Ack | _native.Pull | _native.Transfer,
         collect: Callable[[], T],
+        failure: _native.Failure | None = None,
     ) -> None:
         # A connection that nothing holds on to is closed.
         self._connection = connection
         self._native = native
         self._collect = collect
+        self._failure = failure
         self._results: list[T] = []
 
     def done(self) -> bool:
@@ -41,7 +43,7 @@ class Handle(Generic[T]):
             PushError: The push was refused or left in doubt on some shard.
         """
         self._wait(timeout)
-        self._native.check()
+        self._check()
         if not self._results:
             self._results.append(self._collect())
         return self._results[0]
@@ -50,10 +52,15 @@ class Handle(Generic[T]):
         """Waits like `result`, and returns what that would raise once the call has ended."""
         self._wait(timeout)
         try:
-            self._native.check()
+            self._check()
         except Error as error:
             return error
         return None
+
+    def _check(self) -> None:
+        if self._failure:
+            self._failure.mark_known()
+        self._native.check()
 
     def _wait(self, timeout: float | None) -> None:
         if not self._native.wait(math.inf if timeout is None else timeout):

@@ -3,13 +3,12 @@
 import json
 import operator
 import os
-import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from embedps import _ending, _native
+from embedps import _ending, _exit_code, _native
 from embedps._connection import Connection
 from embedps._errors import Error
 from embedps._handles import Handle
@@ -78,25 +77,24 @@ def write_part(
     transfer = connection.native.snapshot(location, f"{index}/{count}", of, min(timeout, MAX_PATIENCE_S))
     with _interruptible(transfer):
         transfer.wait_for_cut()
+    failure = _native.Failure()
     if _ending.has_begun():
         # As in an `atexit` handler, where the interpreter has waited for its threads already.
-        _see_through(transfer, location)
+        _see_through(transfer, location, failure)
     else:
         # The interpreter waits for this thread before it exits.
         threading.Thread(
-            target=_see_through, args=(transfer, location), name="embedps-snapshot", daemon=False
+            target=_see_through, args=(transfer, location, failure), name="embedps-snapshot", daemon=False
         ).start()
-    return Handle(connection, transfer, lambda: None)
+    return Handle(connection, transfer, lambda: None, failure)
 
 
-def _see_through(transfer: _native.Transfer, location: str) -> None:
+def _see_through(transfer: _native.Transfer, location: str, failure: _native.Failure) -> None:
     try:
         transfer.check()
     except Error as error:
         # Nobody may be waiting for the handle, and a backup that is missing must not go unnoticed.
-        print(
-            f"embedps: WARNING: the snapshot to {location} has failed: {error}", file=sys.stderr, flush=True
-        )
+        _exit_code.fail(f"the snapshot to {location} has failed: {error}", failure)
 
 
 def restore(
@@ -109,7 +107,7 @@ def restore(
     with _interruptible(native.restore(location, names, min(timeout, MAX_PATIENCE_S))) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:
-        print(f"embedps: WARNING: {warning}", file=sys.stderr, flush=True)
+        _exit_code.warn(warning)
     for table in placed:
         renew(connection, table)
     return json.loads(metadata)

@@ -140,7 +140,8 @@ class Worker:
             )
             keys, rows = keys[got[1]], got[0][got[1]]
         elif self.rng.random() < 0.3:
-            rows = self.call(table.prefetch(keys, self.timeout).result, timeout=self.timeout + 1)
+            if not failed(rows := self.call(table.prefetch, keys)):
+                rows = self.call(rows.result, timeout=self.timeout + 1)
         else:
             rows = self.call(table.pull, keys)
         if not failed(rows) and len(keys):

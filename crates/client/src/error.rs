@@ -23,6 +23,9 @@ pub enum Error {
     /// These pushes were not saved everywhere.
     #[error("{}", abridge(.0))]
     Push(Vec<PushReport>),
+    /// Likewise, from a call that has nothing else to do with them.
+    #[error("this call was not made, because an earlier push has failed: {}", abridge(.0))]
+    EarlierPush(Vec<PushReport>),
     /// The client was closed while pushes were waiting for these shards.
     #[error("closed before every push was saved: {}; {}", abridge(.outages), abridge(.reports))]
     Abandoned { outages: Vec<Outage>, reports: Vec<PushReport> },
@@ -42,6 +45,9 @@ pub enum Error {
     Connect(String),
     #[error("the client is closed")]
     Closed,
+    /// With the panic's message.
+    #[error("the client has failed on a bug in embedps ({0}); connect anew, and please report it")]
+    Panicked(String),
     /// The client was this writer.
     #[error("writer {0:?} is fenced: {fenced}", fenced = Refusal::Fenced)]
     Fenced(Arc<str>),
@@ -57,7 +63,7 @@ impl Error {
     /// Whether it says that the client no longer holds its writer's name.
     pub fn is_fenced(&self) -> bool {
         match self {
-            Self::Push(reports) | Self::Abandoned { reports, .. } => {
+            Self::Push(reports) | Self::EarlierPush(reports) | Self::Abandoned { reports, .. } => {
                 reports.iter().any(PushReport::is_fenced)
             }
             other => matches!(other, Self::Fenced(_)),
@@ -105,6 +111,13 @@ impl PushReport {
     /// Whether a shard refused it because its writer is fenced.
     pub fn is_fenced(&self) -> bool {
         self.shards.iter().any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::Fenced))
+    }
+
+    /// Whether a shard that serves has refused it. Any other failure comes of an outage.
+    pub(crate) fn is_turned_down(&self) -> bool {
+        self.shards
+            .iter()
+            .any(|(_, outcome)| matches!(outcome, Outcome::Refused(why) if *why != Refusal::Halted))
     }
 
     fn shards_where(&self, test: impl Fn(&Outcome) -> bool) -> Vec<u32> {

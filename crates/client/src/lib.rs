@@ -18,4 +18,4 @@ pub use embedps_net::Sources;
 pub use error::{Error, Outage, Outcome, PushReport, abridge};
 pub use limits::Limits;
 pub use plan::{Edit, Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
-pub use socket::{Ack, Caller, Client, Config, Losses, Prefetch};
+pub use socket::{Ack, Caller, Client, Config, Losses, Prefetch, catch_panic};

@@ -16,11 +16,11 @@ use crate::changes::Changes;
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::losses;
-use crate::process::{Local, block_on, runtime, seconds};
+use crate::process::{Local, block_on, detach, runtime, seconds};
 use crate::pulling::Pulling;
 use crate::snapshots::{Contents, SnapshotOf, Transfer};
 use crate::table::{Definition, Table};
-use crate::waits::Wait;
+use crate::waits::{Wait, is_background};
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Client {
@@ -50,6 +50,10 @@ impl Client {
             push_wait: Wait::default(),
         })
     }
+}
+
+fn skip(partial: bool) -> Skip {
+    if partial { Skip::Unavailable } else { Skip::Nothing }
 }
 
 #[pymethods]
@@ -116,6 +120,7 @@ impl Client {
             }
             Some(rows) => Edit::WholeRows(rows.as_slice()?),
         };
+        self.check_pushes(py, false)?;
         let (client, ids) = (on_their_behalf(py, self.client.get()?)?, ids.as_slice()?);
         let editing = async {
             client
@@ -166,8 +171,9 @@ impl Client {
         let keys =
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
-        let skip = if partial { Skip::Unavailable } else { Skip::Nothing };
-        let prefetch = self.pull_wait.time(|| py.detach(|| client.prefetch(&keys, skip, seconds(timeout))));
+        self.check_pushes(py, partial)?;
+        let prefetch =
+            self.pull_wait.time(|| detach(py, || client.prefetch(&keys, skip(partial), seconds(timeout))))?;
         let floats: Vec<_> = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).collect();
         Ok(Pull::new(
             Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats, packed),
@@ -192,6 +198,7 @@ impl Client {
         let client = on_their_behalf(py, self.client.get()?)?;
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
         losses::warn(py, &client.losses())?;
+        self.check_pushes(py, partial)?;
         let wait = &self.push_wait;
         let pushed = if partial {
             wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
@@ -205,6 +212,18 @@ impl Client {
         pushed
             .map(|(ack, skipped)| (Ack::new(ack, wait.clone(), client.losses()), errors::shards(&skipped)))
             .map_err(exception)
+    }
+
+    /// Raises for the calling thread's pushes that have failed unseen. Work in the background would be lost to that.
+    fn check_pushes(&self, py: Python, partial: bool) -> PyResult<()> {
+        if is_background() {
+            return Ok(());
+        }
+        on_their_behalf(py, self.client.get()?)?.check_pushes(skip(partial)).map_err(exception)
+    }
+
+    fn dismiss_seen(&self, py: Python) -> PyResult<()> {
+        on_their_behalf(py, self.client.get()?).map(|client| client.dismiss_seen())
     }
 
     /// Returns a number for `dismiss`.

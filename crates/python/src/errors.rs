@@ -28,11 +28,11 @@ pub(crate) fn exception(error: Error) -> PyErr {
         Error::Invalid(_) => PyValueError::new_err(message),
         Error::Unavailable(outages) => python::ShardUnavailable::new_err((message, shards(&outages))),
         Error::Fenced(_) => python::Fenced::new_err(message),
-        Error::Push(reports) if reports.iter().any(PushReport::is_fenced) => {
+        Error::Push(reports) | Error::EarlierPush(reports) if reports.iter().any(PushReport::is_fenced) => {
             let [saved, refused, in_doubt] = outcomes(&reports);
             python::Fenced::new_err((message, saved, refused, in_doubt))
         }
-        Error::Push(reports) => {
+        Error::Push(reports) | Error::EarlierPush(reports) => {
             let [saved, refused, in_doubt] = outcomes(&reports);
             python::PushError::new_err((message, saved, refused, in_doubt))
         }
@@ -44,7 +44,9 @@ pub(crate) fn exception(error: Error) -> PyErr {
         Error::TableRestored(_) => python::TableRestored::new_err(message),
         Error::TableConflict { .. } => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
-        Error::Refused(_) | Error::UnknownPosition { .. } | Error::Closed => python::Error::new_err(message),
+        Error::Refused(_) | Error::UnknownPosition { .. } | Error::Closed | Error::Panicked(_) => {
+            python::Error::new_err(message)
+        }
     }
 }
 

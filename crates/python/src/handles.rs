@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 
 use crate::errors::exception;
 use crate::losses;
-use crate::process::{Local, block_on, seconds};
+use crate::process::{Local, block_on, detach, seconds};
 use crate::pulling::Pulling;
 use crate::waits::Wait;
 
@@ -46,17 +46,17 @@ impl Pull {
     /// Flat. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
     fn rows<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<f32>>> {
         let (pulling, rows) = (self.pulling.get()?, self.outcome(py)?);
-        Ok(PyArray1::from_vec(py, py.detach(|| pulling.take(rows, nth))))
+        Ok(PyArray1::from_vec(py, detach(py, || pulling.take(rows, nth))?))
     }
 
     /// For each ID its place among the distinct rows, and how many those are.
     fn places<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<(Bound<'py, PyArray1<i64>>, i64)> {
         let rows = self.outcome(py)?;
-        let (places, count) = py.detach(|| {
+        let (places, count) = detach(py, || {
             let places: Vec<_> = rows.packed_places(nth).map(|place| place as i64).collect();
             let count = places.iter().max().map_or(0, |last| last + 1);
             (places, count)
-        });
+        })?;
         Ok((PyArray1::from_vec(py, places), count))
     }
 
@@ -65,14 +65,14 @@ impl Pull {
         let (rows, zeros) = (self.outcome(py)?, vec![0; zeros]);
         Ok(PyArray1::from_vec(
             py,
-            py.detach(|| rows.packed(nth).chain([&*zeros]).collect::<Vec<_>>().concat()),
+            detach(py, || rows.packed(nth).chain([&*zeros]).collect::<Vec<_>>().concat())?,
         ))
     }
 
     /// As `packed`, into the caller's buffer.
     fn write_packed(&self, py: Python, nth: usize, mut out: PyReadwriteArray1<u8>) -> PyResult<()> {
         let (rows, mut out) = (self.outcome(py)?, out.as_slice_mut()?);
-        Ok(py.detach(|| rows.packed(nth).try_for_each(|part| out.write_all(part)).map(|()| out.fill(0)))?)
+        Ok(detach(py, || rows.packed(nth).try_for_each(|part| out.write_all(part)).map(|()| out.fill(0)))??)
     }
 
     fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
@@ -108,6 +108,7 @@ impl Ack {
     fn check(&self, py: Python) -> PyResult<()> {
         let report = self.waited.time(|| block_on(py, self.ack.get()?.wait()))?;
         losses::warn(py, &self.losses)?;
+        self.ack.get()?.mark_seen();
         if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
     }
 }

@@ -9,6 +9,7 @@ mod changes;
 mod client;
 mod command;
 mod errors;
+mod exit_code;
 mod handles;
 mod ids;
 mod losses;
@@ -26,6 +27,8 @@ mod _native {
     use crate::client::Client;
     #[pymodule_export]
     use crate::command::run_command;
+    #[pymodule_export]
+    use crate::exit_code::{Failure, exit_code};
     #[pymodule_export]
     use crate::handles::{Ack, Pull};
     #[pymodule_export]

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+use embedps_client::catch_panic;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
@@ -22,7 +23,7 @@ const MAX_THREADS: usize = 4;
 const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
 
 /// A number alone is not enough: a child can have that of an ancestor, as in a new PID namespace.
-type Process = (u32, u64);
+pub(crate) type Process = (u32, u64);
 
 /// How many forks lie between the process that loaded this module and this one.
 static FORKS: AtomicU64 = AtomicU64::new(0);
@@ -77,13 +78,19 @@ pub(crate) fn runtime(_gil: Python) -> PyResult<&'static Runtime> {
     Ok(current.insert((this_process(), Box::leak(Box::new(runtime)))).1)
 }
 
+/// Does the work without the GIL. A panic becomes an `embedps.Error`.
+pub(crate) fn detach<T: Send>(py: Python, work: impl FnOnce() -> T + Send) -> PyResult<T> {
+    py.detach(|| catch_panic(work)).map_err(errors::exception)
+}
+
 /// Runs the future on this thread, without the GIL. A signal handler that raises drops it.
 pub(crate) fn block_on<T: Send>(py: Python, future: impl Future<Output = T> + Send) -> PyResult<T> {
     let mut future = pin!(future);
     loop {
         let runtime = runtime(py)?;
-        match py.detach(|| runtime.block_on(async { tokio::time::timeout(SIGNAL_PERIOD, &mut future).await }))
-        {
+        match detach(py, || {
+            runtime.block_on(async { tokio::time::timeout(SIGNAL_PERIOD, &mut future).await })
+        })? {
             Ok(output) => return Ok(output),
             Err(_) => py.check_signals()?,
         }

@@ -13,6 +13,10 @@ pub(crate) fn enter_background() {
     IS_BACKGROUND.set(true);
 }
 
+pub(crate) fn is_background() -> bool {
+    IS_BACKGROUND.get()
+}
+
 /// A total over all threads. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Wait(Arc<AtomicU64>);

@@ -4,19 +4,22 @@
 //! hop between threads. Nothing under the lock touches a row or waits.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Outbox};
 use embedps_protocol::{Address, ClusterMap, Time};
 use embedps_table::Table;
+use futures_util::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::{Callers, Failures};
-use super::{Ack, Config, Losses, link};
+use super::panics::{Unanswered, catch_panic, error_of};
+use super::{Config, Losses, link};
 use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Skip, TableCall};
 
 /// A waiter looks again this often, because time alone can make a shard unavailable.
@@ -46,13 +49,15 @@ pub(super) struct State {
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
     links: BTreeMap<Address, Link>,
-    tasks: Vec<AbortHandle>,
+    pub tasks: Vec<AbortHandle>,
+    /// What every call fails with, once the client has panicked.
+    pub panic: Option<Error>,
     timer: Option<Time>,
 }
 
 pub(super) enum Waiter {
     Pull(oneshot::Sender<Result<Pulled, Error>>),
-    Push(Ack, Callers),
+    Push(Unanswered),
     Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
     Writers(oneshot::Sender<Result<Positions, Error>>),
 }
@@ -64,12 +69,25 @@ struct Link {
     failure: Option<embedps_net::Error>,
 }
 
-/// Cancels a call that nobody waits for any more.
-pub(super) struct CancelOnDrop(Arc<Driver>, CallId);
+/// A call other than a push. Dropping it cancels it.
+pub(super) struct Call<T> {
+    driver: Arc<Driver>,
+    id: Result<CallId, Error>,
+    receiver: oneshot::Receiver<Result<T, Error>>,
+}
 
-impl Drop for CancelOnDrop {
+impl<T> Call<T> {
+    pub(super) async fn answer(mut self) -> Result<T, Error> {
+        self.id.clone()?;
+        (&mut self.receiver).await.unwrap_or(Err(Error::Closed))
+    }
+}
+
+impl<T> Drop for Call<T> {
     fn drop(&mut self) {
-        self.0.act(|state, _| state.waiters.remove(&self.1).map(|_| state.core.cancel(self.1)));
+        if let Ok(id) = self.id {
+            let _ = self.driver.act(|state, _| state.waiters.remove(&id).map(|_| state.core.cancel(id)));
+        }
     }
 }
 
@@ -101,17 +119,7 @@ impl Driver {
         skip: Skip,
         timeout: Duration,
     ) -> impl Future<Output = Result<Pulled, Error>> + use<> {
-        let (sender, receiver) = oneshot::channel();
-        let call = self.act(|state, now| {
-            let call = state.core.pull(now, plan, skip, timeout);
-            state.waiters.insert(call, Waiter::Pull(sender));
-            call
-        });
-        let guard = self.cancel_on_drop(call);
-        async move {
-            let _guard = guard;
-            receiver.await.unwrap_or(Err(Error::Closed))
-        }
+        self.call(Waiter::Pull, |core, now| core.pull(now, plan, skip, timeout)).answer()
     }
 
     pub(super) async fn ask_catalog(
@@ -119,14 +127,21 @@ impl Driver {
         what: TableCall,
         timeout: Duration,
     ) -> Result<Vec<Table>, Error> {
+        self.call(Waiter::Tables, |core, now| core.table(now, what, timeout)).answer().await
+    }
+
+    pub(super) fn call<T>(
+        self: &Arc<Self>,
+        waiter: fn(oneshot::Sender<Result<T, Error>>) -> Waiter,
+        start: impl FnOnce(&mut Core, Time) -> CallId,
+    ) -> Call<T> {
         let (sender, receiver) = oneshot::channel();
-        let call = self.act(|state, now| {
-            let call = state.core.table(now, what, timeout);
-            state.waiters.insert(call, Waiter::Tables(sender));
-            call
+        let id = self.act(|state, now| {
+            let id = start(&mut state.core, now);
+            state.waiters.insert(id, waiter(sender));
+            id
         });
-        let _guard = self.cancel_on_drop(call);
-        receiver.await.unwrap_or(Err(Error::Closed))
+        Call { driver: self.clone(), id, receiver }
     }
 
     pub(super) fn start(config: Config, credentials: Credentials) -> Arc<Self> {
@@ -141,6 +156,7 @@ impl Driver {
             abandoned: Vec::new(),
             links: BTreeMap::new(),
             tasks: Vec::new(),
+            panic: None,
             timer: None,
         };
         let driver = Arc::new(Self {
@@ -157,21 +173,49 @@ impl Driver {
     }
 
     /// The task ends with the client at the latest.
-    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.runtime.spawn(task).abort_handle();
-        self.lock().tasks.push(task);
+    pub(super) fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_in(&mut self.lock(), task);
     }
 
+    fn spawn_in(
+        self: &Arc<Self>,
+        state: &mut State,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> AbortHandle {
+        let driver = self.clone();
+        let task = self.runtime.spawn(async move {
+            if let Err(panic) = AssertUnwindSafe(task).catch_unwind().await {
+                driver.lock().break_down(error_of(panic));
+            }
+        });
+        state.tasks.push(task.abort_handle());
+        task.abort_handle()
+    }
+
+    /// Whatever runs the core goes through [`Self::act`], so a panic under this lock has left the core whole.
     pub(super) fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("the client's core has panicked")
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Gives the core an input or a call, and carries out what follows from it.
-    pub(super) fn act<T>(self: &Arc<Self>, action: impl FnOnce(&mut State, Time) -> T) -> T {
+    ///
+    /// It fails if the client has panicked, before or in `action`. Nothing has then been sent for it.
+    pub(super) fn act<T>(self: &Arc<Self>, action: impl FnOnce(&mut State, Time) -> T) -> Result<T, Error> {
         let state = &mut *self.lock();
+        if let Some(error) = &state.panic {
+            return Err(error.clone());
+        }
         let now = embedps_net::now();
         let was_starting = state.core.map().is_none();
-        let result = action(state, now);
+        let result =
+            catch_panic(|| action(state, now)).inspect_err(|error| state.break_down(error.clone()))?;
+        // Parts of a push may be on their way by now, so its caller gets the handle, which says that it is in doubt.
+        catch_panic(|| self.follow_up(state, now, was_starting))
+            .unwrap_or_else(|error| state.break_down(error));
+        Ok(result)
+    }
+
+    fn follow_up(self: &Arc<Self>, state: &mut State, now: Time, was_starting: bool) {
         let mut filled = Vec::new();
         for output in state.core.poll(now).collect::<Vec<_>>() {
             self.carry_out(state, output, &mut filled);
@@ -184,33 +228,28 @@ impl Driver {
         if (was_starting && state.core.map().is_some()) || state.core.is_closed() {
             self.changed.notify_waiters();
         }
-        result
     }
 
     /// Runs `check` until it gives a result. It is told when the time is up, and must give one then.
     pub(super) async fn wait_until<T>(
         self: &Arc<Self>,
         limit: Duration,
-        mut check: impl FnMut(&mut State, Time, bool) -> Option<T>,
-    ) -> T {
+        mut check: impl FnMut(&mut State, Time, bool) -> Option<Result<T, Error>>,
+    ) -> Result<T, Error> {
         let started = Instant::now();
         loop {
             let left = limit.saturating_sub(started.elapsed());
             let changed = self.changed.notified();
-            if let Some(result) = self.act(|state, now| check(state, now, left.is_zero())) {
+            if let Some(result) = self.act(|state, now| check(state, now, left.is_zero()))? {
                 return result;
             }
             let _ = timeout(left.min(RECHECK), changed).await;
         }
     }
 
-    pub(super) fn cancel_on_drop(self: &Arc<Self>, call: CallId) -> CancelOnDrop {
-        CancelOnDrop(self.clone(), call)
-    }
-
     /// Closes the core, which gives up the pushes that are unanswered.
     pub(super) fn abandon(self: &Arc<Self>) {
-        self.act(|state, now| {
+        let _ = self.act(|state, now| {
             let outages = state.core.unanswered(state.last_push);
             state.abandoned.extend(outages);
             state.core.close(now);
@@ -224,7 +263,7 @@ impl Driver {
 
     /// The outbox is emptied under the lock, so the core knows exactly which requests went down with it.
     pub(super) fn link_failed(self: &Arc<Self>, node: &Address, error: embedps_net::Error) {
-        self.act(|state, now| {
+        let _ = self.act(|state, now| {
             state.core.handle_disconnect(now, node, &error.to_string());
             if let Some(link) = state.links.get_mut(node) {
                 link.outbox.clear();
@@ -270,16 +309,17 @@ impl Driver {
             }
             Output::Lost(shard) => self.losses.add(shard),
             Output::Saved { call, shard } => {
-                if let Some(Waiter::Push(ack, _)) = state.waiters.get(&call) {
-                    ack.note_saved(shard);
+                if let Some(Waiter::Push(push)) = state.waiters.get(&call) {
+                    push.ack.note_saved(shard);
                 }
             }
             Output::Pushed(call, report) => {
-                if let Some(Waiter::Push(ack, makers)) = state.waiters.remove(&call) {
-                    if !report.is_saved() {
-                        state.failures.keep(call, report.clone(), makers);
-                    }
+                if let Some(Waiter::Push(Unanswered { ack, makers, .. })) = state.waiters.remove(&call) {
+                    let failure = (!report.is_saved()).then(|| report.clone());
                     ack.finish(report);
+                    if let Some(report) = failure {
+                        state.failures.keep(call, report, makers, Some(ack.seen()));
+                    }
                 }
                 self.changed.notify_waiters();
             }
@@ -287,27 +327,26 @@ impl Driver {
     }
 
     fn outbox(self: &Arc<Self>, state: &mut State, node: Address) -> Outbox {
-        let State { core, seeds, links, tasks, .. } = state;
+        let State { core, seeds, links, .. } = state;
         let is_seed = || seeds.contains(&node) && core.map().is_none_or(|map| !map.nodes.contains_key(&node));
         // The address has turned out to be a member's name too. As a seed, it may have led to any node.
         if let Some(link) = links.get(&node).filter(|link| link.callee == Callee::Seed && !is_seed()) {
             link.task.abort();
             links.remove(&node);
         }
-        let link = links.entry(node.clone()).or_insert_with(|| {
-            let cluster = core.map().map(|map| map.cluster);
-            let callee = if is_seed() { Callee::Seed } else { Callee::Member(cluster) };
-            let outbox = Outbox::new(self.outbox_bytes);
-            let task = self.runtime.spawn(link::run(self.clone(), node.clone(), callee, outbox.clone()));
-            tasks.push(task.abort_handle());
-            Link { callee, task: task.abort_handle(), outbox, failure: None }
-        });
-        link.outbox.clone()
+        if let Some(link) = links.get(&node) {
+            return link.outbox.clone();
+        }
+        let cluster = core.map().map(|map| map.cluster);
+        let callee = if is_seed() { Callee::Seed } else { Callee::Member(cluster) };
+        let outbox = Outbox::new(self.outbox_bytes);
+        let task = self.spawn_in(state, link::run(self.clone(), node.clone(), callee, outbox.clone()));
+        state.links.insert(node, Link { callee, task, outbox: outbox.clone(), failure: None });
+        outbox
     }
 
     async fn keep_time(self: Arc<Self>) {
-        loop {
-            self.act(|_, _| {});
+        while self.act(|_, _| {}).is_ok() {
             let next = {
                 let mut state = self.lock();
                 state.timer = state.core.next_tick();

@@ -2,9 +2,12 @@
 //!
 //! A flush reports every failure that no flush has reported yet. The flushes that were waiting meanwhile report it too, and
 //! so does the next flush of whoever made the push. So no caller's flush hides a failure from another.
+//!
+//! A program may never flush, so the maker's next pull or push tells it too, once, unless it has seen the push's handle.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use embedps_protocol::ShardId;
@@ -19,6 +22,16 @@ const MAX_FAILURES: usize = 1024;
 /// are dropped.
 #[derive(Clone, Default)]
 pub struct Caller(Arc<()>);
+
+/// Whether the program has learnt a push's outcome other than by a flush. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Seen(Arc<AtomicBool>);
+
+impl Seen {
+    pub(super) fn mark(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
 
 /// It keeps none of them alive.
 #[derive(Clone, Default)]
@@ -62,10 +75,27 @@ struct Failure {
     report: PushReport,
     is_reported: bool,
     untold: Callers,
+    /// A push that was given up has none, since whoever gave it up tells its maker.
+    seen: Option<Seen>,
 }
 
 impl Failure {
+    fn is_seen(&self) -> Option<bool> {
+        self.seen.as_ref().map(|seen| seen.0.load(Relaxed))
+    }
+
+    /// Once its makers are gone, it is for whoever comes first.
+    fn is_for(&self, callers: &Callers) -> bool {
+        let is_orphan = !self.is_reported && self.untold.0.iter().all(|it| it.strong_count() == 0);
+        is_orphan || self.untold.0.iter().any(|it| callers.has(it))
+    }
+
     fn absorb(&mut self, other: Self) {
+        self.seen = match [self.is_seen(), other.is_seen()] {
+            [Some(true), Some(true)] => other.seen,
+            // A look at one handle must not hide the other failure.
+            both => both.contains(&Some(false)).then(Seen::default),
+        };
         (self.call, self.is_reported) = (None, self.is_reported && other.is_reported);
         self.untold.add(&other.untold);
         let PushReport { shards, halted, batch } = &mut self.report;
@@ -96,8 +126,12 @@ impl Failure {
 }
 
 impl Failures {
-    pub(super) fn keep(&mut self, call: CallId, report: PushReport, makers: Callers) {
-        self.kept.push(Failure { call: Some(call), report, is_reported: false, untold: makers });
+    /// Unless the push was saved.
+    pub(super) fn keep(&mut self, call: CallId, report: PushReport, makers: Callers, seen: Option<Seen>) {
+        if report.is_saved() {
+            return;
+        }
+        self.kept.push(Failure { call: Some(call), report, is_reported: false, untold: makers, seen });
         if self.kept.len() <= MAX_FAILURES {
             return;
         }
@@ -111,6 +145,26 @@ impl Failures {
             .expect("of three, two are of one kind");
         let later = self.kept.remove(later);
         self.kept[earlier].absorb(later);
+    }
+
+    /// Returns those of their failures that they have not learnt of in any way. A flush still reports them.
+    pub(super) fn show(
+        &mut self,
+        callers: &Callers,
+        is_meant: impl Fn(&PushReport) -> bool,
+    ) -> Vec<PushReport> {
+        let mut shown = Vec::new();
+        for failure in &self.kept {
+            if failure.is_seen() == Some(false) && failure.is_for(callers) && is_meant(&failure.report) {
+                failure.seen.iter().for_each(Seen::mark);
+                shown.push(failure.report.clone());
+            }
+        }
+        shown
+    }
+
+    pub(super) fn dismiss_seen(&mut self, callers: &Callers) {
+        self.tell(callers, |failure| failure.is_seen() == Some(true));
     }
 
     pub(super) fn begin_flush(&mut self, callers: &Callers) {
@@ -170,7 +224,12 @@ mod tests {
 
     fn fail(failures: &mut Failures, shard: u32, maker: &Caller) {
         let shards = vec![(ShardId(shard), Outcome::Refused(Refusal::Halted))];
-        failures.keep(CallId(0), PushReport { shards, ..PushReport::default() }, only(maker));
+        failures.keep(
+            CallId(0),
+            PushReport { shards, ..PushReport::default() },
+            only(maker),
+            Some(Seen::default()),
+        );
     }
 
     fn only(caller: &Caller) -> Callers {
@@ -196,6 +255,21 @@ mod tests {
     }
 
     #[test]
+    fn a_failure_is_shown_once_to_its_maker_or_to_anybody_when_that_is_gone() {
+        let (failures, [maker, other]) = (&mut Failures::default(), <[Caller; 2]>::default());
+        let show = |failures: &mut Failures, caller| {
+            failures.show(&only(caller), |_| true).iter().map(|it| it.shards.len()).sum::<usize>()
+        };
+        (0..2 * MAX_FAILURES as u32).for_each(|shard| fail(failures, shard, &maker));
+        assert_eq!(failures.show(&only(&maker), PushReport::is_turned_down), [], "a halt is an outage");
+        assert_eq!([&other, &maker, &maker].map(|it| show(failures, it)), [0, 2 * MAX_FAILURES, 0]);
+        assert_eq!(flush(failures, &maker).len(), 2 * MAX_FAILURES);
+
+        fail(failures, 7, &Caller::default());
+        assert_eq!([&other, &maker].map(|it| show(failures, it)), [1, 0]);
+    }
+
+    #[test]
     fn a_resume_answers_for_the_tables_that_its_own_have_replaced_and_for_no_other() {
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let tables = [(1, 1), (2, 2), (3, 1), (4, 2), (5, 1), (6, 1)].map(|(id, origin)| Table {
@@ -207,7 +281,12 @@ mod tests {
             let shards = vec![(ShardId(table.id.0 as u32), Outcome::InDoubt)];
             let batch = Some(Batch { number: 0, tables: vec![(table.id, 0)] });
             failures.note_origin(table);
-            failures.keep(CallId(0), PushReport { shards, batch, ..PushReport::default() }, only(&maker));
+            failures.keep(
+                CallId(0),
+                PushReport { shards, batch, ..PushReport::default() },
+                only(&maker),
+                None,
+            );
         }
         failures.dismiss_batches(&only(&maker), &tables[4..5]);
         assert_eq!(flush(failures, &maker), [2, 4, 6]);

@@ -10,6 +10,7 @@ use embedps_protocol::ShardId;
 use tokio::sync::Notify;
 
 use super::driver::Driver;
+use super::failures::Seen;
 use crate::{Error, PullPlan, PushReport, Rows, Skip, TableCall};
 
 /// How long a pull of a table that is gone waits for the catalog to say whether a restore has replaced it.
@@ -65,6 +66,7 @@ struct Progress {
     end: OnceLock<(PushReport, Instant)>,
     ended: Notify,
     largest_gradient: f32,
+    seen: Seen,
 }
 
 impl Ack {
@@ -101,6 +103,15 @@ impl Ack {
     /// The shards that have saved their part so far, and when the client learnt of it.
     pub fn saved(&self) -> Vec<(ShardId, Instant)> {
         self.0.saved.lock().expect("nothing panics under this lock").clone()
+    }
+
+    /// The program has looked at the outcome, so [`Client::check_pushes`](super::Client::check_pushes) need not tell it.
+    pub fn mark_seen(&self) {
+        self.0.seen.mark();
+    }
+
+    pub(super) fn seen(&self) -> Seen {
+        self.0.seen.clone()
     }
 
     pub(super) fn note_saved(&self, shard: ShardId) {

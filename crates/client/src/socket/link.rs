@@ -64,7 +64,8 @@ async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader, outbo
                 next = if_ready(reader.read());
             }
         }
-        driver.act(|state, now| responses.drain(..).for_each(|it| state.core.handle_response(now, node, it)));
+        let _ = driver
+            .act(|state, now| responses.drain(..).for_each(|it| state.core.handle_response(now, node, it)));
         if let Some(Err(error)) = next {
             return error;
         }

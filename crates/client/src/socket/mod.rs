@@ -7,7 +7,10 @@ mod driver;
 mod failures;
 mod handles;
 mod link;
+mod panics;
 mod seeds;
+#[cfg(test)]
+mod tests;
 mod writers;
 
 use std::collections::BTreeSet;
@@ -23,6 +26,8 @@ use self::driver::{Driver, State, Waiter};
 pub use self::failures::Caller;
 use self::failures::Callers;
 pub use self::handles::{Ack, Losses, Prefetch};
+use self::panics::Unanswered;
+pub use self::panics::catch_panic;
 use crate::{
     CallId, Edit, Error, Gradients, Keys, Limits, Outage, Outcome, Pace, PullPlan, PushPlan, PushReport,
     Rows, Skip, Stats, TableCall,
@@ -223,8 +228,28 @@ impl Client {
     /// was made [on behalf of](Client::on_behalf_of) a caller, that one's next reports it in any case.
     pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
         let callers = self.begin_flush();
-        self.settle(timeout).await?;
-        self.driver().lock().report(&Callers::new(&callers))
+        match self.settle(timeout).await {
+            Err(late @ Error::Unavailable(_)) => Err(late),
+            settled => self.driver().lock().report(&Callers::new(&callers)).and(settled),
+        }
+    }
+
+    /// Fails, once, for the callers' pushes that have failed unseen. It does not wait, and a flush still reports them.
+    ///
+    /// A caller that may `skip` shards has chosen to go on through outages, and hears only of refusals by shards that serve.
+    pub fn check_pushes(&self, skip: Skip) -> Result<(), Error> {
+        let mut state = self.driver().lock();
+        if let Some(error) = &state.panic {
+            return Err(error.clone());
+        }
+        let is_meant = |report: &PushReport| skip == Skip::Nothing || report.is_turned_down();
+        let reports = state.failures.show(&Callers::new(&self.callers), is_meant);
+        if reports.is_empty() { Ok(()) } else { Err(Error::EarlierPush(reports)) }
+    }
+
+    /// The callers' next flush leaves out the failures that the program has seen, on a handle or by [`Client::check_pushes`].
+    pub fn dismiss_seen(&self) {
+        self.driver().lock().failures.dismiss_seen(&Callers::new(&self.callers));
     }
 
     /// Flushes, and ends the sessions and connections. The client is closed even if that fails.
@@ -233,8 +258,9 @@ impl Client {
         // Whatever is still unanswered fails now.
         let _ = self.settle(timeout).await;
         self.driver().abandon();
-        self.driver()
-            .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(()))
+        let _ = self
+            .driver()
+            .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(Ok(())))
             .await;
         self.driver().stop();
         self.driver().lock().report(&Callers::new(&callers))
@@ -257,13 +283,13 @@ impl Client {
         let shards = shards.into_iter().map(|shard| (shard, refused.clone())).collect();
         let batch =
             number.map(|number| Batch { number, tables: keys.iter().map(|it| (it.table.id, 0)).collect() });
-        self.driver().act(|state, now| {
-            let call = state.core.give_up(now, batch.as_ref());
-            let report = PushReport { shards, halted: Vec::new(), batch };
-            keys.iter().for_each(|it| state.failures.note_origin(it.table));
-            state.failures.keep(call, report, Callers::new(&self.callers));
-            call
-        })
+        // After a panic the core gives out no IDs, but the failure must still be reported.
+        let call = self.driver().act(|state, now| state.core.give_up(now, batch.as_ref()));
+        let (call, mut state) = (call.unwrap_or(CallId(u64::MAX)), self.driver().lock());
+        let report = PushReport { shards, halted: Vec::new(), batch };
+        keys.iter().for_each(|it| state.failures.note_origin(it.table));
+        state.failures.keep(call, report, Callers::new(&self.callers), None);
+        call
     }
 
     /// The caller has been told of that push's failure, so its `flush` need not.
@@ -301,7 +327,8 @@ impl Client {
         ) {
             Ok((call, skipped)) => {
                 let ack = Ack::new(plan.largest);
-                state.waiters.insert(call, Waiter::Push(ack.clone(), Callers::new(&self.callers)));
+                let push = Unanswered::new(&plan, &skipped, ack.clone(), Callers::new(&self.callers));
+                state.waiters.insert(call, Waiter::Push(push));
                 state.last_push = call;
                 plan.tables.iter().for_each(|it| state.failures.note_origin(it));
                 Some(Ok((ack, skipped)))

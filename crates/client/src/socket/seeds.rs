@@ -50,7 +50,7 @@ async fn compare(
         let met = embedps_net::meet(seeds.clone(), Purpose::Client, &driver.credentials, patience).await;
         let waiter = first_verdict.take();
         if let Err(error) = TwoClusters::check(ours, &met) {
-            driver.act(|state, _| state.core.refuse_calls(error.to_string()));
+            let _ = driver.act(|state, _| state.core.refuse_calls(error.to_string()));
             return drop(waiter.map(|waiter| waiter.send(error)));
         }
         drop(waiter);

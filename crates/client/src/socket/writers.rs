@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use embedps_protocol::{Batch, WriterTag};
 use embedps_table::Table;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::driver::Waiter;
@@ -72,13 +71,6 @@ impl Client {
     }
 
     async fn ask_shards(&self, what: WriterCall, timeout: Duration) -> Result<Positions, Error> {
-        let (sender, receiver) = oneshot::channel();
-        let call = self.driver().act(|state, now| {
-            let call = state.core.writers(now, what, timeout);
-            state.waiters.insert(call, Waiter::Writers(sender));
-            call
-        });
-        let _guard = self.driver().cancel_on_drop(call);
-        receiver.await.unwrap_or(Err(Error::Closed))
+        self.driver().call(Waiter::Writers, |core, now| core.writers(now, what, timeout)).answer().await
     }
 }

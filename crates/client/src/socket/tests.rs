@@ -1,0 +1,105 @@
+//! A client of a node that gives out its map, and answers nothing else.
+
+use std::pin::pin;
+
+use embedps_net::Connection;
+use embedps_protocol::{Answer, Identity, MapUpdate, Op, Request, Response};
+use futures_util::FutureExt;
+use tokio::net::TcpListener;
+
+use super::*;
+use crate::core::tests::{map, table};
+
+const FOREVER: Duration = Duration::MAX;
+
+async fn connect() -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, map) =
+        (Address::from(listener.local_addr().unwrap().to_string().as_str()), Arc::new(map(2)));
+    let own = Identity { name: address.clone(), cluster: Some(map.cluster) };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let accepted = embedps_net::accept(stream, own.clone(), &Credentials::default()).await;
+            let (Connection { mut reader, mut writer, .. }, map) = (accepted.unwrap().1, map.clone());
+            tokio::spawn(async move {
+                while let Ok(Request { id, op: Op::Map { .. }, .. }) = reader.read().await {
+                    let _ = writer
+                        .write(Response::bare(id, Ok(Answer::Map(MapUpdate::Whole(map.clone())))))
+                        .await;
+                }
+            });
+        }
+    });
+    let config = Config {
+        addresses: vec![address],
+        credentials: Sources::default(),
+        limits: Limits { max_unacknowledged: 1, ..Limits::default() },
+    };
+    Client::connect(config, FOREVER).await.unwrap()
+}
+
+/// One call of each kind is waiting without a timeout when `cause` is called.
+async fn all_calls_fail_after(cause: impl FnOnce(&Arc<Driver>)) {
+    let (client, table, ids) = (connect().await, &table(1, 1), &Vec::from_iter(0..50));
+    let (keys, gradients) = ([Keys { table, ids }], [Gradients { table, ids, values: &[1.0; 50] }]);
+    let ack = client.push_many(&gradients, FOREVER).await.unwrap();
+    ack.note_saved(ShardId(0));
+    let calls = async || {
+        <[_; 5]>::from(tokio::join!(
+            client.pull_many(&keys, FOREVER).map(Result::err),
+            client.push_many(&gradients, FOREVER).map(Result::err),
+            client.drop_table("t1", FOREVER).map(Result::err),
+            client.writers(FOREVER).map(Result::err),
+            client.settle(FOREVER).map(Result::err),
+        ))
+    };
+    let mut waiting = pin!(async { tokio::join!(calls(), client.flush(FOREVER), ack.wait()) });
+    assert!((&mut waiting).now_or_never().is_none());
+
+    cause(client.driver());
+    let (errors, flushed, report) =
+        tokio::time::timeout(Duration::from_secs(90), waiting).await.expect("a call hangs");
+    let panicked = [(); 5].map(|()| Some(Error::Panicked("a bug".into())));
+    assert_eq!(errors, panicked);
+    assert!(matches!(
+        report.shards[..],
+        [(ShardId(0), Outcome::Saved { .. }), (ShardId(1), Outcome::InDoubt)]
+    ));
+    assert_eq!(flushed, Err(Error::Push(vec![report.clone()])));
+
+    assert_eq!(calls().await, panicked);
+    assert_eq!(client.flush(FOREVER).await.err(), panicked[0]);
+    client.give_up(&keys, None, "it came too late");
+    assert!(matches!(client.close(FOREVER).await, Err(Error::Push(_))));
+}
+
+#[tokio::test]
+async fn a_panic_in_the_core_on_a_callers_thread_ends_every_call() {
+    all_calls_fail_after(|driver| drop(driver.act(|_, _| panic!("a bug")))).await;
+}
+
+#[tokio::test]
+async fn a_panic_in_the_core_on_a_task_ends_every_call() {
+    all_calls_fail_after(|driver| {
+        let shared = driver.clone();
+        driver.spawn(async move { drop(shared.act(|_, _| panic!("a bug"))) });
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_panic_in_a_task_outside_the_core_ends_every_call() {
+    all_calls_fail_after(|driver| driver.spawn(async { panic!("a bug") })).await;
+}
+
+#[tokio::test]
+async fn a_panic_that_poisons_the_lock_ends_every_call() {
+    all_calls_fail_after(|driver| {
+        let shared = driver.clone();
+        driver.spawn(async move {
+            let _state = shared.lock();
+            panic!("a bug");
+        });
+    })
+    .await;
+}

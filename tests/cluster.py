@@ -36,6 +36,16 @@ def eventually(check: Callable[[], T], what: str, timeout: float = PATIENCE_S) -
     return result
 
 
+def despite_failed_pushes(call: Callable[..., T], *arguments: Any) -> T:
+    """Repeats a pull or push while it only reports earlier pushes. Their handles still tell of them."""
+    while True:
+        try:
+            return call(*arguments)
+        except embedps.PushError as error:
+            if "an earlier push has failed" not in str(error):
+                raise
+
+
 def reserve_port() -> socket.socket:
     """A bound socket that does not listen. A node can share its port, but nobody else is given it."""
     reservation = socket.socket()

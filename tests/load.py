@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 import embedps
-from cluster import PATIENCE_S, Cluster, eventually
+from cluster import PATIENCE_S, Cluster, despite_failed_pushes, eventually
 
 WORKERS = 3
 # Enough that every shard has several.
@@ -71,9 +71,12 @@ class Worker(threading.Thread):
     def pull(self) -> None:
         begin_ns = time.monotonic_ns()
         if self.load.through_outages:
-            rows, ok = self.oracle.pull_available(ORACLE_IDS, PATIENCE_S)
+            rows, ok = despite_failed_pushes(self.oracle.pull_available, ORACLE_IDS, PATIENCE_S)
         else:
-            rows, ok = self.oracle.pull(ORACLE_IDS, PATIENCE_S), np.full(len(ORACLE_IDS), True)
+            rows, ok = (
+                despite_failed_pushes(self.oracle.pull, ORACLE_IDS, PATIENCE_S),
+                np.full(len(ORACLE_IDS), True),
+            )
         times = {"begin_ns": begin_ns, "end_ns": time.monotonic_ns()}
         assert np.isnan(rows[~ok]).all()
         got = {"rows": ORACLE_IDS[ok].tolist(), "values": rows[ok].ravel().tolist()}
@@ -94,17 +97,19 @@ class Worker(threading.Thread):
 
         sent_ns = time.monotonic_ns()
         if self.load.through_outages:
-            ack, ok = self.oracle.push_available(ids, gradients, PATIENCE_S)
+            ack, ok = despite_failed_pushes(self.oracle.push_available, ids, gradients, PATIENCE_S)
         else:
-            ack, ok = self.oracle.push(ids, gradients, PATIENCE_S), np.full(len(ids), True)
+            ack, ok = (
+                despite_failed_pushes(self.oracle.push, ids, gradients, PATIENCE_S),
+                np.full(len(ids), True),
+            )
         sent, shards = ids[ok], self.shard_of[ids[ok]]
         common = {"worker": self.number, "weight": weight, "sent_ns": sent_ns, "outcome": "pending"}
         parts = [{**common, "shard": s, "rows": sent[shards == s].tolist()} for s in set(shards.tolist())]
         self.history.extend({"push": part} for part in parts)
         self.pending.append((ack, parts))
-        (self.bulk.push_available if self.load.through_outages else self.bulk.push)(
-            bulk_ids, bulk, PATIENCE_S
-        )
+        push = self.bulk.push_available if self.load.through_outages else self.bulk.push
+        despite_failed_pushes(push, bulk_ids, bulk, PATIENCE_S)
 
     def note_answers(self) -> None:
         unanswered = []

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Node, StartCluster, eventually
+from cluster import PATIENCE_S, Node, StartCluster, despite_failed_pushes, eventually
 from load import StartLoad
 from network import shell
 
@@ -216,7 +216,7 @@ def test_memory_runs_out(
         # Sent as fast as the client takes them, so that every queue on the way is full.
         table, ids = client.table("large", dim=1024), np.arange(len(gradients))
         for nth in range(2 * MEMORY_LIMIT_BYTES // gradients.nbytes):
-            table.push(ids + nth * len(ids), gradients, PATIENCE_S)
+            despite_failed_pushes(table.push, ids + nth * len(ids), gradients, PATIENCE_S)
         with pytest.raises(embedps.PushError, match="memory") as raised:
             client.flush(PATIENCE_S)
         assert raised.value.refused and not raised.value.in_doubt

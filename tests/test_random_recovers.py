@@ -22,7 +22,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, despite_failed_pushes, eventually
 
 SEEDS = range(*map(int, os.environ.get("EMBEDPS_TEST_SEEDS", "0..2").split("..")))
 SHARDS, ROUNDS, STEPS = 3, 2, 8
@@ -55,7 +55,8 @@ class Worker(threading.Thread):
     def run(self) -> None:
         while not self.stopping.wait(0.01):
             ids = np.array(next(self.unused))
-            self.pushes.append(Push(ids, self.table.push(ids, -np.ones((SHARDS, 1), np.float32), PATIENCE_S)))
+            ack = despite_failed_pushes(self.table.push, ids, -np.ones((SHARDS, 1), np.float32), PATIENCE_S)
+            self.pushes.append(Push(ids, ack))
 
     def wait_for_saved(self, count: int) -> None:
         eventually(lambda: len(self.pushes) >= count, "pushes")

@@ -17,7 +17,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, despite_failed_pushes, eventually
 from intruder import AS_OWNER
 from raw import REFUSED, Raw, frame, text, var
 from test_backups import count
@@ -289,12 +289,15 @@ def test_a_restore_that_cannot_be_dropped_does_not_hold_up_push_after_push(
     while count(table, ids).exception(PATIENCE_S) is None:
         ids += len(ids)
     for _ in range(30):
-        count(table, ids)
-    count(second).result(PATIENCE_S)
+        despite_failed_pushes(count, table, ids)
+    despite_failed_pushes(count, second).result(PATIENCE_S)
 
     catalog.start()
     eventually(lambda: "no memory for a restore" in catalog.log.read_text(), "the catalog to drop it")
-    eventually(lambda: count(table, ids).exception(PATIENCE_S) is None, "its memory to be free")
+    eventually(
+        lambda: despite_failed_pushes(count, table, ids).exception(PATIENCE_S) is None,
+        "its memory to be free",
+    )
     close_quietly(client)
 
 

@@ -15,7 +15,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embedps import _callers, _ending, _native
+from embedps import _callers, _ending
 from embedps._arguments import as_ids, as_seconds
 from embedps._connection import Connection, Late
 from embedps._errors import HugeGradient, ShardUnavailable
@@ -84,14 +84,6 @@ def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
             values.index_add_(0, places[len(old.ids) :], new.values)
             merged[new.table.name] = replace(new, ids=ids.cpu().numpy(), values=values)
     return list(merged.values())
-
-
-# Pushes that nobody has seen end. The client's windows bound them. Each comes with the process that made it,
-# and a batch also with the client's count of resumes: after one more it is pushed again if need be.
-# A native handle does not keep its connection open, as a `Handle` would.
-_unchecked: MutableMapping[
-    Connection, dict[_native.Ack | _native.Pull | _native.Transfer, tuple[tuple[int, int], int | None]]
-] = weakref.WeakKeyDictionary()
 
 
 # For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
@@ -174,7 +166,6 @@ def _push(
     factors = [float(gradient.factor) for gradient in gradients]
     download = Download([gradient.values for gradient in gradients])
     timeout = max(gradient.timeout for gradient in gradients)
-    resumes = None if batch is None else connection.batches.resumes
     # These are not renewed, so a push that is still unsent at a restore never reaches the restored table.
     tables = {gradient.table: copy(gradient.table) for gradient in gradients}
 
@@ -195,8 +186,7 @@ def _push(
         if batch is not None:
             for table in batches:
                 _give_up_skipped(connection, table, batch, timeout)
-        ack, _ = push_arrays(connection, batches, as_seconds(timeout), rate_factors=rates, batch=batch)
-        _unchecked.setdefault(connection, {})[ack._native] = _native.this_process(), resumes
+        push_arrays(connection, batches, as_seconds(timeout), rate_factors=rates, batch=batch)
 
     def send_late() -> Late | None:
         try:
@@ -250,10 +240,3 @@ def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
 def raise_failed_push(connection: Connection) -> None:
     """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
     connection.raise_late()
-    acks = _unchecked.get(connection, {})
-    for ack, (process, resumes) in acks.copy().items():
-        if process != _native.this_process() or resumes not in (None, connection.batches.resumes):
-            acks.pop(ack, None)
-        # Of two threads that see it end, one raises.
-        elif ack.wait(0.0) and acks.pop(ack, None) is not None:
-            ack.check()

@@ -80,7 +80,7 @@ def test_only_the_thread_that_pushed_is_stopped_even_after_anothers_flush(client
 
 
 PRELUDE = """
-import atexit, ctypes, multiprocessing, os, sys, threading
+import atexit, contextlib, ctypes, multiprocessing, os, sys, threading
 atexit.register(print, "handler")
 import embedps
 from test_failed_pushes import refuse
@@ -95,6 +95,11 @@ def lose_on_a_thread():
 def lose_and_exit():
     lose()
     sys.exit(3)
+
+def leave_block(exception):
+    with contextlib.suppress(Exception), client:
+        lose()
+        raise exception
 
 def train():
     client.table("wide", dim=64).delete([7])
@@ -125,6 +130,9 @@ def run(cluster: Cluster, folder: Path, *lines: str) -> subprocess.CompletedProc
         ("lose()", 1),
         ("lose(); del client", 1),
         ("lose(); sys.exit(0)", 1),
+        ("leave_block(SystemExit(0))", 1),
+        ("leave_block(StopIteration())", 1),
+        ("leave_block(embedps.ShardUnavailable(''))", 0),
         ("lose_on_a_thread()", 1),
         ("lose_and_exit()", 3),
         ("refuse(client).exception()", 0),

@@ -15,9 +15,9 @@ from numpy.typing import ArrayLike
 
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
-from embedps._connection import Connection, warn
+from embedps._connection import Connection
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
-from embedps._errors import Error, ShardUnavailable, TableConflict, TableNotFound
+from embedps._errors import ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location, cut, restore, snapshot, write_part
 from embedps._table import Pull, Table, _native_table, push, renew
@@ -40,6 +40,7 @@ def connect(
     """Connects to a cluster.
 
     Its secret or a token is read from `$EMBEDPS_TOKEN`, or from the file that `$EMBEDPS_TOKEN_FILE` names.
+    Without either, it reaches the local nodes that this user has started without a secret.
     For TLS, `$EMBEDPS_TLS_CA` names a PEM file with the authority that signs the nodes' certificates.
 
     Args:
@@ -78,6 +79,9 @@ class Client:
 
     Threads may share it and its tables. In a forked child they work on, as those of a new worker that
     is no `writer`.
+
+    If a push fails and nobody has asked its handle, its thread's next pull or push raises the `PushError`
+    and does nothing else. A failure that can be raised nowhere makes the process exit with 1.
     """
 
     def __init__(self, connection: Connection) -> None:
@@ -404,13 +408,11 @@ class Client:
     def __exit__(
         self, kind: type[BaseException] | None, value: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        try:
-            self.close(INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S)
-        except (Error, ValueError) as error:
-            if kind is None:
-                raise
-            # The exception that ended the block is the one that its caller must see.
-            warn(error)
+        if value is None:
+            self.close()
+        else:
+            timeout = INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S
+            self._connection.close_after(value, timeout)
 
 
 def _check_definition(

@@ -184,7 +184,3 @@ class Connection:
 
 def _lost(error: Exception) -> str:
     return f"pushes may be lost: {error}"
-
-
-def warn(error: Exception) -> None:
-    _exit_code.warn(_lost(error))

@@ -147,6 +147,7 @@ class Table:
 
         Raises:
             ValueError: The shape is wrong, a gradient is NaN or infinite, or `batch` is out of order.
+            PushError: An earlier push of this thread has failed.
             Fenced: The client no longer holds its writer's name.
             ShardUnavailable: Some shards were still that far behind after `timeout` seconds.
         """

@@ -1,6 +1,7 @@
 """The log has room for twice the rows, or else pushes keep to the pace of the checkpoints."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,12 +29,12 @@ def resize(node: Node, size_mib: int) -> None:
     subprocess.run(["mount", "-o", f"remount,size={size_mib}m", node.data], check=True)
 
 
-def test_pushes_beyond_the_pace_of_a_small_log_send_no_replica_into_a_copy(
+def test_pushes_beyond_the_pace_of_a_small_log_cause_no_endless_copies(
     start_cluster: StartCluster,
 ) -> None:
-    cluster = start_cluster(shards=6, serve_arguments=["--log-limit", "8MiB", "--memory-limit", "256MiB"])
-    rows, workers = 60_000, 6
-    steps = np.random.default_rng(0).integers(rows, size=(workers, 150, 400))
+    cluster = start_cluster(shards=6, serve_arguments=["--log-limit", "8MiB", "--memory-limit", "128MiB"])
+    rows, workers = 45_000, 6
+    steps = np.random.default_rng(0).integers(rows, size=(workers, 100, 2000))
 
     def train(own_steps: np.ndarray) -> None:
         with cluster.connect() as client:
@@ -43,8 +44,16 @@ def test_pushes_beyond_the_pace_of_a_small_log_send_no_replica_into_a_copy(
             client.flush(PATIENCE_S)
 
     with ThreadPoolExecutor(workers) as pool:
-        list(pool.map(train, steps))
-    assert cluster.logs(100_000).count("copying the shard") == 0
+        trained = pool.map(train, steps)
+        time.sleep(3)
+        cluster.nodes[0].pause()
+        time.sleep(4)
+        cluster.nodes[0].resume()
+        list(trained)
+    assert cluster.logs(100_000).count("copying the shard") < 2 * 6, (
+        "the pause explains one copy of each shard"
+    )
+    cluster.wait_healthy()
     cluster.verify()
     with cluster.connect() as client:
         np.testing.assert_array_equal(

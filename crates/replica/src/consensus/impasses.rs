@@ -98,6 +98,12 @@ impl Patience {
         self.doublings
     }
 
+    /// The time that the last leader was given, if it had to give way. Its successor may be slow for as long, since the lead
+    /// could go back to a worse one, and each election loses the work that is under way.
+    pub(crate) fn of_predecessor(self, limits: &Limits) -> Duration {
+        if self.doublings == 0 { Duration::ZERO } else { self.span(limits) / 2 }
+    }
+
     fn span(self, limits: &Limits) -> Duration {
         limits.leader_patience * (1 << self.doublings)
     }

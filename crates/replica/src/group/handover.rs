@@ -55,8 +55,11 @@ impl Replica {
         let is_left_behind = last.term < self.meta.term && self.machine.members().voters.iter().any(is_ahead);
         voters.unelectable = is_left_behind.then_some(self.meta.id);
         let delay = voters.slow_leader(leader);
-        let has_lasted =
-            self.complaints.suspect(cx.now, self.meta.term, delay.is_some()) >= 4 * cx.limits.slow_span;
+        let suspected = self.complaints.suspect(cx.now, self.meta.term, delay.is_some());
+        if suspected < self.patience.of_predecessor(&cx.limits) {
+            return;
+        }
+        let has_lasted = suspected >= 4 * cx.limits.slow_span;
         let Some(delay) =
             delay.filter(|_| has_lasted || voters.is_judged_by_cpu(leader) || !voters.are_mostly_slow())
         else {

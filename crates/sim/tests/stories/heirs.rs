@@ -1,6 +1,7 @@
 //! Who is taken for a better leader, and for how long the past counts.
 
-use embedps_protocol::ShardId;
+use embedps_protocol::peer::Lane;
+use embedps_protocol::{Durability, ShardId};
 use embedps_sim::{DiskHealth, Plan, World, ms};
 
 use crate::{SHARD, cast, elections, tell};
@@ -79,4 +80,30 @@ fn leaders_stay_when_all_disks_are_equally_slow() {
             assert_eq!(elections(world), before);
         },
     );
+}
+
+/// The first leader's log is longer than the third voter's, so only it can succeed the stuck one. It looks slow, for a disk
+/// that this shard does not need. If it were voted out before the third had its log, the stuck one would win again.
+#[test]
+fn the_lead_does_not_fall_back_to_a_stuck_leader_because_its_successor_looks_slow() {
+    let stage = |plan: &mut Plan| (plan.settings.shards, plan.settings.durability) = (1, Durability::Memory);
+    tell(stage, |world| {
+        let cut_entries = |world: &mut World, a, b| {
+            world.cut_lane(a, b, Lane::Log);
+            world.cut_lane(b, a, Lane::Log);
+        };
+        let [first, b, c] = cast(world);
+        cut_entries(world, b, c);
+        let cut = world.isolate(&[first]);
+        assert!(world.run_until(ms(5000), |world| world.leader(SHARD).is_some_and(|it| it != first)));
+        let stuck = world.leader(SHARD).unwrap();
+        cut_entries(world, stuck, first);
+        world.run_for(ms(100));
+        world.mend(cut);
+        world.set_disk(first, DiskHealth::Hung);
+        world.delay(first, b + c - stuck, ms(30));
+        assert!(world.run_until(ms(15_000), |world| world.leader(SHARD) == Some(first)));
+        let leads_again = |world: &World| world.leader(SHARD) == Some(stuck);
+        assert!(!world.run_until(ms(10_000), leads_again), "the stuck leader is back");
+    });
 }

@@ -359,3 +359,10 @@ def test_a_custom_step_that_raises_in_an_outage_has_not_been_taken(start_cluster
                 optimizer.step()
         optimizer.step()
         assert saved(client, module) == twin.item() == -1.5
+
+
+def test_a_step_that_ignores_its_closure_is_refused(counter: Embedding) -> None:
+    optimizer = Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad))
+    counter(IDS).backward()
+    with pytest.raises(RuntimeError, match="closure"):
+        optimizer.step(lambda: None)

@@ -29,5 +29,6 @@ A thread's next pull or push raises for its failed pushes, before it sends anyth
 A forked `multiprocessing` child leaves by `os._exit`, with a code that it chose before waiting for its threads. A finalizer that raises
 `SystemExit` would come too early for their pushes. So a process that has had such a failure, and no other, wraps `os._exit`.
 
+Python only prints what an exit handler raises, so a `close` or `flush` that fails there counts too.
 A failure that the program has seen does not count. Nor does one in a `with` block that an `embedps.Error` has ended: a job that
 catches that, connects again and resumes has lost nothing.

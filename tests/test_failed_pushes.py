@@ -133,6 +133,8 @@ def run(cluster: Cluster, folder: Path, *lines: str) -> subprocess.CompletedProc
         ("leave_block(SystemExit(0))", 1),
         ("leave_block(StopIteration())", 1),
         ("leave_block(embedps.ShardUnavailable(''))", 0),
+        ("lose(); atexit.register(client.close)", 1),
+        ("lose(); atexit.register(client.flush)", 1),
         ("lose_on_a_thread()", 1),
         ("lose_and_exit()", 3),
         ("refuse(client).exception()", 0),
@@ -150,7 +152,7 @@ def test_the_exit_code_tells_of_a_loss_that_nothing_else_has(
     cluster: Cluster, tmp_path: Path, script: str, code: int
 ) -> None:
     done = run(cluster, tmp_path, script)
-    assert done.returncode == code and "Traceback" not in done.stderr, done.stderr
+    assert (done.returncode, "Traceback" in done.stderr) == (code, "atexit" in script), done.stderr
     assert code == 0 or "refused on shards [0]" in done.stderr
 
 

@@ -65,7 +65,7 @@ class _Own:
             try:
                 self._report_last_push()
             except Error as error:
-                _exit_code.warn(_lost(error))
+                _exit_code.warn(_exit_code.lost(error))
             raise
         self._report_last_push()
 
@@ -81,7 +81,7 @@ class _Own:
             self.native.dismiss_seen()
             self.close(timeout)
         except Exception as error:
-            (_exit_code.warn if is_expected else _exit_code.fail)(_lost(error))
+            (_exit_code.warn if is_expected else _exit_code.fail)(_exit_code.lost(error))
         except KeyboardInterrupt:
             self.close_unattended(0.0)
             raise
@@ -141,10 +141,12 @@ class Connection:
             own.raise_late()
             own.native.check_pushes(False)
 
+    @_exit_code.even_in_exit_handlers()
     def flush(self, timeout: float) -> None:
         native, left_s = self.in_order(timeout, is_flush=True)
         native.flush(left_s)
 
+    @_exit_code.even_in_exit_handlers()
     def close(self, timeout: float) -> None:
         self._closed = True
         own = self._by_process.get(_native.this_process())
@@ -180,7 +182,3 @@ class Connection:
         _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
-
-
-def _lost(error: Exception) -> str:
-    return f"pushes may be lost: {error}"

@@ -3,8 +3,11 @@
 import functools
 import os
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 
-from embedps import _native
+from embedps import _ending, _native
+from embedps._errors import PushError
 
 
 def warn(message: str) -> None:
@@ -17,6 +20,21 @@ def fail(message: str, failure: _native.Failure | None = None) -> None:
     (failure or _native.Failure()).occur()
     _cover_os_exit()
     warn(message)
+
+
+@contextmanager
+def even_in_exit_handlers() -> Iterator[None]:
+    """Python only prints what such a handler raises, as with `atexit.register(client.close)`."""
+    try:
+        yield
+    except PushError as error:
+        if _ending.has_begun():
+            fail(lost(error))
+        raise
+
+
+def lost(error: Exception) -> str:
+    return f"pushes may be lost: {error}"
 
 
 @functools.cache

@@ -92,7 +92,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
             listed = look => match listed {
                 Ok(listed) if follows_all => names = listed,
                 Ok(_) => {}
-                Err(error @ (Error::Fenced | Error::OtherCluster(_))) => return Err(error),
+                Err(error @ (Error::Fenced | Error::OtherCluster(_) | Error::Client(embedps_client::Error::Panicked(_)))) => return Err(error),
                 Err(error) => tracing::warn!("cannot look for new tables: {error}"),
             },
         }

@@ -156,7 +156,9 @@ async fn watch_destination(ends: &Ends, metrics: &Metrics) -> Error {
         let asked_at = Instant::now();
         match look_at("--to", &ends.destination, &ends.destination_admin).await {
             Ok(_) => metrics.see_destination(ends.destination.map(), asked_at),
-            Err(error @ Error::OtherCluster(_)) => return error,
+            Err(error @ (Error::OtherCluster(_) | Error::Client(embedps_client::Error::Panicked(_)))) => {
+                return error;
+            }
             Err(error) => tracing::warn!("--to: {error}"),
         }
     }

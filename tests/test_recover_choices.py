@@ -63,7 +63,6 @@ def test_a_shard_without_a_replica_stays_closed_until_the_operator_says_empty(
         assert cluster.run("recover", "--yes", check=False).returncode
         assert_closed(cluster, table, lost)
 
-        # The way back that docs/recovery.md gives.
         cluster.run("tables", "drop", "counts")
         assert "EMPTY" in cluster.run("recover", "--yes", "--empty").stdout
         with pytest.raises(embedps.Error, match="dropped"):

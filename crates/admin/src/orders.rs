@@ -3,6 +3,7 @@
 //! The command keeps no state that matters. A replica that has stopped leaves all its pushes on its disk, so if the command dies at
 //! any point, the next run finds them there.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::text::group_names;
-use crate::{Admin, Error, RETRY_PAUSE, Restart, Review};
+use crate::{Admin, Backup, Error, RETRY_PAUSE, Restart, Review};
 
 /// Each may take two seconds, while its node waits for word from the dead.
 const PARALLEL_ORDERS: usize = 128;
+/// Each has a file of the snapshot open.
+const PARALLEL_REFILLS: usize = 8;
 /// Time for a node to be restarted. After that, another plan is better than waiting.
-const MAX_SILENCE: Duration = Duration::from_secs(20);
+pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(20);
 
 pub(crate) const AGAIN: &str = "run `embedps recover` again";
 
@@ -29,6 +32,8 @@ enum Wave {
     Unseen,
     Catalog,
     Rest,
+    /// They come last, since loading them may take long.
+    Refilled,
 }
 
 impl Wave {
@@ -48,7 +53,9 @@ pub(crate) struct Orders<'a> {
     pub(crate) map: &'a Arc<ClusterMap>,
     /// The one that is to begin, for each group.
     pub(crate) histories: &'a BTreeMap<ShardId, HistoryId>,
-    pub(crate) deadline: Instant,
+    pub(crate) backup: Option<&'a dyn Backup>,
+    /// It is put off by the time that a snapshot takes to load.
+    pub(crate) deadline: &'a Cell<Instant>,
 }
 
 impl Orders<'_> {
@@ -60,13 +67,19 @@ impl Orders<'_> {
         mut progress: impl FnMut(&str),
     ) -> Result<Vec<Restart>, Error> {
         let has_catalog = self.histories.contains_key(&ShardId::CATALOG);
-        let of_wave = |restarts: &[Restart], wave| -> Vec<_> {
-            restarts.iter().filter(|it| Wave::of(it, has_catalog) == wave).cloned().collect()
-        };
-        self.tell_all(&of_wave(closed, Wave::Unseen), OrderStep::Ask).await?;
+        let is_refilled = |it: &Restart| it.source == Source::Snapshot;
+        let waiting = closed.iter().chain(restarts.iter().filter(|it| is_refilled(it)));
+        let unseen: Vec<_> =
+            waiting.filter(|it| Wave::of(it, has_catalog) == Wave::Unseen).cloned().collect();
+        self.tell_all(&unseen, OrderStep::Ask).await?;
         let mut done = Vec::new();
-        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest] {
-            done.extend(self.restart_all(of_wave(&restarts, wave), &mut progress).await?);
+        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest, Wave::Refilled] {
+            let wave_of = |it| if is_refilled(it) { Wave::Refilled } else { Wave::of(it, has_catalog) };
+            let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
+            if wave == Wave::Refilled && !restarts.is_empty() {
+                progress("loading the snapshot");
+            }
+            done.extend(self.restart_all(restarts, &mut progress).await?);
         }
         Ok(done)
     }
@@ -79,7 +92,7 @@ impl Orders<'_> {
     ) -> Result<Vec<Restart>, Error> {
         let (mut stopped, mut done, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         loop {
-            let results = self.tell_each(&running, OrderStep::Stop).await;
+            let results = self.prepare_each(&running).await;
             for (restart, result) in running.drain(..).zip(results) {
                 stopped.extend(result.is_ok().then(|| (restart, Instant::now())));
                 outcome = outcome.and(result);
@@ -95,7 +108,7 @@ impl Orders<'_> {
                 let group = group_names(&[restart.shard]);
                 let fail =
                     |why: String| Err(Error::Invalid(format!("cannot recover {group}: {why} {AGAIN}")));
-                let has_time = Instant::now() < self.deadline;
+                let has_time = Instant::now() < self.deadline.get();
                 match review {
                     Review::Begin => ready.push(restart),
                     Review::StopAgain(better) if has_time => {
@@ -120,6 +133,18 @@ impl Orders<'_> {
         }
     }
 
+    /// Stops the groups, and loads those that come from a snapshot.
+    async fn prepare_each(&self, restarts: &[Restart]) -> Vec<Result<(), Error>> {
+        let (stops, began) = (self.tell_each(restarts, OrderStep::Stop).await, Instant::now());
+        let refills = stream::iter(restarts.iter().zip(stops)).map(async |(restart, stop)| match stop {
+            Ok(()) if restart.source == Source::Snapshot => self.refill(restart).await,
+            stop => stop,
+        });
+        let results = refills.buffered(PARALLEL_REFILLS).collect().await;
+        self.deadline.set(self.deadline.get() + began.elapsed());
+        results
+    }
+
     async fn tell_all(&self, restarts: &[Restart], step: OrderStep) -> Result<(), Error> {
         self.tell_each(restarts, step).await.into_iter().collect()
     }
@@ -142,7 +167,7 @@ impl Orders<'_> {
                 _ => {}
             }
             let why = format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, reply));
-            if Instant::now() >= self.deadline {
+            if Instant::now() >= self.deadline.get() {
                 return Err(Error::TimedOut { what: "a group to start anew", why });
             }
             if heard.elapsed() >= MAX_SILENCE {

@@ -14,14 +14,14 @@ use embedps_table::{Table, TableSet};
 
 use crate::group::{Group, groups, sorted};
 use crate::remains::{Remains, lacks_rows, remains};
-use crate::{RateDispute, Reports, rates, rival_maps};
+use crate::{RateDispute, Reports, rates, refill, rival_maps};
 
 /// What `embedps recover` would do.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RecoveryPlan {
     /// The catalog first, if it is among them.
     pub restarts: Vec<Restart>,
-    /// The shards whose rows no node has. They are not started without [`RecoveryOptions::empty`].
+    /// The shards whose rows no node has. They are not started without `--empty` or `--from`.
     pub closed: Vec<Restart>,
     /// The nodes that the restarted groups lack and that do not answer. They are given up, to start the rebuild.
     pub dead: Vec<Address>,
@@ -29,6 +29,8 @@ pub struct RecoveryPlan {
     pub waiting: Vec<ShardId>,
     /// The names of the tables that only one of two contradicting maps has, whose rate changes, or that must share their name.
     pub kept_tables: Vec<String>,
+    /// Those that the shards which come from a snapshot will have.
+    pub refilled_tables: TableSet,
     /// The tables on whose learning rate contradicting maps disagree.
     pub rates: Vec<RateDispute>,
     /// The nodes whose disks gave an error for what they hold of those groups. That may be better than any source.
@@ -42,6 +44,8 @@ pub struct RecoveryOptions {
     pub force: Force,
     /// `--empty`: whether a shard whose rows are gone may serve initial values in their place.
     pub empty: bool,
+    /// `--from`: whether such a shard is started from a snapshot.
+    pub from_snapshot: bool,
     /// `--lr`, by the name of the table.
     pub rates: BTreeMap<String, f32>,
 }
@@ -93,7 +97,7 @@ pub struct Restart {
     pub source: Source,
     /// All that is left of it, beginning with the source.
     pub remains: Vec<Remains>,
-    /// For the catalog: the tables that it keeps from other maps.
+    /// For the catalog, and a shard that comes from a snapshot: the tables that are kept from other maps.
     pub tables: Vec<Table>,
     /// The highest index of the group that anyone reports.
     pub above: u64,
@@ -139,6 +143,10 @@ impl RecoveryPlan {
             let loading = group.replicas.iter().any(|(_, replica)| replica.phase == Phase::Loading);
             let is_due = !loading && (forced || is_stuck(group, &history, reports));
             match restart(map, group, reports).filter(|_| is_due) {
+                Some(restart) if options.from_snapshot && lacks_rows(group.id, &restart.remains) => {
+                    plan.refilled_tables.clone_from(&map.tables);
+                    plan.restarts.push(Restart { forced, source: Source::Snapshot, ..restart })
+                }
                 Some(restart) if !options.empty && lacks_rows(group.id, &restart.remains) => {
                     plan.closed.push(Restart { forced, ..restart })
                 }
@@ -146,6 +154,7 @@ impl RecoveryPlan {
                 None => plan.waiting.push(group.id),
             }
         }
+        refill::spread(&mut plan.restarts, map, reports);
         plan.restarts.sort_by_key(|restart| restart.shard != ShardId::CATALOG);
         let dead: BTreeSet<_> = plan.restarts.iter().flat_map(|restart| restart.given_up.clone()).collect();
         plan.dead = dead.into_iter().collect();
@@ -165,13 +174,17 @@ impl RecoveryPlan {
     ) {
         let Some(catalog) = self.restarts.iter_mut().find(|it| it.shard == ShardId::CATALOG) else { return };
         catalog.tables = rival_maps::tables_to_keep(map, others, reports);
-        let mut all = TableSet::clone(&map.tables);
-        catalog.tables.iter().for_each(|table| all.keep(table.clone()));
+        let all = catalog.all_tables(map);
         self.kept_tables = map.tables.changes_to(&all).defined.into_iter().map(|table| table.name).collect();
         self.rates = rates::disputes(&all, map, others, reports, &options.rates);
         for settled in self.rates.iter().filter_map(RateDispute::settled) {
             catalog.tables.retain(|table| table.id != settled.id);
             catalog.tables.push(settled);
+        }
+        let kept = catalog.tables.clone();
+        for restart in self.restarts.iter_mut().filter(|it| it.source == Source::Snapshot) {
+            restart.tables.clone_from(&kept);
+            self.refilled_tables.clone_from(&all);
         }
     }
 }

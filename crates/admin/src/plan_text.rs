@@ -23,7 +23,7 @@ impl RecoveryPlan {
         (!ids.is_empty()).then(|| {
             format!(
                 "no node that answers has the rows of {}. Bring such a node back if you can. Otherwise `embedps recover \
-                 --empty` puts initial values in their place{salvage}",
+                 --from SNAPSHOT` loads them, and `--empty` puts initial values in their place{salvage}",
                 group_names(&ids)
             )
         })
@@ -37,7 +37,7 @@ impl Restart {
             let kind = match it.source {
                 Source::Relic(_) => " (checkpoint)",
                 Source::DamagedRelic(_) => " (damaged checkpoint)",
-                Source::Replica(_) | Source::Nothing => "",
+                Source::Replica(_) | Source::Nothing | Source::Snapshot => "",
             };
             format!(
                 "{} has {}{kind}{}",
@@ -106,6 +106,10 @@ impl Restart {
                 "start anew from a DAMAGED checkpoint on {node}, as no sound one with any push is left.\n    \
                  LOSES: every row that comes after the damage, however old, and every push since that checkpoint."
             ),
+            Source::Snapshot => format!(
+                "start anew on {node}, from the SNAPSHOT: no node that answers has the rows.\n    \
+                 LOSES: every push to these shards since the snapshot. Their writers' positions go back with them."
+            ),
             Source::Nothing => format!(
                 "start anew on {node}, EMPTY: no replica and no checkpoint is left.\n    \
                  LOSES: every row. All are back at their initial values."
@@ -136,8 +140,9 @@ impl fmt::Display for RecoveryPlan {
                 )?;
             }
             self.rates.iter().try_for_each(|rate| writeln!(f, "{rate}"))?;
-            let mut counted =
-                self.restarts.iter().filter(|it| it.shard != ShardId::CATALOG && !it.remains.is_empty());
+            let mut counted = self.restarts.iter().filter(|it| {
+                it.shard != ShardId::CATALOG && it.source != Source::Snapshot && !it.remains.is_empty()
+            });
             if counted.clone().next().is_some() {
                 writeln!(f, "The pushes that each is known to hold, beginning with what is kept:")?;
             }

@@ -12,8 +12,8 @@ use crate::text::{group_names, listed};
 /// One survey cannot tell whether a repair advances, so it promises nothing.
 const WAIT: &str = "Wait while that advances, and take no other node down meanwhile";
 const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/recovery.md";
-const CLOSED: &str = ". No node that answers has the rows, so they stay CLOSED unless `recover` is given --empty, \
-                      which puts initial values in their place";
+const CLOSED: &str = ". No node that answers has the rows, so they stay CLOSED unless `recover` is given --from \
+                      SNAPSHOT, or --empty, which puts initial values in their place";
 
 /// The gravest first.
 pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<ShardId, Group>) -> Vec<String> {

@@ -1,11 +1,12 @@
 //! Watches the cluster, and carries out a [`RecoveryPlan`] once the operator has accepted it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, ClusterMap, HistoryId, NodeState, Op, ShardId};
+use embedps_protocol::{Address, ClusterMap, HistoryId, NodeState, Op, ShardId, Source};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::SLOW;
@@ -14,8 +15,8 @@ use crate::orders::{AGAIN, Orders, announce_choice};
 use crate::plan::has_failed_since;
 use crate::text::group_names;
 use crate::{
-    Admin, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryOptions, RecoveryPlan, Restart, Silences, Status,
-    Survey, rival_maps, without_repeats,
+    Admin, Backup, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryOptions, RecoveryPlan, Restart, Silences,
+    Status, Survey, rival_maps, without_repeats,
 };
 
 /// Together, several times the longest election.
@@ -85,17 +86,18 @@ impl Admin {
         &self,
         plan: &RecoveryPlan,
         options: &RecoveryOptions,
+        backup: Option<&dyn Backup>,
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
         plan.check_rates(options)?;
         let mut progress = without_repeats(progress);
-        let deadline = Instant::now() + timeout;
+        let deadline = Cell::new(Instant::now() + timeout);
         let (map, restarts, begun) =
-            self.in_turn(plan, self.give_orders(plan, options, deadline, &mut progress)).await?;
+            self.in_turn(plan, self.give_orders(plan, options, backup, &deadline, &mut progress)).await?;
         let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
         let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
-        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline, progress).await
+        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline.get(), progress).await
     }
 
     /// Returns the map that they went by, what they said, and the histories that they have begun.
@@ -103,7 +105,8 @@ impl Admin {
         &self,
         plan: &RecoveryPlan,
         options: &RecoveryOptions,
-        deadline: Instant,
+        backup: Option<&dyn Backup>,
+        deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
     ) -> Result<(Arc<ClusterMap>, Vec<Restart>, BTreeMap<ShardId, HistoryId>), Error> {
         let (map, restarts) = self.look_again(plan, options).await?;
@@ -114,7 +117,7 @@ impl Admin {
             restarts.iter().map(|it| (it.shard, HistoryId(embedps_net::random().max(1)))).collect();
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
-        let orders = Orders { admin: self, map: &map, histories: &begun, deadline };
+        let orders = Orders { admin: self, map: &map, histories: &begun, backup, deadline };
         let restarts = orders.give(restarts, &plan.closed, progress).await?;
         Ok((map, restarts, begun))
     }
@@ -133,6 +136,12 @@ impl Admin {
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
         spare_the_living(plan, &survey.silences)?;
         self.complete(&mut present, &options, &survey).await?;
+        // Any node can take a snapshot's rows, so the one that has been chosen stays.
+        for (now, accepted) in present.restarts.iter_mut().zip(&plan.restarts) {
+            if now.source == Source::Snapshot && survey.reports.contains_key(&accepted.node) {
+                now.node.clone_from(&accepted.node);
+            }
+        }
         if present.rates != plan.rates
             || present.restarts.len() < plan.restarts.len()
             || !present.restarts.iter().zip(&plan.restarts).all(|(now, accepted)| now.is_covered_by(accepted))

@@ -100,7 +100,7 @@ pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
     let has_rows = |best: &Remains| match best.source {
         Source::Replica(_) => true,
         Source::Relic(_) => best.pushes > 0,
-        Source::DamagedRelic(_) | Source::Nothing => false,
+        Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
     };
     shard != ShardId::CATALOG && !remains.first().is_some_and(has_rows)
 }

@@ -26,7 +26,7 @@ pub const MAKE_ROOM: &str = "drop the old tables first, add nodes or raise --mem
 /// Within this, the rows of a dropped table are usually freed.
 const DROP_TIME: Duration = Duration::from_secs(3);
 /// Keeps a request within a few hundred KiB.
-const WRITERS_PER_REQUEST: usize = 512;
+pub const WRITERS_PER_REQUEST: usize = 512;
 
 /// Tables that are being loaded, and that no client sees.
 pub struct Staged<'a> {

@@ -8,6 +8,7 @@ use embedps_protocol::{Address, ClusterMap, Phase, Source};
 
 use crate::group::{Group, groups};
 use crate::plan::restart;
+use crate::remains::lacks_rows;
 use crate::text::listed;
 use crate::{Remains, Reports, Restart};
 
@@ -52,6 +53,12 @@ impl Restart {
         if !now.replaces.iter().all(|history| self.replaces.contains(history)) {
             return Review::Abandon("another `embedps recover` has started it anew".into());
         }
+        if self.source == Source::Snapshot {
+            return match now.remains.first().filter(|_| !lacks_rows(self.shard, &now.remains)) {
+                Some(Remains { node, .. }) => Review::Abandon(format!("{node} has its rows after all")),
+                None => Review::Begin,
+            };
+        }
         let own = now.remains.iter().find(|it| it.node == self.node);
         if !self.is_still_in(own) {
             return Review::Abandon(format!("{} no longer has what the plan starts from", self.node));
@@ -78,7 +85,9 @@ impl Restart {
         let present = own.map_or(Source::Nothing, |it| it.source);
         match self.source {
             Source::Replica(last) => present.whole_through() >= Some(last),
-            Source::Relic(_) | Source::DamagedRelic(_) | Source::Nothing => present == self.source,
+            Source::Relic(_) | Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => {
+                present == self.source
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 
 use embedps_admin::RecoveryOptions;
+use embedps_export::SnapshotBackup;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
@@ -84,16 +85,33 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
             return Err(format!("--lr names the table {table:?} twice; give it one rate").into());
         }
     }
-    let options = RecoveryOptions { force: args.force.unwrap_or_default(), empty: args.empty, rates };
+    let options = RecoveryOptions {
+        force: args.force.unwrap_or_default(),
+        empty: args.empty,
+        from_snapshot: args.from.is_some(),
+        rates,
+    };
+    let unchanged = |error| format!("nothing was changed: {error:#}");
+    let snapshot = match &args.from {
+        Some(location) => {
+            Some(SnapshotBackup::open(location, args.empty, args.timeout).await.map_err(unchanged)?)
+        }
+        None => None,
+    };
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
     plan.check_rates(&options)?;
+    if let Some(snapshot) = &snapshot {
+        for name in snapshot.check(&plan.refilled_tables).map_err(unchanged)? {
+            show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;
+        }
+    }
     if !plan.restarts.is_empty() {
         if !args.yes {
             confirm()?;
         }
-        admin.recover(&plan, &options, args.timeout, tell).await?;
+        admin.recover(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell).await?;
         show(
             "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
              `embedps status` shows how far that is.\n",

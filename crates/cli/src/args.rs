@@ -300,7 +300,10 @@ pub(crate) struct Recover {
     /// Start these anew even if they still serve: shard numbers or `catalog`, with commas, or `all`
     #[arg(long, value_name = "SHARDS", value_parser = forced)]
     pub(crate) force: Option<Force>,
-    /// Also start the shards whose rows no node has. They then serve initial values in the place of those rows
+    /// Load the shards whose rows no node has from this snapshot, a path or s3://bucket/prefix; other shards keep their rows
+    #[arg(long, value_name = "SNAPSHOT")]
+    pub(crate) from: Option<String>,
+    /// Put initial values in the place of rows that neither a node nor --from has, instead of leaving their shards closed
     #[arg(long)]
     pub(crate) empty: bool,
     /// The learning rate of a table for which the plan shows several; may be repeated

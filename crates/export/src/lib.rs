@@ -6,6 +6,7 @@
 //!
 //! `embedps snapshot` and `embedps restore` use the same files, for several tables as they were at one moment.
 
+mod backup;
 mod claim;
 mod columns;
 mod cut;
@@ -27,6 +28,7 @@ mod retry;
 mod snapshot;
 mod subject;
 
+pub use self::backup::SnapshotBackup;
 pub use self::cut::{Ticket, cut};
 pub use self::export::export;
 pub use self::import::{ImportOptions, import};

@@ -96,7 +96,7 @@ pub async fn snapshot_notes(location: &str) -> Result<(Notes, Vec<String>)> {
 }
 
 /// At least one.
-async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
+pub(crate) async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
     let parts = Manifest::<Snapshot>::read_all(folder, &folder.list().await?).await?;
     let Some(first) = parts.first() else { bail!("there is no finished snapshot at {}", folder.location) };
     ensure!(
@@ -118,7 +118,10 @@ fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<
     Ok(held.iter().filter(|it| names.contains(&it.table)).collect())
 }
 
-fn files_of<'a>(parts: &'a [Manifest<Snapshot>], table: &'a str) -> impl Iterator<Item = &'a Listed> {
+pub(crate) fn files_of<'a>(
+    parts: &'a [Manifest<Snapshot>],
+    table: &'a str,
+) -> impl Iterator<Item = &'a Listed> {
     parts.iter().flat_map(|part| &part.files).filter(move |file| file.table.as_deref() == Some(table))
 }
 

@@ -31,7 +31,7 @@ pub use map::{
     NodeState, Placement, Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
-pub use order::{Order, OrderStep, Source, TURN_LEASE};
+pub use order::{Fill, FillContent, Order, OrderStep, Source, TURN_LEASE};
 pub use position::{Position, Reign};
 pub use report::{Counters, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterMap, History, Position, ReplicaId, ShardId};
+use crate::{Address, ClusterMap, History, Position, ReplicaId, ShardId, WriterState};
 
 /// A node gives its turn to one run of `embedps recover` at a time, until that has not renewed it for so long.
 pub const TURN_LEASE: Duration = Duration::from_secs(3);
@@ -23,7 +24,7 @@ pub struct Order {
     pub source: Source,
     /// The newest that any node holds.
     pub map: Arc<ClusterMap>,
-    /// For the catalog: tables to keep besides those of `map`, from maps that contradict it.
+    /// For the catalog, and for [`Source::Snapshot`]: tables to keep besides those of `map`, from maps that contradict it.
     pub tables: Vec<Table>,
     /// The nodes of the newest voters that the asker has seen. The node that gets the order may know only earlier ones.
     pub voters: Vec<Address>,
@@ -55,14 +56,39 @@ pub enum Source {
     DamagedRelic(Position),
     /// Nothing is left.
     Nothing,
+    /// Rows that the asker [sends](Fill) between the steps `Stop` and `Begin`.
+    Snapshot,
 }
 
 impl Source {
-    /// The entry up to which it holds every push, unless rows are missing from it.
+    /// The entry of the group's log up to which it is known to hold every push.
     pub fn whole_through(self) -> Option<Position> {
         match self {
             Self::Replica(last) | Self::Relic(last) => Some(last),
-            Self::DamagedRelic(_) | Self::Nothing => None,
+            Self::DamagedRelic(_) | Self::Nothing | Self::Snapshot => None,
         }
     }
+}
+
+/// One parcel of a shard that is started from a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Fill {
+    pub shard: ShardId,
+    /// That of the order.
+    pub replica: ReplicaId,
+    /// They count from 0, so that the node misses none.
+    pub number: u64,
+    pub content: FillContent,
+}
+
+/// What a [`Fill`] carries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FillContent {
+    /// A batch of assignments.
+    Rows(#[serde(skip)] Bytes),
+    /// Their positions at the snapshot.
+    Writers(Vec<WriterState>),
+    /// Nothing more follows.
+    End,
 }

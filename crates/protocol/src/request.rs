@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, HistoryAge, MapUpdate, NodeReport, NodeState, Order,
-    PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage,
-    WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, Fill, FillContent, HistoryAge, MapUpdate, NodeReport,
+    NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp,
+    WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -118,6 +118,8 @@ pub enum Op {
     Writers { shard: ShardId, op: WriterOp },
     /// To any node, for [`Answer::Turn`]. A run of `embedps recover` takes, renews or ends its [turn](crate::TURN_LEASE).
     Turn { run: u64, is_wanted: bool },
+    /// To the node that starts a shard from a snapshot, for [`Answer::Done`].
+    Fill(Box<Fill>),
 }
 
 impl Request {
@@ -313,6 +315,10 @@ impl Message for Request {
             visit(payload);
         } else if let Op::Changes { query, .. } = &mut self.op {
             visit(&mut query.to_check);
+        } else if let Op::Fill(fill) = &mut self.op
+            && let FillContent::Rows(batch) = &mut fill.content
+        {
+            visit(batch);
         }
     }
 }

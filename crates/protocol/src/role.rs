@@ -49,6 +49,7 @@ impl Op {
             | Self::SetRepairs { .. }
             | Self::Init { .. }
             | Self::Turn { .. }
+            | Self::Fill(_)
             | Self::Recover(_) => Role::Owner,
         }
     }

@@ -112,7 +112,7 @@ impl Replica {
             Stage::Invited { .. } | Stage::Gone(_) => false,
             Stage::Copying(copy) => copy.is_whole(),
             Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Whole | Stage::Joined { .. } => {
-                true
+                !self.is_filling()
             }
         }
     }

@@ -36,6 +36,7 @@ mod checkpoint;
 mod consensus;
 mod copy;
 mod detours;
+mod filling;
 mod former;
 mod founding;
 mod given_up;
@@ -117,6 +118,8 @@ pub(crate) struct Replica {
     leader: Option<Leader>,
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
+    /// While that waits for the rows of a snapshot.
+    filling: Option<filling::Filling>,
     /// The members that have yet to dismiss it. See [`former`].
     successors: Option<Membership>,
     /// Whether they have forgotten the reign of its last update.
@@ -216,6 +219,7 @@ impl Replica {
             source: Source::default(),
             leader: None,
             takeover: None,
+            filling: None,
             successors: None,
             is_kept_aside: false,
             probation: Probation::Over,
@@ -282,6 +286,9 @@ impl Replica {
             }
             return;
         }
+        if self.is_filling() {
+            return self.tick_filling(cx);
+        }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
             return self.end(cx, Fate::Abandoned);
         }
@@ -313,7 +320,7 @@ impl Replica {
 
     /// Does all that the inputs since the last call have made possible. `on_disk` is the shard's finished checkpoint.
     pub(crate) fn advance(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
-        if self.fate().is_some() {
+        if self.fate().is_some() || self.is_filling() {
             return;
         }
         self.take_synced(cx);
@@ -421,7 +428,7 @@ impl Replica {
     pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
         let has_halted = self.meta.halted.is_some() && self.takeover.is_none();
         let result = result.map_err(|decline| match decline {
-            _ if self.is_retiring() || self.is_parting() => Decline::NotHere,
+            _ if self.is_retiring() || self.is_parting() || self.is_filling() => Decline::NotHere,
             _ if has_halted => Decline::Halted,
             decline => decline,
         });

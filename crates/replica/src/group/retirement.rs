@@ -51,7 +51,7 @@ impl Replica {
     /// Whether it could still help to save a push, if only after a restart.
     pub(crate) fn may_save(&self, cx: &Context) -> bool {
         let is_out = self.is_retiring() || self.meta.halted.is_some();
-        self.fate().is_none() && !(is_out && self.view(cx).is_meta_synced())
+        self.fate().is_none() && !self.is_filling() && !(is_out && self.view(cx).is_meta_synced())
     }
 
     fn retire(&mut self, cx: &mut Context) {

@@ -5,6 +5,7 @@
 
 mod apply;
 mod cuts;
+mod fill;
 mod room;
 mod row_work;
 mod state;

@@ -63,7 +63,7 @@ impl Machine {
         true
     }
 
-    fn take_room(&mut self, memory: &mut Memory, bytes: u64) {
+    pub(super) fn take_room(&mut self, memory: &mut Memory, bytes: u64) {
         memory.take(bytes);
         self.rows.charge(bytes);
     }

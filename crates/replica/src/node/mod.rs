@@ -597,7 +597,8 @@ impl Node {
     /// The node as of its last input.
     pub fn report(&self, now: Time) -> NodeReport {
         let cx = &self.cx;
-        let replicas = self.replicas.values().filter(|replica| replica.fate().is_none());
+        let replicas =
+            self.replicas.values().filter(|replica| replica.fate().is_none() && !replica.is_filling());
         let strays = cx
             .map
             .iter()

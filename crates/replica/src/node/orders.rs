@@ -5,8 +5,8 @@
 
 use embedps_protocol::peer::{Holding, Note};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, History, HistoryId, Membership, Order, OrderStep, Phase, Refusal,
-    Relic, ReplicaId, ShardId, Source,
+    Address, Answer, ClusterMap, Decline, Fill, History, HistoryId, Membership, Order, OrderStep, Phase,
+    Refusal, Relic, ReplicaId, ShardId, Source,
 };
 
 use super::Node;
@@ -46,7 +46,7 @@ impl Node {
         };
         let follows = |members: &Membership| history.replaces(members.history.id) && members.index < index;
         self.bury(shard);
-        let replica = self.replicas.get(&shard);
+        let replica = self.replicas.get(&shard).filter(|replica| !replica.is_filling());
         match replica.map(|replica| (replica.intended_id(), replica.report(&self.cx))) {
             Some((intended, report)) if intended == order.replica => {
                 // After a reboot, or the loss of a second voter, it may never be fresh. The asker looks after that.
@@ -86,20 +86,36 @@ impl Node {
                 self.cx.cover("recover refused by the group");
                 return refuse(&format!("{} cannot have it stopped on {nodes}. {UNHEARD}", self.cx.address));
             }
-            Verdict::GoAhead if order.step != OrderStep::Begin => return Ok(Answer::Done),
             Verdict::GoAhead => {}
         }
-        if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
+        let is_filling = self.replicas.get(&shard).is_some_and(|replica| replica.fills_for(order.replica));
+        if order.step != OrderStep::Begin {
+            if (order.step, order.source) == (OrderStep::Stop, Source::Snapshot) && !is_filling {
+                self.with(shard, Replica::make_way);
+                self.replicas.insert(shard, Replica::to_fill(&mut self.cx, order));
+            }
+            return Ok(Answer::Done);
+        }
+        if is_filling && order.source == Source::Snapshot {
+            self.with(shard, Replica::end_filling);
+        } else if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
             self.with(shard, |replica, cx| replica.take_over(cx, Takeover::new(order)));
         } else {
             self.with(shard, Replica::make_way);
-            let is_empty = order.source == Source::Nothing;
+            let is_empty = matches!(order.source, Source::Nothing | Source::Snapshot);
             let relic =
                 self.checkpoints.get(&shard).filter(|head| !is_empty || head.replica == order.replica);
             self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, Takeover::new(order)));
             self.touched.insert(shard);
         }
         Err(Decline::Behind)
+    }
+
+    pub(super) fn fill(&mut self, fill: Fill, session_bytes: usize) -> Result<Answer, Decline> {
+        let replica = self.replicas.get_mut(&fill.shard).filter(|replica| replica.fills_for(fill.replica));
+        let lost =
+            || Ok(Answer::Refused(Refusal::Invalid("the node has lost the rows that it was given".into())));
+        replica.and_then(|replica| replica.fill(&mut self.cx, fill, session_bytes)).unwrap_or_else(lost)
     }
 
     /// Whether this node has what the order names. If not, says what it has.
@@ -109,6 +125,13 @@ impl Node {
             let is_named =
                 matches!(order.source, Source::Replica(last) if replica.view(&self.cx).has_entry(last));
             return is_named.then_some(()).ok_or(CHANGED);
+        }
+        if order.source == Source::Snapshot {
+            match self.replicas.get(&order.shard).filter(|replica| replica.fills_for(order.replica)) {
+                _ if order.step != OrderStep::Begin => return Ok(()),
+                Some(replica) => return replica.is_filled().then_some(()).ok_or(CHANGED),
+                None => {}
+            }
         }
         let Some(relic) = self.relic(order.shard) else {
             return (order.source == Source::Nothing).then_some(()).ok_or(CHANGED);
@@ -127,7 +150,7 @@ impl Node {
 
     /// The first replica of a history takes the place of what this node has. That may read again, and be better.
     fn would_erase_unread(&self, order: &Order) -> bool {
-        matches!(order.source, Source::Nothing | Source::DamagedRelic(_))
+        matches!(order.source, Source::Nothing | Source::DamagedRelic(_) | Source::Snapshot)
             && self.cx.majority() > 1
             && self.cx.given_up.failed_reads().any(|shard| shard == order.shard)
     }
@@ -221,8 +244,9 @@ impl Node {
     }
 }
 
-fn is_sound(Order { replica, history, map, tables, .. }: &Order, ours: &ClusterMap) -> bool {
-    history.first_index < MAX_INDEX / 2
+fn is_sound(Order { shard, replica, history, source, map, tables, .. }: &Order, ours: &ClusterMap) -> bool {
+    (*shard, *source) != (ShardId::CATALOG, Source::Snapshot)
+        && history.first_index < MAX_INDEX / 2
         && replica.0 != 0
         && history.id.0 != 0
         && history.replaced.len() <= History::MAX_REPLACED

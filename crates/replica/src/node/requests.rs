@@ -75,6 +75,7 @@ impl Node {
         if self.turn.is_none_or(|(holder, until)| holder == run || until <= now) {
             self.turn = is_wanted.then_some((run, now + TURN_LEASE));
         }
+        self.replicas.values_mut().for_each(|replica| replica.renew_filling(now));
         Answer::Turn(self.turn.map(|(holder, _)| holder))
     }
 
@@ -144,6 +145,7 @@ impl Node {
                 return Some(Ok(Answer::Map(self.map_update(map, have))));
             }
             Op::Recover(order) => return Some(self.recover(map, *order)),
+            Op::Fill(fill) => return Some(self.fill(*fill, self.session_room_bytes())),
             Op::Turn { run, is_wanted } => return Some(Ok(self.give_turn(run, is_wanted))),
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 

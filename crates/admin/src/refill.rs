@@ -1,0 +1,94 @@
+//! `embedps recover --from`: the shards whose rows no node has are started from a snapshot, and no other is touched.
+//!
+//! One node is sent all of a shard's rows, and begins the new history only then. The other replicas copy them as usual.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::{
+    Answer, ClusterMap, Decline, Fill, FillContent, NodeState, Op, ReplicaId, ShardId, Source,
+};
+use embedps_table::TableSet;
+use futures_util::stream::{self, LocalBoxStream, StreamExt};
+use tokio::time::{Instant, sleep};
+
+use crate::ask::{SLOW, excuse};
+use crate::orders::{AGAIN, MAX_SILENCE, Orders};
+use crate::{Error, RETRY_PAUSE, Reports, Restart};
+
+/// About as long as a node takes over one parcel.
+const BUSY_PAUSE: Duration = Duration::from_millis(2);
+
+/// A snapshot that can be read shard by shard.
+pub trait Backup {
+    /// The writers' positions and the rows that the shard of this map has in these tables. An error ends the load.
+    fn contents<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+        tables: &'a TableSet,
+        shard: ShardId,
+    ) -> LocalBoxStream<'a, Result<FillContent, String>>;
+}
+
+impl Restart {
+    /// Those of the map, and those that the restart keeps.
+    pub(crate) fn all_tables(&self, map: &ClusterMap) -> TableSet {
+        let mut all = map.tables.clone();
+        self.tables.iter().for_each(|table| all.keep(table.clone()));
+        all
+    }
+}
+
+/// Spreads the shards that come from a snapshot by the nodes' memory. All those of a lost replica set may not fit on one.
+pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Reports) {
+    let is_active = |node| map.nodes.get(node).is_some_and(|info| info.state == NodeState::Active);
+    let mut counts: BTreeMap<_, _> = reports
+        .iter()
+        .filter(|(node, _)| is_active(*node))
+        .map(|(node, it)| (node, it.replicas.len() as u64))
+        .collect();
+    for restart in restarts.iter_mut().filter(|restart| restart.source == Source::Snapshot) {
+        let roomiest = counts.iter_mut().max_by_key(|(node, count)| {
+            let report = &reports[**node];
+            let is_fit =
+                !(report.unreadable.contains(&restart.shard) || report.out_of_memory || report.disk_trouble);
+            (is_fit, report.memory_limit_bytes / (**count + 1))
+        });
+        if let Some((node, count)) = roomiest {
+            (restart.node, *count) = ((*node).clone(), *count + 1);
+        }
+    }
+}
+
+impl Orders<'_> {
+    /// Sends the shard to its node, which has taken the step `Stop`.
+    pub(crate) async fn refill(&self, restart: &Restart) -> Result<(), Error> {
+        let (shard, tables) = (restart.shard, restart.all_tables(self.map));
+        let fail = |why| {
+            Error::Invalid(format!(
+                "cannot load shard {shard}, which stays closed: {why}. Mend that, and {AGAIN}"
+            ))
+        };
+        let backup = self.backup.ok_or_else(|| fail("no snapshot is given".into()))?;
+        let contents = backup.contents(self.map, &tables, shard).chain(stream::iter([Ok(FillContent::End)]));
+        let (replica, mut parcels) = (ReplicaId(self.histories[&shard].0), stream::iter(0..).zip(contents));
+        while let Some((number, content)) = parcels.next().await {
+            let fill = Fill { shard, replica, number, content: content.map_err(fail)? };
+            self.send(restart, Op::Fill(fill.into())).await.map_err(fail)?;
+        }
+        Ok(())
+    }
+
+    async fn send(&self, Restart { node, .. }: &Restart, op: Op) -> Result<(), String> {
+        let began = Instant::now();
+        loop {
+            match self.admin.links.ask(node, Some(self.map.cluster), op.clone(), SLOW).await {
+                Ok(Ok(Answer::Done)) => return Ok(()),
+                Ok(Ok(Answer::Refused(refusal))) => return Err(format!("{node}: {refusal}")),
+                reply if began.elapsed() >= MAX_SILENCE => return Err(excuse(node, reply)),
+                Ok(Err(Decline::Busy)) => sleep(BUSY_PAUSE.max(began.elapsed()).min(RETRY_PAUSE)).await,
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}

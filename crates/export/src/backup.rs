@@ -1,0 +1,130 @@
+//! Reads a snapshot shard by shard, for `embedps recover --from`.
+//!
+//! A table gets the rows of the snapshot's table with its name and definition. One that has none there would show initial values,
+//! so that is an error unless the operator allows it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use embedps_admin::{Backup, WRITERS_PER_REQUEST};
+use embedps_protocol::{ClusterMap, FillContent, ShardId};
+use embedps_table::batch::Action;
+use embedps_table::{Table, TableSet};
+use futures_util::stream::{self, LocalBoxStream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use crate::columns::{Columns, Widths};
+use crate::folder::Folder;
+use crate::load::{Source, open};
+use crate::manifest::{Listed, Manifest};
+use crate::positions::ShardPositions;
+use crate::reader::{ColumnNames, Layout};
+use crate::restore::{files_of, read_parts};
+use crate::subject::Snapshot;
+
+/// Of the memory that one parcel's rows take on their node. Even the smallest node has that to spare.
+const PARCEL_BYTES: u64 = 1 << 20;
+
+/// A finished snapshot.
+pub struct SnapshotBackup {
+    folder: Folder,
+    parts: Vec<Manifest<Snapshot>>,
+    may_lack_tables: bool,
+}
+
+impl SnapshotBackup {
+    /// Reads its manifests.
+    pub async fn open(location: &str, may_lack_tables: bool, patience: Duration) -> Result<Self> {
+        let folder = Folder::open(location, patience)?;
+        Ok(Self { parts: read_parts(&folder).await?, folder, may_lack_tables })
+    }
+
+    /// Fails unless it can stand for these tables. Returns the names of those that it lacks, if it may.
+    pub fn check<'a>(&self, tables: &'a TableSet) -> Result<Vec<&'a str>> {
+        let mut lacking = Vec::new();
+        for Table { name, spec, .. } in tables.visible() {
+            match self.parts[0].about.tables.iter().find(|it| it.table == *name) {
+                Some(held) => ensure!(
+                    held.definition == *spec,
+                    "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
+                ),
+                None if self.may_lack_tables => lacking.push(&**name),
+                None => bail!(
+                    "the snapshot has no table {name:?}. Name another snapshot, drop that table, or add --empty to put \
+                     initial values in the place of its lost rows"
+                ),
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// The file's rows that belong to the shard.
+    async fn rows_in(
+        &self,
+        file: &Listed,
+        table: &Table,
+        map: &ClusterMap,
+        shard: ShardId,
+    ) -> Result<impl Stream<Item = Result<FillContent>>> {
+        let (reader, (sender, chunks)) = (open(&self.folder, &Source::listed(file)).await?, mpsc::channel(1));
+        let layout = Layout { names: ColumnNames::default(), widths: Widths::whole(&table.spec) };
+        let max_rows = (PARCEL_BYTES / table.spec.row_memory_bytes()) as usize;
+        let reading =
+            spawn_blocking(move || reader.read(&layout, max_rows, |chunk| Ok(sender.blocking_send(chunk)?)));
+        let chunks =
+            stream::try_unfold((chunks, reading), async |(mut chunks, reading)| match chunks.recv().await {
+                Some(chunk) => Ok(Some((chunk, (chunks, reading)))),
+                None => reading.await?.with_context(|| format!("cannot read {}", file.name)).map(|()| None),
+            });
+        Ok(chunks.map_ok(move |chunk| assignment(table, &chunk, |id| map.shard_of(id) == shard)))
+    }
+}
+
+impl Backup for SnapshotBackup {
+    fn contents<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+        tables: &'a TableSet,
+        shard: ShardId,
+    ) -> LocalBoxStream<'a, Result<FillContent, String>> {
+        // Another cluster has divided the IDs in another way.
+        let is_ours = self.parts[0].source.starts_with(&format!("{}/", map.cluster));
+        let contents = async move {
+            self.check(tables)?;
+            let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
+            if !is_ours {
+                positions.keep_only_agreed();
+            }
+            let writers = positions.of(shard, tables.visible());
+            let writers: Vec<_> =
+                writers.chunks(WRITERS_PER_REQUEST).map(|it| Ok(FillContent::Writers(it.into()))).collect();
+            let files = tables
+                .visible()
+                .flat_map(|table| files_of(&self.parts, &table.name).map(move |file| (table, file)));
+            let files = files
+                .filter(move |(_, file)| !is_ours || shard_in_name(&file.name).is_none_or(|it| it == shard));
+            let rows = stream::iter(files).then(move |(table, file)| self.rows_in(file, table, map, shard));
+            anyhow::Ok(stream::iter(writers).chain(rows.try_flatten()))
+        };
+        contents.try_flatten_stream().map_err(|error| format!("{error:#}")).boxed_local()
+    }
+}
+
+/// A file's name ends in `-SHARD-NUMBER.parquet`.
+fn shard_in_name(name: &str) -> Option<ShardId> {
+    name.rsplit('-').nth(1)?.parse().ok().map(ShardId)
+}
+
+fn assignment(table: &Table, chunk: &Columns, is_wanted: impl Fn(u64) -> bool) -> FillContent {
+    let (width, widths) = (table.spec.whole_row_floats(), Widths::whole(&table.spec));
+    let with_state = (widths.state > 0).then(|| chunk.whole_rows(widths));
+    let values = with_state.as_ref().unwrap_or(&chunk.vectors);
+    let rows: Vec<_> =
+        chunk.ids.iter().zip(values.chunks(width as usize)).filter(|(id, _)| is_wanted(**id)).collect();
+    let mut batch = Action::Assign.header(table.id, width, rows.len() as u32).to_vec();
+    batch.extend(rows.iter().flat_map(|(id, _)| id.to_le_bytes()));
+    rows.iter().for_each(|(_, row)| batch.extend(row.iter().flat_map(|value| value.to_le_bytes())));
+    FillContent::Rows(batch.into())
+}

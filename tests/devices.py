@@ -18,4 +18,5 @@ def default_device(request: pytest.FixtureRequest) -> None:
         import torch
 
         use_device()
-        request.addfinalizer(lambda: torch.set_default_device(None))
+        if torch.cuda.is_available():
+            request.addfinalizer(lambda: torch.set_default_device(None))

@@ -91,6 +91,7 @@ def test_embedding_bag(client: embedps.Client, name: str, device: str, mode: str
     for arrange in INPUTS.values():
         plain = nn.EmbeddingBag.from_pretrained(rows_of(table), freeze=False, **options).to(device)
         bags = arrange(torch.tensor(IDS, device=device))
+        plain.include_last_offset &= bags[0].dim() == 1
         weights = torch.rand(bags[0].shape, device=device)
         both = [weights.clone().requires_grad_() if mode == "weighted" else None for _ in range(2)]
         module = embedps.torch.EmbeddingBag(table, **options)
@@ -99,6 +100,12 @@ def test_embedding_bag(client: embedps.Client, name: str, device: str, mode: str
         client.flush()
         torch.testing.assert_close(rows_of(table), plain.weight.detach().cpu())
         torch.testing.assert_close(*(weights if each is None else each.grad for each in both))
+
+
+def test_the_last_offset_must_be_the_number_of_ids(client: embedps.Client, name: str) -> None:
+    module = embedps.torch.EmbeddingBag(new_table(client, name), include_last_offset=True)
+    with pytest.raises(ValueError, match="must end with 8"):
+        module(torch.tensor(IDS), torch.tensor([0, 3, 5]))
 
 
 def test_ids_are_any_64_bits(client: embedps.Client, name: str, device: str) -> None:

@@ -145,3 +145,15 @@ def test_a_worker_restarts_on_the_live_rows(job: Job) -> None:
     job.advance()
     with keep_rows():
         assert job.load() == [-2, -2, -1]
+
+
+def test_a_job_that_only_evaluates_need_not_name_the_optimizer(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    table = client.table(name, 1, optimizer=embedps.Adam(0.1))
+    table.assign([7], np.full((1, 1), 5, np.float32))
+    save({"model": Embedding(table)}, tmp_path, client).result(PATIENCE_S)
+    client.drop_table(name)
+    judge = Embedding(client.table(name, 1)).requires_grad_(False)
+    load({"model": judge}, tmp_path, client)
+    assert judge.table.pull([7]).item() == 5

@@ -239,7 +239,7 @@ RECORDERS: dict[str, Callable[[Any], Any]] = {
 
 @pytest.mark.parametrize("recorder", RECORDERS)
 def test_no_graph_has_rows_baked_in(counter: Embedding, recorder: str) -> None:
-    with pytest.raises((RuntimeError, TypeError), match=r"bake|disable|not Proxy"):
+    with pytest.raises((RuntimeError, TypeError), match=r"bake|disable|skipped|not Proxy"):
         RECORDERS[recorder](nn.Sequential(counter, nn.Linear(1, 1)))
     step(SGD(counter.parameters(), 1.0), counter)
     assert row(counter) == -1

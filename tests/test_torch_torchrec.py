@@ -249,6 +249,29 @@ def test_collections_do_not_share_rows_by_a_name_that_both_use(client: embedps.C
     torch.testing.assert_close((judge(batch).values(), items(batch).values()), (before[0] - LR, before[1]))
 
 
+@pytest.mark.parametrize("push_on_backward", [False, True])
+def test_one_model_does_not_train_a_table_as_two(
+    client: embedps.Client, name: str, push_on_backward: bool
+) -> None:
+    """Two experts are built from one list of configs. The second shares the rows only if it says so."""
+    experts = [tower(client, name, "user", push_on_backward=push_on_backward) for _ in range(2)]
+    table = experts[0].tables["user"]
+    before = table.pull([1])
+
+    def step(model: nn.ModuleList) -> None:
+        optimizer = torch.optim.SGD(model.parameters(), LR)
+        optimizer.zero_grad()
+        torch.cat([it({"user": torch.tensor([[1]])}).values() for it in model]).sum().backward()
+        optimizer.step()
+
+    with pytest.raises(ValueError, match="prefix="):
+        step(nn.ModuleList(experts))
+    experts[1] = EmbeddingBagCollection({"user": table}, push_on_backward=push_on_backward)
+    step(nn.ModuleList(experts))
+    client.flush()
+    torch.testing.assert_close(table.pull([1]), before - 2 * LR)
+
+
 def test_a_name_is_free_once_its_collection_is_gone(client: embedps.Client, name: str) -> None:
     cycle = [tower(client, name, "user")]
     cycle.append(cycle)

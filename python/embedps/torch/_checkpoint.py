@@ -51,6 +51,7 @@ def save(
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.save`.
+        path: Rank 0's counts, and all ranks must be able to write there.
         tables: By default those that the embedps modules in any rank's `state_dict` train, so that `load`
             takes back no table of another job. If no rank's has any modules, this client's count. Name more
             to have frozen tables saved too. None that the model trains may be left out.
@@ -58,8 +59,8 @@ def save(
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
     ranks.together(lambda: client.flush(timeout))
-    state_dict = ranks.together(lambda: unwrap(state_dict))
-    model = ModelTables(state_dict, client, ranks)
+    state = ranks.together(lambda: unwrap(state_dict))
+    model = ModelTables(state, client, ranks)
     names = sorted(model.trained) if tables is None else _snapshots.names_of(tables)
     if not names:
         raise ValueError("the state_dict has no module that trains a table; name what to save with `tables=`")
@@ -89,7 +90,7 @@ def save(
             dense.discard()
 
     try:
-        dense.save(state_dict, model.frozen_clusters(), ranks)
+        dense.save(state, model.frozen_clusters(), ranks)
         ticket = ranks.gather(ranks.together(cut))[0]
     except Exception:
         discard()
@@ -145,13 +146,15 @@ def load(
         return model.to_restore(held, dense.frozen(), not name.startswith("dense-v"), timeout)
 
     def renew_all() -> None:
-        for table in client.tables(timeout).values():
+        for table in (existing := client.tables(timeout)).values():
             renew(client._connection, table._native)
+        model.follow({name: table for name, table in existing.items() if name in restored})
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
     model = ModelTables(state, client, ranks)
     metadata, dense, chosen = ranks.together(prepare)
+    restored = ranks.gather(chosen)[0]
     # Neither half can be undone. The dense one can be tried out, and so comes last.
     dense.load(state_dict, ranks, weights_only, is_trial=True)
     ranks.together(lambda: client.restore(folder, timeout, tables=sorted(chosen)) if chosen else None)

@@ -48,12 +48,11 @@ class _Collection(RemoteModule):
         self._configs: list[Any] = [
             TableConfig(table.name, table.dim, keys) for table, keys in self._keys_by_table().items()
         ]
-        self._configured: list[Configured] = []
 
     def _configure(self, outputs: Mapping[str, tuple[str, Configured]]) -> None:
         self._features = {key: feature for key, (feature, _) in outputs.items()}
-        self._configured = list(dict.fromkeys(it for _, it in outputs.values()))
-        self._configs = [it.config for it in self._configured]
+        self._link.configured = list(dict.fromkeys(it for _, it in outputs.values()))
+        self._configs = [it.config for it in self._link.configured]
 
     @property
     def tables(self) -> dict[str, Table]:

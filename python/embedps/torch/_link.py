@@ -22,6 +22,7 @@ from embedps.torch._pushing import Gradient, raise_failed_push
 from embedps.torch._scalers import refuse_scaled_pass
 from embedps.torch._schedules import refuse_schedule
 from embedps.torch._table_checks import ZeroStart, check_optimizers
+from embedps.torch._torchrec import Configured
 
 
 class Link:
@@ -41,7 +42,8 @@ class Link:
         self.timeout = as_seconds(timeout)
         self.held = Held(self.tables, push_on_backward, gradient_scale)
         self.zero_start = ZeroStart(self.tables)
-        # Set by `prefetch` and by `accumulate`.
+        # Set by `from_configs`, by `prefetch` and by `accumulate`.
+        self.configured: list[Configured] = []
         self.prefetched: Prefetched | None = None
         self.accumulated: list[Gradient] | None = None
 

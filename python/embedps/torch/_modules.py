@@ -214,5 +214,12 @@ class EmbeddingBag(_OneTable):
         self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None
     ) -> Tensor:
         places, rows, padding = self._rows(input)
-        options = {"include_last_offset": self.include_last_offset, "padding_idx": padding}
+        # PyTorch does not check, and may take the gradients of the remaining IDs from beyond its memory.
+        if self.include_last_offset and offsets is not None and offsets[-1:].tolist() != [input.numel()]:
+            raise ValueError(f"with include_last_offset, the offsets must end with {input.numel()}")
+        # PyTorch 2.6 does the same if it is given that option with a rectangle of IDs.
+        options = {
+            "include_last_offset": self.include_last_offset and input.dim() == 1,
+            "padding_idx": padding,
+        }
         return pool(places, rows, offsets, per_sample_weights, self.mode, **options).to(self.stand_in.dtype)

@@ -7,6 +7,7 @@ A frozen table may be one that another job trains, so its rows are never replace
 import sys
 import warnings
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 from torch import Tensor
@@ -97,6 +98,14 @@ class ModelTables:
                 flush=True,
             )
         return held - spared
+
+    def follow(self, restored: Mapping[str, Table]) -> None:
+        """A job that only evaluates names no optimizer, and goes on with whichever the checkpoint has."""
+        for table in (table for it in self._certain for table in it._link.tables):
+            if (new := restored.get(table.name)) is not None and self._is_here(table):
+                left_out = {key: getattr(new._definition(), key) for key in table._left_out}
+                if new._native.is_defined_as(replace(table._definition(), **left_out)):
+                    table._native = new._native
 
 
 def _trained_by(modules: Iterable[Any]) -> list[Table]:

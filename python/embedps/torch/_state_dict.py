@@ -62,7 +62,8 @@ class WithoutRows(nn.Module):
     def _save_to_state_dict(self, state: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(state, prefix, keep_vars)
         if not keep_vars:
-            state[f"{prefix}stand_in"] = self.stand_in.detach().as_subclass(_Placeholder)
+            state[f"{prefix}stand_in"] = placeholder = self.stand_in.detach().as_subclass(_Placeholder)
+            placeholder.keeps_rows = keeps_rows()
 
     def _load_from_state_dict(
         self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
@@ -81,6 +82,8 @@ class _Placeholder(Tensor):
     """A stand-in in a `state_dict`. Its copies, and what is written to a file, are plain tensors."""
 
     __torch_function__ = nn.Parameter.__torch_function__
+    # As of its making, since another thread may be the one that writes it.
+    keeps_rows = False
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Tensor:
         return self.clone()
@@ -89,7 +92,7 @@ class _Placeholder(Tensor):
         return self._to_save().__reduce_ex__(protocol)
 
     def _to_save(self) -> Tensor:
-        if not keeps_rows():
+        if not (self.keeps_rows or keeps_rows()):
             warnings.warn(_NOT_SAVED, stacklevel=1)
         return torch.detach(self)
 

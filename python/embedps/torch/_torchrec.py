@@ -124,11 +124,18 @@ def _claim(new: Configured) -> None:
         # A model that is no longer in use may linger in a cycle.
         gc.collect()
     if is_taken():
-        raise ValueError(name_clash(new.table))
+        raise ValueError(_name_clash(new.table))
     _configured.add(new)
 
 
-def name_clash(table: Table) -> str:
+def refuse_namesakes(new: list[Configured], trained: dict[tuple[str, str], Configured]) -> None:
+    """Collections that one backward pass reaches are of one model, whatever their features."""
+    for it in new:
+        if trained.setdefault((it.table._connection.cluster, it.table.name), it) is not it:
+            raise ValueError(_name_clash(it.table))
+
+
+def _name_clash(table: Table) -> str:
     return (
         f"two collections have a config for the table {table.name!r}. TorchRec would give each its own rows, "
         "but in a cluster one name is one table. To keep them apart, give from_configs a prefix= for each; "

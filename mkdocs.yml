@@ -27,6 +27,8 @@ nav:
       - architecture.md
   - Train:
       - pytorch.md
+      - torchrec.md
+      - checkpoints.md
       - tables.md
       - python.md
       - life.md

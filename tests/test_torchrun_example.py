@@ -1,0 +1,71 @@
+"""The example for `torchrun` learns, resumes after a worker is killed, and moves to a new cluster."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+from numpy.testing import assert_array_equal
+
+from cluster import ROOT, Cluster, StartCluster, eventually
+
+pytest.importorskip("torch")
+
+WRITERS, TABLES = ["clicks-0-of-2", "clicks-1-of-2"], ["users", "videos"]
+
+
+def start(cluster: Cluster, folder: Path, *options: str) -> subprocess.Popen[str]:
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+    return subprocess.Popen(
+        [*torchrun, "--nproc-per-node=2", ROOT / "examples/torchrun/job.py", folder, *options],
+        env={**cluster.environment, "GLOO_SOCKET_IFNAME": "lo"},
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+
+
+def run(cluster: Cluster, folder: Path, *options: str) -> tuple[int, str]:
+    with start(cluster, folder, *options) as job:
+        output, _ = job.communicate()
+    return job.returncode, output
+
+
+def rows_and_positions(cluster: Cluster) -> tuple[Any, Any]:
+    with cluster.connect() as client:
+        return [client.table(it).pull(range(1000)) for it in TABLES], client.writers()
+
+
+def test_the_job_is_killed_resumed_and_moved(
+    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    cluster = start_cluster()
+    with cluster.connect() as client, start(cluster, tmp_path, "--steps=1000000000") as job:
+        try:
+            assert any(line.startswith("saved step 200,") for line in job.stdout)
+            eventually(lambda: client.writers()[WRITERS[0]]["users"] > 210, "steps after the checkpoint")
+            worker = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()[-1]
+            os.kill(int(worker), signal.SIGKILL)
+            assert job.wait() != 0
+        finally:
+            job.terminate()
+        steps = client.writers()[WRITERS[0]]["users"] + 50
+
+    status, output = run(cluster, tmp_path, f"--steps={steps}")
+    assert status == 0
+    first, pushed = map(int, re.match(r"starting at step (\d+), with (\d+) steps", output).groups())
+    assert 200 <= first <= pushed and pushed > 200
+    # Without the rows, the best loss is 0.64.
+    assert float(output.split()[-1]) < 0.2
+    rows, positions = rows_and_positions(cluster)
+    assert positions == {writer: dict.fromkeys(TABLES, steps) for writer in WRITERS}
+
+    new = start_cluster(1, shards=2, replicas=1)
+    assert run(new, tmp_path, f"--steps={steps}")[0] != 0
+    assert "restore them with --roll-back" in capfd.readouterr().err
+    moved = run(new, tmp_path, f"--steps={steps}", "--roll-back")
+    assert moved == (0, f"starting at step {steps}, with {steps} steps in the rows\n")
+    assert_array_equal(rows_and_positions(new)[0], rows)

@@ -22,6 +22,8 @@ from torch.distributed.checkpoint.state_dict import (
 )
 
 from embedps.torch import Embedding, _checkpoint, load, prefetch, save
+from embedps.torch._dense import Dense
+from embedps.torch._ranks import Ranks
 from torch_loops import pushing, sums
 
 IDS = torch.arange(8)
@@ -290,3 +292,11 @@ def test_a_rank_without_modules_adds_no_tables_to_those_of_the_others(
     """As in a pipeline, whose first stage has all embeddings. Each rank also reads another job's table."""
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.multiprocessing.spawn(_go_back_unevenly, (cluster.address, name, tmp_path), nprocs=2)
+
+
+def test_the_dense_half_is_read_from_any_file_system(name: str) -> None:
+    dense, ranks, state = Dense(f"memory://{name}"), Ranks(None), {"weight": torch.zeros(2), "step": 0}
+    dense.save({"weight": torch.ones(2), "step": 5}, {}, ranks)
+    dense.check(ranks)
+    dense.load(state, ranks, weights_only=True, is_trial=False)
+    assert (state["weight"].tolist(), state["step"], dense.frozen()) == ([1, 1], 5, {})

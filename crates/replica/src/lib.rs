@@ -12,6 +12,8 @@ mod config;
 mod consensus;
 mod context;
 mod directories;
+mod elections;
+mod given_up;
 mod grants;
 mod group;
 mod io;
@@ -23,6 +25,8 @@ mod node;
 mod push;
 mod read;
 mod reserve;
+mod stage;
+mod storage;
 #[cfg(test)]
 mod testing;
 mod transfer;

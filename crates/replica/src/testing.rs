@@ -17,7 +17,7 @@ use crate::disk::{Found, Meta, Origin};
 use crate::link::Links;
 use crate::machine::{Applied, Host, Machine, State};
 use crate::memory::Memory;
-use crate::push::Journal;
+use crate::storage::Journal;
 use crate::view::{Peer, Peers, Standing, View};
 
 pub(crate) const SHARD: ShardId = ShardId(0);

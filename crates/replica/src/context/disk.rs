@@ -11,16 +11,12 @@ use crate::Output;
 use crate::directories::Directories;
 use crate::disk::{Found, LogOp, MarkedLife, Record, Ticket};
 use crate::grants::LogPace;
-use crate::transfer::CheckpointSpeed;
 
 pub(crate) struct Disk {
     /// The log is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
     /// The offset at which it would be well past that. A follower that catches up can get there before the next tick.
     pub(crate) log_overrun_at: u64,
-    /// What paced checkpoints may still write.
-    pub(crate) checkpoint_credit_bytes: i64,
-    pub(crate) checkpoint_speed: CheckpointSpeed,
     pub(crate) log_pace: LogPace,
     /// Whether it lacks the room for the log that the rows need.
     pub(crate) is_outgrown: bool,
@@ -43,8 +39,6 @@ impl Disk {
         Self {
             log_full: false,
             log_overrun_at: u64::MAX,
-            checkpoint_credit_bytes: 0,
-            checkpoint_speed: CheckpointSpeed::default(),
             log_pace: LogPace::default(),
             is_outgrown: false,
             directories: Directories::new(found),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, Claim, ClaimKeys, ClusterId, ClusterMap, Membership, Placement, Settings, ShardId, SignedClaim,
-    Time,
+    Address, Claim, ClaimKeys, ClusterId, ClusterMap, Durability, Membership, Placement, Settings, ShardId,
+    SignedClaim, Time,
 };
 
 use crate::Limits;
@@ -131,5 +131,11 @@ impl Env {
     /// Whether enough replicas hold the group that a copy outside it may be deleted. Each voter has all its rows.
     pub(crate) fn is_held_by_majority(&self, members: &Membership) -> bool {
         members.voters.len() >= self.majority()
+    }
+
+    /// Whether the shard's replicas keep their logs in memory alone, while they are in their group.
+    pub(crate) fn is_in_memory(&self, shard: ShardId) -> bool {
+        shard != ShardId::CATALOG
+            && self.settings().is_some_and(|settings| settings.durability == Durability::Memory)
     }
 }

@@ -7,7 +7,6 @@ mod disk;
 mod env;
 mod outbox;
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use embedps_protocol::peer::Note;
@@ -24,10 +23,11 @@ use crate::Config;
 use crate::asker::Asker;
 use crate::buffers::Buffers;
 use crate::disk::{Found, LogOp, Record, Ticket};
+use crate::given_up::GivenUp;
 use crate::grants::Congestion;
-use crate::group::{Flaw, GivenUp, Rereads};
 use crate::link::{Delays, Links};
 use crate::memory::Memory;
+use crate::transfer::Transfers;
 use crate::trust::Arrival;
 
 pub(crate) struct Context {
@@ -41,11 +41,7 @@ pub(crate) struct Context {
     pub(crate) congestion: Congestion,
     pub(crate) arrival: Arrival,
     pub(crate) given_up: GivenUp,
-    pub(crate) rereads: Rereads,
-    /// What reading has shown of each shard's checkpoint, and the index of that checkpoint.
-    pub(crate) flaws: BTreeMap<ShardId, (u64, Flaw)>,
-    /// When the node may next ask for a piece of a copy.
-    pub(crate) next_piece_at: Time,
+    pub(crate) transfers: Transfers,
     pub(crate) rng: Xoshiro256PlusPlus,
 }
 
@@ -72,16 +68,14 @@ impl Context {
             congestion: Congestion::default(),
             arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
             given_up: GivenUp::default(),
-            rereads: Rereads::default(),
-            flaws: BTreeMap::new(),
-            next_piece_at: now,
+            transfers: Transfers { next_piece_at: now, ..Transfers::default() },
             rng,
         }
     }
 
-    /// A number that no other draw gives, in this run of the node or another. Never 0 or `u64::MAX`.
+    /// See [`nonce`].
     pub(crate) fn nonce(&mut self) -> u64 {
-        self.rng.random_range(1..u64::MAX)
+        nonce(&mut self.rng)
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
@@ -146,4 +140,9 @@ impl Context {
         self.disk.handle_synced(&self.env, &mut self.out, ticket);
         self.links.handle_synced(self.env.now);
     }
+}
+
+/// A number that no other draw gives, in this run of the node or another. Never 0 or `u64::MAX`.
+pub(crate) fn nonce(rng: &mut impl Rng) -> u64 {
+    rng.random_range(1..u64::MAX)
 }

@@ -1,16 +1,16 @@
 //! Drives Raft: its messages, its timers, and who may vote or stand.
 
-use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
+use embedps_protocol::peer::{Body, Complaint, RaftKind, RaftMessage};
 use embedps_protocol::{Command, Entry, Membership, Position, Reign, ReplicaId};
-use embedps_table::mix;
 use rand::Rng;
 
-use super::{Replica, Stage};
-use crate::consensus::{Decisions, Log, MAX_INDEX, Situation, Voters, timeout};
+use super::Replica;
+use crate::consensus::{Decisions, Log, MAX_INDEX, Voters, timeout};
 use crate::context::Context;
-use crate::disk::{Origin, Trust};
+use crate::disk::Origin;
 use crate::leader::Leader;
-use crate::trust::{Accepted, EarlyCommit, Recovery};
+use crate::stage::Stage;
+use crate::trust::{Accepted, end_at_promotion};
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.machine.applied()`.
@@ -43,40 +43,22 @@ impl Replica {
 
     pub(super) fn leave_group(&mut self, cx: &mut Context) {
         self.engine.leave();
-        self.early_commit = EarlyCommit::new(cx.links.rounds.next());
+        self.trust.forget_appends(&cx.links);
         self.end_leadership(cx);
-        self.proofs.clear();
+        self.reads.forget_proofs();
     }
 
     /// Leaves the group with its rows whole, and takes back all that it was about to say.
     pub(super) fn step_out(&mut self, cx: &mut Context) {
         self.leave_group(cx);
-        self.journal.drop_held_messages();
-        if matches!(self.stage, Stage::Joined { .. }) {
+        self.storage.drop_held_messages();
+        if self.stage.is_joined() {
             self.stage = Stage::Whole;
         }
     }
 
-    /// The disk has passed for current, and is not. The replica recovers like any whose disk is old.
-    pub(super) fn distrust_disk(&mut self, cx: &mut Context) {
-        self.step_out(cx);
-        self.meta.trust = Trust::RolledBack;
-        self.save_meta(cx);
-        self.recovery = Some(Recovery::new(cx.now, cx.nonce()));
-    }
-
-    /// A leader's heartbeat names no entry beyond those that the follower has confirmed to it. Only a machine that
-    /// was restored with its memory, or a disk that lies, can have forgotten one.
-    fn has_forgotten(&self, message: &RaftMessage) -> bool {
-        message.kind == RaftKind::Heartbeat
-            && message.term >= self.meta.term
-            && message.commit.index > self.log().last().index
-            && self.engine.is_in_group()
-            && self.recovery.is_none()
-    }
-
     pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, mut message: RaftMessage) {
-        if self.has_forgotten(&message) {
+        if self.trust.has_forgotten(view!(self, cx), &message) {
             tracing::error!(
                 shard = %self.shard,
                 "the replica has forgotten entries that it confirmed, so its disk is an old one; it stops \
@@ -85,7 +67,7 @@ impl Replica {
             cx.cover("replica hears that it forgot entries");
             return self.distrust_disk(cx);
         }
-        if self.end_at_promotion(cx, &mut message) && message.entries.is_empty() {
+        if end_at_promotion(view!(self, cx), &mut message) && message.entries.is_empty() {
             return cx.cover("append dropped until the promotion is committed");
         }
         let position = message.position;
@@ -96,20 +78,18 @@ impl Replica {
         let Some(checked) = self.engine.check(from, &message) else { return };
         self.peers.note_bids(cx, self.meta.term, from, &message);
         match message.kind {
-            RaftKind::PreVote | RaftKind::Vote if self.floor().is_none_or(|floor| position < floor) => {
+            RaftKind::PreVote | RaftKind::Vote if self.trust.floor().is_none_or(|floor| position < floor) => {
                 return cx.cover("vote withheld below the floor");
             }
-            RaftKind::TimeoutNow if !self.is_eligible(cx) => return,
+            RaftKind::TimeoutNow if !self.trust.is_eligible(view!(self, cx)) => return,
             // Under load, the last entries are often still on their way to the disk.
-            RaftKind::TimeoutNow if !self.may_stand(cx) => {
+            RaftKind::TimeoutNow if !self.elections.may_stand(view!(self, cx), &self.trust, &cx.arrival) => {
                 cx.cover("heir stands once its log is synced");
-                self.stand_in_term = Some(message.term);
+                self.elections.become_heir(Some(message.term));
                 return;
             }
             // A leader that was voted out may go on sending, and each message would end the election of its heir.
-            RaftKind::Append | RaftKind::Heartbeat
-                if self.complaints.is_upheld(cx.now, message.term, cx.election_timeout()) =>
-            {
+            RaftKind::Append | RaftKind::Heartbeat if self.elections.is_voted_out(cx, message.term) => {
                 return;
             }
             // A new leader commits nothing until its whole log is accepted, so no room could be freed for the uncommitted
@@ -120,7 +100,7 @@ impl Replica {
                     && (self.view(cx).is_backlogged()
                         || !self.take_room_for_append(cx, &message.entries)) =>
             {
-                self.dropped.note(cx.now, message.position.index + 1);
+                self.arrears.note_dropped(cx.now, message.position.index + 1);
                 return cx.cover("append dropped by a backlogged follower");
             }
             // The library would count it towards a later trial vote, and so depose whoever won in between.
@@ -150,24 +130,15 @@ impl Replica {
         self.engine.receive(checked);
         self.absorb(cx, message.entries);
         if message.kind == RaftKind::Append {
-            self.note_append(cx, Accepted { leader: from, follower: self.meta.id, term: message.term, end });
-        }
-    }
-
-    /// See [`EarlyCommit`]. Three voters of five may all be old disks, which `trust/regrowth.rs` does not allow for here.
-    fn note_append(&mut self, cx: &Context, append: Accepted) {
-        let is_accepted = append.term == self.meta.term && self.log().holds(append.end);
-        if is_accepted && let Some(recovery) = &mut self.recovery {
-            recovery.note_confirmed(append.end.index);
-        }
-        if is_accepted && self.recovery.is_none() && !self.view(cx).is_bare_majority() {
-            let next_change = self.log().memberships.front().map(|members| members.index);
-            self.early_commit.accept(append, self.machine.members(), next_change);
+            self.trust.note_append(
+                view!(self, cx),
+                Accepted { leader: from, follower: self.meta.id, term: message.term, end },
+            );
         }
     }
 
     pub(super) fn commit_early(&mut self, cx: &mut Context) {
-        while let Some(position) = self.early_commit.take_synced(self.log().synced) {
+        while let Some(position) = self.trust.take_early_commit(self.log().synced) {
             if position.index > self.meta.commit {
                 cx.cover("entry committed early");
                 self.learn_commit(position);
@@ -220,7 +191,7 @@ impl Replica {
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
                 cx.out.counters.elections_won += 1;
-                self.election_timer.note_leader(term);
+                self.elections.note_win(term);
                 self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
             }
         }
@@ -236,7 +207,7 @@ impl Replica {
 
     /// Nothing is said about an entry, a term or a vote before it is synced. Heartbeats and appends of
     /// synced entries need not wait for later entries, so a busy disk causes no election.
-    pub(super) fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, message: RaftMessage) {
+    fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, message: RaftMessage) {
         let about_synced_entries = match message.kind {
             RaftKind::Heartbeat => return,
             RaftKind::HeartbeatResponse => {
@@ -249,7 +220,7 @@ impl Replica {
             RaftKind::TimeoutNow => true,
             RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
             // It is held even in memory mode, until the next advance, so that it can tell what has been committed early.
-            RaftKind::AppendResponse => return self.journal.hold(to, Body::Raft(message)),
+            RaftKind::AppendResponse => return self.storage.hold(to, Body::Raft(message)),
             _ => false,
         };
         if about_synced_entries && self.view(cx).is_meta_synced() {
@@ -298,10 +269,11 @@ impl Replica {
 
     /// Tells Raft how far the log is synced and applied, and asks for a turn if a follower lacks entries.
     pub(super) fn replicate(&mut self, cx: &mut Context) {
-        let may_stand = self.stand_in_term.is_some() && self.may_stand(cx);
+        let may_stand =
+            self.elections.is_heir() && self.elections.may_stand(view!(self, cx), &self.trust, &cx.arrival);
         let Some(own_term) = self.engine.term() else { return };
         self.engine.note_progress(self.machine.applied());
-        if self.stand_in_term.take_if(|term| may_stand || *term != own_term) == Some(own_term) {
+        if self.elections.stands_as_heir(own_term, may_stand) {
             self.engine.stand_as_heir();
         }
         self.absorb(cx, Vec::new());
@@ -317,8 +289,7 @@ impl Replica {
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
         let voters = self.view(cx).voters(&cx.delays);
-        self.election_timer
-            .note_term(self.meta.term, self.view(cx).committed_position().term == self.meta.term);
+        self.elections.note_term(view!(self, cx));
         if self.leader.is_none() {
             return self.await_leader(cx, &voters);
         }
@@ -337,65 +308,74 @@ impl Replica {
         if cx.arrival.forbids_standing() && self.engine.followed().is_none() {
             return;
         }
-        let situation = Situation {
-            term: self.meta.term,
-            has_leader: self.engine.followed().is_some(),
-            rank: self.rank(cx, voters),
-            round_trip: voters.round_trip(self.last_leader),
-            sync_time: self.view(cx).sync_time(),
-        };
-        let wait = self.election_timer.wait(&cx.env.limits, situation, || cx.rng.random());
-        let may_stand = self.may_stand(cx);
+        let wait = self.elections.wait(view!(self, cx), voters, || cx.rng.random());
+        let may_stand = self.elections.may_stand(view!(self, cx), &self.trust, &cx.arrival);
         let Some(silent_ticks) = self.engine.count_silent_tick() else { return };
         if may_stand && silent_ticks as f64 >= wait.div_duration_f64(cx.limits.tick) {
             self.engine.forget_silence();
-            self.election_timer.stand();
+            self.elections.stand();
             self.engine.stand();
             self.absorb(cx, Vec::new());
         }
-    }
-
-    /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
-    /// differs between shards. The last leader comes after them, and so does one that would lead badly.
-    fn rank(&self, cx: &Context, voters: &Voters) -> u32 {
-        let (members, preferred) = (&self.machine.members().voters, self.view(cx).target().first());
-        let order = |id: ReplicaId, node| {
-            (Some(id) == self.last_leader, Some(node) != preferred, mix(mix(id.0) ^ u64::from(self.shard.0)))
-        };
-        let own = order(self.meta.id, &cx.address);
-        let before = members.iter().filter(|voter| order(voter.id, &voter.node) < own).count();
-        let is_poor = voters.is_slow(self.meta.id) || self.is_poor_candidate(cx);
-        (before + if is_poor { members.len().saturating_sub(1) } else { 0 }) as u32
     }
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
     pub(crate) fn stand_if_wanted(&mut self, cx: &mut Context) {
         let wanted =
             self.view(cx).target().first() == Some(&cx.address) || self.machine.members().voters.len() == 1;
-        if wanted && self.may_stand(cx) && self.view(cx).leader_hint().is_none() {
+        if wanted
+            && self.elections.may_stand(view!(self, cx), &self.trust, &cx.arrival)
+            && self.view(cx).leader_hint().is_none()
+        {
             self.engine.stand();
             self.absorb(cx, Vec::new());
         }
     }
 
-    pub(super) fn may_stand(&self, cx: &Context) -> bool {
-        self.is_eligible(cx)
-            && self.log().synced == self.log().last().index
-            && !cx.arrival.forbids_standing()
-            && !self.retreat.forbids_standing(cx.now)
-    }
-
-    /// A candidate must have reached its floor, and must count votes under the newest committed members.
-    pub(super) fn is_eligible(&self, cx: &Context) -> bool {
-        self.view(cx).pending_removal().unwrap_or(self.machine.members()).is_voter(self.meta.id)
-            && self.recovery.is_none()
-            && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
-            && self.view(cx).is_able()
-    }
-
     /// Says whether the node can hold these entries until they are synced and applied.
-    pub(super) fn take_room_for_append(&self, cx: &mut Context, entries: &[Entry]) -> bool {
+    fn take_room_for_append(&self, cx: &mut Context, entries: &[Entry]) -> bool {
         let bytes = entries.iter().filter(|it| !self.log().holds(it.position)).map(Entry::cost_bytes).sum();
         bytes <= cx.backlog_bytes() || cx.buffers.large_appends.take(&cx.env.limits, bytes)
+    }
+
+    /// Tells Raft whose votes and confirmations count. Call it when the changes in the log are no longer the same.
+    pub(super) fn recount(&mut self, cx: &Context) {
+        let rest = self.view(cx).pending_removal().filter(|rest| rest.is_voter(self.meta.id));
+        let members = self.view(cx).fourth_promotion().or(rest).unwrap_or(self.machine.members()).clone();
+        self.engine.count_among(&members);
+    }
+
+    pub(super) fn handle_complaint(&mut self, cx: &mut Context, from: ReplicaId, complaint: Complaint) {
+        let upheld = self.elections.hear_complaint(view!(self, cx), from, complaint);
+        let Some(delay) = upheld else { return };
+        if complaint.leader == self.meta.id {
+            tracing::warn!(shard = %self.shard, ?delay, "this node is much slower than its peers, and loses the lead");
+            cx.delays.remember(cx.now, delay);
+        }
+        if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
+            cx.cover("slow leader voted out");
+            self.drop_leader(cx, complaint.leader, complaint.term);
+        }
+    }
+
+    /// Has the next election begin at once. The leader may be this replica.
+    fn drop_leader(&mut self, cx: &mut Context, leader: ReplicaId, term: u64) {
+        self.engine.step_down(term);
+        self.elections.vote_out(leader, term);
+        self.absorb(cx, Vec::new());
+    }
+
+    pub(super) fn complain_of_slow_leader(&mut self, cx: &mut Context) {
+        if let Some(complaint) = self.elections.watch_leader(view!(self, cx), &cx.delays, &self.trust) {
+            self.send_to_voters(cx, &Body::Complaint(complaint));
+            self.handle_complaint(cx, self.meta.id, complaint);
+        }
+    }
+
+    pub(super) fn handle_gives_way(&mut self, cx: &mut Context, from: ReplicaId, term: u64, doublings: u8) {
+        if (self.engine.term(), self.engine.leader()) == (Some(term), Some(from)) {
+            self.elections.hear_giving_way(cx.now, term, doublings);
+            self.drop_leader(cx, from, term);
+        }
     }
 }

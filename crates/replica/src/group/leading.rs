@@ -1,19 +1,21 @@
 //! Hands requests to the [leader](crate::leader), appends the entries that it makes of them, and sends its answers.
 
-use std::time::Duration;
-
 use bytes::Bytes;
+use embedps_protocol::peer::Body;
 use embedps_protocol::{
-    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Progress, PushTag, ShardId, SignedClaim,
+    Address, Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Impasse, Member, Membership,
+    Progress, PushTag, ReplicaId, ShardId, SignedClaim,
 };
 
 use super::Replica;
 use crate::asker::Asker;
+use crate::consensus::Voters;
 use crate::context::Context;
-use crate::leader::{Admission, Leader, Vetted};
+use crate::leader::{Admission, Leader, Trial, Vetted, heir_with_newer_map, steering};
 use crate::memory::Allotment;
 use crate::push::Proposal;
-use crate::trust::Probation;
+
+const INVITE_TICKS: u64 = 4;
 
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
@@ -131,7 +133,7 @@ impl Replica {
 
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
-        let age = self.history_age(cx);
+        let age = self.trust.history_age(view!(self, cx));
         while let Some(leader) = &mut self.leader
             && let Some((asker, result)) = leader.answer_next(view!(self, cx), &mut cx.congestion, age)
         {
@@ -171,12 +173,14 @@ impl Replica {
     ) -> Result<(), Decline> {
         claims.map_or(Ok(()), |claims| self.check_claims(cx, claims))?;
         match self.leader {
-            _ if self.view(cx).has_disk_trouble() => Err(self.why_not(cx, Decline::DiskTrouble)),
-            None => Err(self.why_not(cx, Decline::NotLeader)),
+            _ if self.view(cx).has_disk_trouble() => {
+                Err(self.trust.why_not(view!(self, cx), Decline::DiskTrouble))
+            }
+            None => Err(self.trust.why_not(view!(self, cx), Decline::NotLeader)),
             Some(_) if cx.stopping => Err(Decline::Stopping),
             Some(_) if saves && self.view(cx).has_too_few_replicas() => {
                 cx.cover("request declined until the group has regrown");
-                Err(Decline::TooFewReplicas(self.history_age(cx)))
+                Err(Decline::TooFewReplicas(self.trust.history_age(view!(self, cx))))
             }
             Some(_) => Ok(()),
         }
@@ -185,23 +189,8 @@ impl Replica {
     /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
     pub(crate) fn is_in_office(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_ready(&self.machine))
-            && self.probation == Probation::Over
+            && !self.trust.is_on_probation()
             && !self.engine.is_handing_over()
-    }
-
-    /// The longest that anybody in line has waited for room in the log, if there is a line.
-    pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
-        let arrived = self.leader.as_ref()?.oldest_in_line()?;
-        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - arrived)
-    }
-
-    pub(crate) fn has_entries_under_way(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::has_entries_under_way)
-    }
-
-    /// It has won an election, but no majority has taken an entry from it yet.
-    pub(crate) fn is_unconfirmed_leader(&self) -> bool {
-        self.is_leader() && !self.engine.has_committed_in_term()
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -216,10 +205,6 @@ impl Replica {
         self.machine.state().map.as_deref().filter(|_| {
             self.is_in_office() && !self.log().cached_after(self.machine.applied()).any(is_change)
         })
-    }
-
-    pub(crate) fn has_waiting_requests(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::has_requests)
     }
 
     /// Proposes changes that were decided on the [`Self::settled_map`].
@@ -265,7 +250,91 @@ impl Replica {
         }
     }
 
-    pub(crate) fn is_throttled(&self) -> bool {
-        self.leader.as_ref().is_some_and(Leader::is_throttled)
+    /// At each tick, a leader takes one step towards the catalog's target.
+    pub(super) fn steer(&mut self, cx: &mut Context) {
+        if self.is_in_office()
+            && self.is_fresh(cx)
+            && let Some(leader) = &mut self.leader
+        {
+            leader.steering_mut().watch_laggards(view!(self, cx));
+        }
+        if self.leader.is_none() || !self.may_change_members(cx) {
+            return;
+        }
+        if let Some((members, why)) = steering::next_members(view!(self, cx)) {
+            return self.propose_members(cx, members, why);
+        }
+        for (trial, why) in
+            [(Trial::GivenUp, "given-up voter removed"), (Trial::LastSeat, "learner promoted")]
+        {
+            if self.leader.as_mut().is_some_and(|it| it.steering_mut().begin_trial(view!(self, cx), trial)) {
+                self.propose(cx, Command::Noop, Bytes::new());
+            }
+            let Some(leader) = &mut self.leader else { return };
+            if let Some(members) = leader.steering_mut().end_trial(view!(self, cx), trial) {
+                return self.propose_members(cx, members, why);
+            }
+        }
+        if cx.ticks.is_multiple_of(INVITE_TICKS) {
+            steering::invite_lacking(view!(self, cx), &mut cx.out);
+        }
+        self.hand_over_if_wanted(cx);
     }
+
+    pub(super) fn may_change_members(&self, cx: &Context) -> bool {
+        self.is_in_office() && self.log().memberships.is_empty() && self.view(cx).are_members_settled()
+    }
+
+    pub(super) fn propose_members(&mut self, cx: &mut Context, members: Membership, why: &'static str) {
+        tracing::info!(shard = %self.shard, voters = ?nodes(&members.voters), learners = ?nodes(&members.learners), "{why}");
+        cx.cover(why);
+        self.propose(
+            cx,
+            Command::Members { history: members.history, voters: members.voters, learners: members.learners },
+            Bytes::new(),
+        );
+    }
+
+    fn hand_over_if_wanted(&mut self, cx: &mut Context) {
+        if let Some(heir) = self.leader.as_ref().and_then(|it| it.heir(&self.view(cx), &cx.links, &cx.delays))
+        {
+            self.hand_over(cx, heir);
+        }
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
+        cx.cover("leadership handed over");
+        self.leader.iter_mut().for_each(|leader| leader.note_handover(cx.now, heir));
+        self.engine.hand_over(heir);
+        self.absorb(cx, Vec::new());
+    }
+
+    /// At each tick of a leader.
+    pub(super) fn give_way_if_stuck(&mut self, cx: &mut Context, voters: &Voters) {
+        let (is_in_office, reserve) = (self.is_in_office(), &cx.buffers.push_reserve);
+        let Some(leader) = &mut self.leader else { return };
+        let due = leader.watch_obstacles(
+            view!(self, cx),
+            reserve,
+            is_in_office,
+            voters,
+            self.elections.patience_mut(),
+        );
+        let Some(impasse) = due else { return };
+        tracing::warn!(shard = %self.shard, "the leader gives way to another, because {impasse}");
+        cx.cover("stuck leader gives way");
+        let doublings = self.elections.retreat(cx);
+        // All else works then, and an election could go to another that lacks the map.
+        if let Some(heir) = heir_with_newer_map(&self.view(cx)).filter(|_| impasse == Impasse::Map) {
+            return self.hand_over(cx, heir);
+        }
+        // A handover would need its disk, and its entries to get through.
+        let term = self.meta.term;
+        self.send_to_voters(cx, &Body::GivesWay { term, doublings });
+        self.handle_gives_way(cx, self.meta.id, term, doublings);
+    }
+}
+
+fn nodes(members: &[Member]) -> Vec<&Address> {
+    members.iter().map(|member| &member.node).collect()
 }

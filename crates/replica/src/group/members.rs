@@ -1,18 +1,20 @@
-//! Who is in the group: how a replica hears of that, and how a leader [changes it](crate::leader::steering).
+//! How a replica hears who the members are, and how it ends once it is none of them, or cannot be read.
 
-use std::time::Duration;
+use embedps_protocol::peer::Body;
+use embedps_protocol::{
+    Address, Claim, HistoryId, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId,
+};
 
-use bytes::Bytes;
-use embedps_protocol::peer::{Body, RaftMessage};
-use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId};
-
-use super::{Replica, Stage};
+use super::Replica;
 use crate::consensus::{is_sound, is_valid_id};
 use crate::context::Context;
-use crate::leader::{Leader, Trial, steering};
-use crate::trust::is_bare_majority;
+use crate::disk::{CheckpointHead, LogOp, Origin, Trace};
+use crate::leader::steering;
+use crate::machine::State;
+use crate::stage::{Fate, Stage};
+use crate::trust::{Parting, Reaction};
 
-const INVITE_TICKS: u64 = 4;
+const PARTING_TICKS: u64 = 4;
 
 impl Replica {
     /// A replica with a new identity, which waits to hear that the leader has added it.
@@ -50,7 +52,7 @@ impl Replica {
         if members.is_newer_than(&self.meta.members) && is_sound(&members) {
             // It may have been invited under the history before.
             if members.history.id != self.history().id {
-                self.in_history_since = cx.now;
+                self.trust.enter_history(cx.now);
             }
             self.peers.meet_all(&members);
             self.meta.members = members;
@@ -103,40 +105,6 @@ impl Replica {
         }
     }
 
-    /// A learner takes no entry beyond its promotion until it knows that to be committed. So whenever an entry is
-    /// committed with its help, it can stand for election, and a recovery that needs its log comes to an end.
-    /// Returns whether entries were cut off.
-    ///
-    /// The fourth voter of five cannot wait, since it is needed to commit its own promotion (`trust/regrowth.rs`).
-    pub(super) fn end_at_promotion(&self, cx: &Context, message: &mut RaftMessage) -> bool {
-        let id = self.meta.id;
-        if self.machine.members().is_voter(id) {
-            return false;
-        }
-        let is_awaited = |voters: &[Member]| {
-            voters.iter().any(|voter| voter.id == id) && !is_bare_majority(cx.settings(), voters.len() - 1)
-        };
-        let held = self.log().memberships.iter().map(|it| (&it.voters, it.position()));
-        let sent = message.entries.iter().filter_map(|entry| match &entry.command {
-            Command::Members { voters, .. } => Some((voters, entry.position)),
-            _ => None,
-        });
-        let known = self.meta.commit.max(message.commit.index);
-        let awaited = held.chain(sent).filter(|(voters, at)| at.index > known && is_awaited(voters));
-        let Some(promotion) = awaited.map(|(_, at)| at.index).min() else { return false };
-        let count = message.entries.len();
-        message.entries.retain(|entry| entry.position.index <= promotion);
-        message.entries.len() < count
-    }
-
-    /// The members, if this replica leads and may tell the catalog.
-    pub(crate) fn members_to_announce(&self, cx: &Context) -> Option<&Membership> {
-        // The catalog's map ends replicas, so it takes no members from a leader that may lack its record.
-        let is_checked = |leader: &Leader| leader.checked().is_some() || self.shard == ShardId::CATALOG;
-        (self.leader.as_ref().is_some_and(is_checked) && self.view(cx).are_members_settled())
-            .then_some(&self.meta.members)
-    }
-
     pub(super) fn handle_joining(&mut self, cx: &mut Context, id: ReplicaId, node: &Address) {
         if self.may_change_members(cx) && is_valid_id(id) && steering::lacks(view!(self, cx), node) {
             let mut members = self.machine.members().clone();
@@ -148,57 +116,267 @@ impl Replica {
         self.tell_members(cx, id);
     }
 
-    fn may_change_members(&self, cx: &Context) -> bool {
-        self.is_in_office() && self.log().memberships.is_empty() && self.view(cx).are_members_settled()
+    /// Whether it may have saved pushes that these members, of which it is none, lack. The catalog has its map for that.
+    fn may_have_forked_from(&self, cx: &Context, members: &Membership) -> bool {
+        self.shard != ShardId::CATALOG
+            && members.history.id == self.history().id
+            && self.is_whole()
+            && !(self.is_retiring() || matches!(self.stage, Stage::Founding | Stage::Copying(_)))
+            && !members.position().covers(self.view(cx).proven_position())
+            && !self.view(cx).has_entry(members.position())
     }
 
-    /// At each tick, a leader takes one step towards the catalog's target.
-    pub(super) fn steer(&mut self, cx: &mut Context) {
-        if self.is_in_office()
-            && self.is_fresh(cx.now)
-            && let Some(leader) = &mut self.leader
-        {
-            leader.steering_mut().watch_laggards(view!(self, cx));
+    /// A replica of the catalog cannot tell later members from former ones that have gone their own way. Its node's map can.
+    fn awaits_map_for(&self, members: &Membership, holder: &Holder) -> bool {
+        self.shard == ShardId::CATALOG
+            && *holder != Holder::Catalog
+            && members.may_lack_pushes_of(&self.meta.members)
+    }
+
+    pub(super) fn is_parting(&self) -> bool {
+        self.parting.is_under_way(&self.meta) && self.takeover.is_none()
+    }
+
+    /// Whether it parts for good, since the members cannot tell whether they have its pushes.
+    pub(crate) fn is_unjudged(&self) -> bool {
+        self.parting.is_kept_aside() && self.is_parting()
+    }
+
+    fn begin_parting(&mut self, cx: &mut Context, members: Membership) {
+        let was_parting = self.is_parting();
+        self.parting.note_successors(members, was_parting);
+        if !was_parting {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and keeps its rows until the members say that they have its pushes");
+            cx.cover("replica parts");
+            self.step_out(cx);
+            self.ask_to_be_dismissed(cx);
         }
-        if self.leader.is_none() || !self.may_change_members(cx) {
+    }
+
+    pub(super) fn tick_parting(&mut self, cx: &mut Context) {
+        if cx.ticks.is_multiple_of(PARTING_TICKS) && self.is_parting() {
+            self.ask_to_be_dismissed(cx);
+        }
+    }
+
+    fn ask_to_be_dismissed(&mut self, cx: &mut Context) {
+        let body = Parting::request(&self.view(cx), self.is_established());
+        for voter in self.parting.judges() {
+            self.peers.meet(voter.id, &voter.node);
+            self.send(cx, voter.id, body.clone());
+        }
+    }
+
+    fn dismiss(&mut self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
+        self.peers.meet(id, node);
+        if self.view(cx).are_members_settled() {
+            let is_sure = last_update.index == 0 || self.view(cx).has_entry(last_update);
+            let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
+            self.send(cx, id, Body::Dismissed { members, last_update, is_sure, pushes });
+        }
+    }
+
+    /// Returns whether the note is dealt with, and must not be taken for a sign of a loss.
+    pub(super) fn part_ways(
+        &mut self,
+        cx: &mut Context,
+        (from, node): (ReplicaId, &Address),
+        shown: (Claim, Option<Position>),
+        body: &Body,
+    ) -> bool {
+        match self.parting.judge_note(view!(self, cx), &mut cx.out, &self.stage, from, shown, body) {
+            Reaction::Read => return false,
+            Reaction::Ignore => {}
+            Reaction::GiveWay(members) => self.give_way_to(cx, members),
+            Reaction::Dismiss(last_update) => self.dismiss(cx, (from, node), last_update),
+        }
+        true
+    }
+
+    /// An operator may yet order it to start the group anew.
+    pub(crate) fn is_retiring(&self) -> bool {
+        matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
+    }
+
+    /// Such a one takes its whole log for committed, and no other may learn that from it.
+    pub(super) fn leaves_history(&self) -> bool {
+        self.is_retiring() || self.takeover.is_some()
+    }
+
+    /// The group goes on with these members, of which this replica is none.
+    fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
+        if cx.is_held_by_majority(members) {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
+            self.end(cx, Fate::Removed);
+        } else {
+            self.retire(cx);
+        }
+    }
+
+    /// An order is about to replace these histories. A replica that has halted saves nothing as it is.
+    pub(crate) fn retire_from(&mut self, cx: &mut Context, ending: &[HistoryId]) {
+        let is_active = self.fate().is_none() && self.takeover.is_none() && self.meta.halted.is_none();
+        if is_active && ending.contains(&self.history().id) {
+            self.retire(cx);
+        }
+    }
+
+    /// Whether it could still help to save a push, if only after a restart.
+    pub(crate) fn may_save(&self, cx: &Context) -> bool {
+        let is_out = self.is_retiring() || self.meta.halted.is_some();
+        self.fate().is_none() && !self.is_filling() && !(is_out && self.view(cx).is_meta_synced())
+    }
+
+    /// Its rows are deleted only if a majority of the full count holds the group.
+    ///
+    /// After `recover` the members may be one disk, and the replicas that it replaced are all that stands behind it. Such a
+    /// replica *retires*: it falls silent, and writes all that it has to a last checkpoint, which it leaves behind. That frees the
+    /// node's log, which the other shards need, and its place for a replica of the new history. The checkpoint stays until a whole
+    /// copy has taken its place on the disk, or the map shows that majority. Until then another `recover` can start from it.
+    ///
+    /// Of five replicas, the first copy makes only two. It is a gain all the same, unless the checkpoint has more pushes than
+    /// the new history, or may have since it cannot be read. Then the copy *spares* it, and stays in memory until another makes the majority.
+    ///
+    /// A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
+    fn retire(&mut self, cx: &mut Context) {
+        if !self.is_whole() {
+            self.end(cx, Fate::Abandoned);
+        } else if !self.is_retiring() {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
+            cx.cover("replica retires");
+            self.step_out(cx);
+            self.meta.origin = Origin::Retiring(self.meta.origin.position());
+            self.meta.halted = None;
+            self.trust.abandon_recovery();
+            self.save_meta(cx);
+        }
+    }
+
+    /// The end of its log, or of the part that it will leave in its last checkpoint.
+    pub(super) fn last_kept(&self, cx: &Context) -> Position {
+        if self.is_retiring() && self.shard == ShardId::CATALOG {
+            self.view(cx).committed_position()
+        } else {
+            self.log().last()
+        }
+    }
+
+    /// Once its rows are whole.
+    pub(super) fn continue_retiring(&mut self, cx: &mut Context) {
+        // Any entry that is here may have been acknowledged. But a checkpoint of the catalog passes for a committed map.
+        if self.shard != ShardId::CATALOG {
+            self.meta.commit = self.log().last().index;
+        }
+        self.apply_committed(cx);
+        if self.machine.applied() < self.meta.commit {
             return;
         }
-        if let Some((members, why)) = steering::next_members(view!(self, cx)) {
-            return self.propose_members(cx, members, why);
+        if self.checkpoints.covered() >= self.machine.applied() {
+            cx.cover("retired replica leaves its checkpoint");
+            self.end(cx, Fate::Abandoned);
+        } else {
+            self.checkpoints.hurry(view!(self, cx), &mut cx.out, &mut cx.transfers);
         }
-        for (trial, why) in
-            [(Trial::GivenUp, "given-up voter removed"), (Trial::LastSeat, "learner promoted")]
+    }
+
+    /// At each tick. Two copies that spare their checkpoints may be a majority together.
+    pub(super) fn tell_other_learners(&self, cx: &mut Context) {
+        let members = &self.meta.members;
+        if matches!(self.stage, Stage::Copying(_))
+            && self.has_all_rows()
+            && members.voters.len() < cx.majority()
         {
-            if self.leader.as_mut().is_some_and(|it| it.steering_mut().begin_trial(view!(self, cx), trial)) {
-                self.propose(cx, Command::Noop, Bytes::new());
-            }
-            let Some(leader) = &mut self.leader else { return };
-            if let Some(members) = leader.steering_mut().end_trial(view!(self, cx), trial) {
-                return self.propose_members(cx, members, why);
+            for learner in members.learners.iter().filter(|it| it.id != self.meta.id) {
+                self.excuse(cx, learner.id);
             }
         }
-        if cx.ticks.is_multiple_of(INVITE_TICKS) {
-            steering::invite_lacking(view!(self, cx), &mut cx.out);
-        }
-        self.hand_over_if_wanted(cx);
     }
 
-    /// The nodes whose replicas have lagged this leader for so long, and gained nothing.
-    pub(crate) fn stalled_for(&self, span: Duration) -> impl Iterator<Item = &Address> {
-        self.leader.iter().flat_map(move |leader| leader.steering().stalled_for(span))
-    }
-
-    fn propose_members(&mut self, cx: &mut Context, members: Membership, why: &'static str) {
-        tracing::info!(shard = %self.shard, voters = ?nodes(&members.voters), learners = ?nodes(&members.learners), "{why}");
-        cx.cover(why);
-        self.propose(
-            cx,
-            Command::Members { history: members.history, voters: members.voters, learners: members.learners },
-            Bytes::new(),
+    /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
+    pub(super) fn give_up(&mut self, cx: &mut Context, why: &str) {
+        tracing::error!(
+            shard = %self.shard,
+            "giving up the replica, because {why}; it is rebuilt if the others are a majority, and else tried again"
         );
+        cx.cover("damaged replica given up");
+        if self.is_durable() && !matches!(self.stage, Stage::Invited { .. }) {
+            let offset = if self.storage.journal().is_open() {
+                cx.disk.log_offset() - self.storage.pinned_log_bytes(&cx.disk, self.engine.log())
+            } else {
+                0
+            };
+            cx.given_up.keep_record(self.shard, &self.meta, offset);
+            cx.log(LogOp::Park { shard: self.shard });
+            if let Some((map, proof)) = cx.map.as_ref().zip(self.proof_of_pushes(cx)) {
+                let trace = Trace { cluster: map.cluster, members: self.meta.members.clone(), proof };
+                cx.given_up.traces.insert((self.shard, self.meta.id), trace);
+            }
+            if self.is_retiring() && !self.view(cx).is_meta_synced() {
+                cx.given_up.note_retirement(self.shard, self.storage.journal().last_meta_write());
+            }
+        }
+        if cx.given_up.has_failed_read(self.shard) {
+            cx.given_up.rereads.schedule(
+                cx.now,
+                self.shard,
+                self.storage.last_read(),
+                self.storage.journal().last_write(),
+            );
+        }
+        self.shut_down(cx, Fate::Abandoned);
     }
-}
 
-fn nodes(members: &[Member]) -> Vec<&Address> {
-    members.iter().map(|member| &member.node).collect()
+    /// See [`Trace::proof`].
+    fn proof_of_pushes(&self, cx: &Context) -> Option<Position> {
+        if self.leaves_history() {
+            return None;
+        }
+        let found = cx.given_up.rereads.outlines(self.shard).and_then(|it| self.meta.proof_of_pushes(it));
+        found.max(
+            self.log().reign_of_update_after(self.machine.applied()).or(self.machine.state().updated_reign),
+        )
+    }
+
+    /// Whether it lacks rows, and hears no voter that could send them.
+    pub(crate) fn is_stranded(&self, cx: &Context) -> bool {
+        !self.is_whole() && !self.meta.members.voters.iter().any(|voter| self.view(cx).hears(voter.id))
+    }
+
+    /// It has promised nothing and written nothing, so to its group this is a crash.
+    pub(crate) fn yield_to_forerunner(&mut self, cx: &mut Context) {
+        cx.cover("stranded copy yields to a replica that reads again");
+        self.shut_down(cx, Fate::Abandoned);
+    }
+
+    /// The read has worked. `None` if the checkpoint is all that there is.
+    pub(crate) fn revive(
+        cx: &mut Context,
+        shard: ShardId,
+        checkpoint: Option<&CheckpointHead>,
+    ) -> Option<Self> {
+        tracing::warn!(%shard, "the disk now reads what it gave an error for");
+        let (meta, outlines) = cx.given_up.take_back(shard)?;
+        Some(Self::reopen(cx, shard, meta, outlines, checkpoint))
+    }
+
+    /// Ends the replica, and erases its log.
+    pub(super) fn end(&mut self, cx: &mut Context, fate: Fate) {
+        let has_record = self.is_durable()
+            && !matches!(self.stage, Stage::Invited { .. })
+            && !cx.given_up.has_record(self.shard);
+        self.shut_down(cx, fate);
+        if has_record {
+            cx.given_up.clear_record(&mut cx.out, &mut cx.disk, self.shard);
+        }
+    }
+
+    pub(super) fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
+        self.leave_group(cx);
+        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        self.storage.abandon();
+        self.trust.abandon_recovery();
+        self.machine.replace(State::default(), self.machine.applied());
+        self.machine.reset_rows(&cx.env, &mut cx.out, false);
+        self.stage = Stage::Gone(fate);
+    }
 }

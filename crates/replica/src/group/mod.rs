@@ -1,19 +1,10 @@
 //! One replica of one shard, or of the catalog.
 //!
-//! ```text
-//!  init, recover -> Founding ------------.
-//!  restart -------> Loading -> Replaying -+-> Whole -> Joined
-//!  invitation ----> Invited -> Copying ---'              |
-//!                                 ^----- too far behind -'
-//! ```
+//! The files here are the wiring: they tell the replica's parts what has happened, and carry out what those decide. No part knows
+//! the replica. Most inputs are only noted, and [`Replica::advance`] then takes all the steps that have become possible.
 //!
-//! It goes from `Whole` to `Joined` only once its disk is trusted ([`recovery`]), and only when `Joined`
-//! does it vote, confirm entries or serve. [`retirement`] says how it ends.
-//!
-//! The files here are the wiring: they tell the parts in [`crate::consensus`], [`crate::push`], [`crate::read`],
-//! [`crate::transfer`], [`crate::trust`] and [`crate::grants`] what has happened, and carry out what those decide. No part
-//! knows the replica. The path of a push is [`leader`], [`room`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
-//! [`leader`]; that of a pull is [`reads`].
+//! The path of a push is [`leading`], [`consensus`], [`log`], the [machine](crate::machine) and back to [`leading`]. That of a pull
+//! is [`queries`].
 
 /// As [`Replica::view`], but field by field, so that the other parts and the outbox can be changed meanwhile.
 macro_rules! view {
@@ -21,8 +12,8 @@ macro_rules! view {
         &crate::view::View {
             env: &$cx.env,
             disk: &$cx.disk,
-            is_durable: $replica.durable,
-            journal: &$replica.journal,
+            is_durable: $replica.storage.is_durable(),
+            journal: $replica.storage.journal(),
             meta: &$replica.meta,
             engine: &$replica.engine,
             machine: &$replica.machine,
@@ -31,153 +22,59 @@ macro_rules! view {
     };
 }
 
-mod apply;
-mod checkpoint;
+mod catching_up;
 mod consensus;
-mod copy;
-mod detours;
-mod filling;
-mod former;
-mod founding;
-mod given_up;
-mod handover;
-mod impasses;
-mod journal;
 mod leading;
-mod lives;
-mod load;
+mod log;
 mod members;
 mod notes;
+mod queries;
+mod trust;
 
-mod reads;
-mod recovery;
-mod report;
-mod rereads;
-mod retirement;
-mod rollbacks;
-mod showing;
-mod status;
-mod stop;
-mod stragglers;
-mod tails;
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use embedps_protocol::peer::{Body, Lives, Note, RaftKind};
+use embedps_protocol::peer::Lives;
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, Loss, Membership, Position, ReplicaId, ShardId, Time,
+    Address, Answer, CutFate, Decline, History, Membership, Position, ReplicaId, ShardId,
 };
 
-pub(crate) use self::founding::{FIRST_POSITION, Takeover};
-pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
-pub(crate) use self::load::Flaw;
-use self::load::Load;
-pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
+pub(crate) use self::trust::FIRST_POSITION;
 use crate::RowResult;
-use crate::asker::Asker;
-use crate::catalog::FormerNodes;
-use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
+use crate::consensus::{Engine, Log, Role};
 use crate::context::Context;
-use crate::disk::{CheckpointHead, Meta, Origin, Ticket, Trust};
+use crate::disk::{self, CheckpointHead, Meta, Origin, Ticket};
+use crate::elections::{Arrears, Detours, Elections, try_lane_to_leader};
 use crate::leader::Leader;
-use crate::link::{Dropped, Lag};
-use crate::machine::{Machine, State};
-use crate::push::Journal;
-use crate::read::changes::ChangeReaders;
-use crate::read::{Barriers, Proofs, Pulls};
-use crate::transfer::{Checkpoints, Copy, Intake, Source};
-use crate::trust::{EarlyCommit, Probation, Recovery};
+use crate::machine::{Applied, Event, Host, Machine};
+use crate::read::Reads;
+use crate::stage::{Fate, Stage};
+use crate::storage::Storage;
+use crate::transfer::{Checkpoints, Filling, Source};
+use crate::trust::{Parting, Takeover, Trust};
 use crate::view::{Peers, View};
 
 pub(crate) struct Replica {
     shard: ShardId,
-    /// Whether it keeps its log on the disk. In memory mode it does from a [`stop`] until it is back in its group.
-    durable: bool,
     meta: Meta,
     stage: Stage,
     engine: Engine,
     machine: Machine,
-    lag: Lag,
-    dropped: Dropped,
-    /// Pulled from it, or pushed to it as the leader, since the last announcement.
-    client_rows: u64,
+    arrears: Arrears,
+    /// Pushed to it as the leader, since the last announcement.
+    pushed_rows: u64,
 
     peers: Peers,
-    journal: Journal,
-    /// If it is given up for an error of the disk, this is the read to repeat.
-    last_read: Read,
-    proofs: Proofs,
-    pulls: Pulls,
-    barriers: Barriers,
-    change_readers: ChangeReaders,
+    storage: Storage,
+    reads: Reads,
     checkpoints: Checkpoints,
     source: Source,
-    /// The [`Body::WantTail`]s that it has yet to answer.
-    wanted_tails: BTreeMap<ReplicaId, (Position, Position)>,
     leader: Option<Leader>,
-    recovery: Option<Recovery>,
+    trust: Trust,
+    parting: Parting,
     takeover: Option<Takeover>,
     /// While that waits for the rows of a snapshot.
-    filling: Option<filling::Filling>,
-    /// The members that have yet to dismiss it. See [`former`].
-    successors: Option<Membership>,
-    /// Whether they have forgotten the reign of its last update.
-    is_kept_aside: bool,
-    probation: Probation,
-    /// A committed entry that it lacked as a leader, and the term in which it heard of that.
-    lacked: Option<(Loss, u64)>,
-    early_commit: EarlyCommit,
-    /// Since when, at least, it has belonged to its history.
-    in_history_since: Time,
+    filling: Option<Filling>,
 
-    election_timer: ElectionTimer,
-    complaints: Complaints,
-    patience: Patience,
-    retreat: Retreat,
-    /// The last term in which a client asked it to pass something on.
-    relayed_in_term: Option<u64>,
-    /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
-    stand_in_term: Option<u64>,
-    /// What it tells others in place of a new life that is not yet synced. See [`lives`].
-    former_life: Option<u64>,
-    /// The sender of the last heartbeat.
-    last_leader: Option<ReplicaId>,
-}
-
-enum Stage {
-    Invited {
-        until: Time,
-    },
-    Founding,
-    Loading(Load),
-    Replaying,
-    Copying(Copy),
-    Whole,
-    /// `started_at` is the furthest that it can have known the log to be committed before.
-    Joined {
-        started_at: Position,
-    },
-    Gone(Fate),
-}
-
-impl Stage {
-    fn intake_mut(&mut self) -> Option<&mut Intake> {
-        match self {
-            Self::Loading(load) => Some(&mut load.intake),
-            Self::Copying(copy) => copy.intake_mut(),
-            _ => None,
-        }
-    }
-}
-
-/// Why a replica ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
-    /// A majority of the full count goes on without it.
-    Removed,
-    /// What is left on the disk may still be the best there is.
-    Abandoned,
+    elections: Elections,
+    detours: Detours,
 }
 
 /// The node that a note came from.
@@ -196,49 +93,35 @@ impl Replica {
         let mut peers = Peers::default();
         peers.meet_all(&meta.members);
         let may_return = meta.halted.is_none() && !matches!(meta.origin, Origin::Retiring(_));
+        let mut trust = Trust::new(cx.now, &cx.links);
+        if meta.trust != disk::Trust::Current && may_return {
+            trust.begin_recovery(cx.now, cx.nonce());
+        }
         Self {
             shard,
-            durable: !stop::is_in_memory(cx, shard),
-            recovery: (meta.trust != Trust::Current && may_return).then(|| Recovery::new(cx.now, cx.nonce())),
+            trust,
             meta,
             stage,
             engine: Engine::out(Log::default()),
             machine: Machine::new(shard),
-            lag: Lag::default(),
-            dropped: Dropped::default(),
-            client_rows: 0,
+            arrears: Arrears::default(),
+            pushed_rows: 0,
             peers,
-            journal: Journal::default(),
-            last_read: Read::default(),
-            proofs: Proofs::default(),
-            pulls: Pulls::default(),
-            barriers: Barriers::default(),
-            change_readers: ChangeReaders::default(),
+            storage: Storage::new(shard, !cx.is_in_memory(shard)),
+            reads: Reads::default(),
             checkpoints: Checkpoints::new(0, cx.now),
-            wanted_tails: BTreeMap::new(),
             source: Source::default(),
             leader: None,
             takeover: None,
             filling: None,
-            successors: None,
-            is_kept_aside: false,
-            probation: Probation::Over,
-            lacked: None,
-            early_commit: EarlyCommit::new(cx.links.rounds.next()),
-            in_history_since: cx.now,
-            election_timer: ElectionTimer::default(),
-            complaints: Complaints::default(),
-            patience: Patience::default(),
-            retreat: Retreat::default(),
-            relayed_in_term: None,
-            stand_in_term: None,
-            former_life: None,
-            last_leader: None,
+            parting: Parting::default(),
+            elections: Elections::default(),
+            detours: Detours::default(),
         }
     }
 
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
-        let (origin, trust) = (Origin::Copy(Position::default()), Trust::Current);
+        let (origin, trust) = (Origin::Copy(Position::default()), disk::Trust::Current);
         Meta {
             id,
             term: 0,
@@ -255,11 +138,13 @@ impl Replica {
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, mut result: RowResult) {
         match result {
             RowResult::Applied | RowResult::Digest(_) => self.machine.handle_rows(ticket, result),
-            RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Answer::Rows(rows)),
+            RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Ok(Answer::Rows(rows))),
             RowResult::Changes(claim, page) => {
-                self.handle_gathered(cx, ticket, Answer::Changes { claim, page })
+                self.handle_gathered(cx, ticket, Ok(Answer::Changes { claim, page }))
             }
-            RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => self.add_to_checkpoint(cx, piece),
+            RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => {
+                self.checkpoints.write_piece(view!(self, cx), &mut cx.out, &mut cx.transfers, piece)
+            }
             RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
@@ -271,10 +156,10 @@ impl Replica {
             RowResult::Measured { ref mut lost_cuts, .. } => {
                 let lost_cuts = std::mem::take(lost_cuts);
                 self.machine.handle_rows(ticket, result);
-                self.abandon_bloated_checkpoint(cx);
+                self.checkpoints.abandon_if_bloated(view!(self, cx), &mut cx.out);
                 lost_cuts.into_iter().for_each(|index| self.end_cut_for_room(cx, index));
             }
-            RowResult::CutLost => self.handle_lost_scan(cx, ticket),
+            RowResult::CutLost => self.handle_gathered(cx, ticket, Err(Decline::NoCut(CutFate::OutOfRoom))),
         }
     }
 
@@ -298,8 +183,8 @@ impl Replica {
             leader.tick(cx);
             leader.throttle_pushes(view!(self, cx), log_rate);
         }
-        self.watch_leader(cx);
-        self.try_lane_to_leader(cx);
+        self.complain_of_slow_leader(cx);
+        try_lane_to_leader(view!(self, cx), &mut cx.links);
         self.probe_links(cx);
         self.tick_raft(cx);
         self.fetch_tail(cx);
@@ -307,12 +192,16 @@ impl Replica {
         self.tick_parting(cx);
         self.call_for_majority(cx);
         self.tell_other_learners(cx);
-        self.renew_proof(cx);
+        if self.trust.can_prove(view!(self, cx), &self.stage) {
+            self.reads.renew_proof(view!(self, cx), &mut cx.links);
+        }
         self.release_withheld(cx);
         self.hurry_overdue_followers(cx);
         self.steer(cx);
         self.age(cx);
-        self.limit_changes(cx);
+        if self.reads.limit_changes(&cx.env, &mut cx.out, self.shard) {
+            self.machine.note_changed_rows();
+        }
         self.machine.end_silent_cuts(&cx.env, &mut cx.out);
         self.machine.measure_rows(&cx.env, &mut cx.out);
         self.peers.forget_strangers(&self.meta.members, self.machine.members());
@@ -340,12 +229,12 @@ impl Replica {
             self.continue_retiring(cx);
         }
         self.move_to_disk_if_stopping(cx);
-        let may_join = self.floor().is_some() && self.takeover.is_none() && self.meta.halted.is_none();
+        let may_join = self.trust.floor().is_some() && self.takeover.is_none() && self.meta.halted.is_none();
         let may_join = may_join && !self.is_parting();
         if matches!(self.stage, Stage::Whole) && may_join && !self.is_retiring() && self.prepare_to_join(cx) {
             self.join(cx);
         }
-        if matches!(self.stage, Stage::Joined { .. }) {
+        if self.stage.is_joined() {
             self.learn_commit_of_members();
             // Each step can make way for the first again: a sole voter in memory mode goes all the way round at once.
             loop {
@@ -353,7 +242,7 @@ impl Replica {
                 let is_held = self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
-                self.advance_probation(cx);
+                self.trust.advance_probation(view!(self, cx), &mut cx.out, &self.stage);
                 self.tell_commit(cx);
                 self.acknowledge(cx);
                 if !self.has_admissible(cx) || (is_held && self.log_indexes() == indexes) {
@@ -361,38 +250,16 @@ impl Replica {
                 }
             }
             self.take_synced(cx);
-            self.conclude_proofs();
+            self.reads.conclude_proofs(self.machine.state());
         }
-        self.release_withheld(cx);
-        self.serve_waiting_pulls(cx);
-        self.serve_barriers(cx);
+        self.serve_reads(cx);
         if !self.leaves_history() {
             self.serve_fetches(cx);
             self.serve_tails(cx);
         }
         self.outgrow_damage(cx);
-        self.continue_checkpoint(cx);
+        self.checkpoints.advance(view!(self, cx), &mut cx.out, &mut cx.transfers);
         self.read_back_wanted(cx);
-    }
-
-    /// Ends the replica, and erases its log.
-    fn end(&mut self, cx: &mut Context, fate: Fate) {
-        let has_record = self.durable
-            && !matches!(self.stage, Stage::Invited { .. })
-            && !cx.given_up.has_record(self.shard);
-        self.shut_down(cx, fate);
-        if has_record {
-            given_up::clear_record(cx, self.shard);
-        }
-    }
-
-    fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
-        self.leave_group(cx);
-        self.disown_checkpoints(cx);
-        (self.journal, self.recovery) = (Journal::default(), None);
-        self.machine.replace(State::default(), self.machine.applied());
-        self.machine.reset_rows(&cx.env, &mut cx.out, false);
-        self.stage = Stage::Gone(fate);
     }
 
     fn applied_position(&self) -> Position {
@@ -405,43 +272,6 @@ impl Replica {
 
     fn log(&self) -> &Log {
         self.engine.log()
-    }
-
-    fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
-        if let Some(peer) = self.peers.get(to) {
-            cx.send(&peer.node, self.note_for(cx, to, body));
-        }
-    }
-
-    fn note_for(&self, cx: &Context, to: ReplicaId, body: Body) -> Note {
-        let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(cx, to));
-        // An append names its leader's newest commit anyway.
-        let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
-        let committed = match body {
-            Body::Parting { .. } | Body::IsHeld(_) => Some(self.view(cx).proven_position()),
-            _ => Some(self.view(cx).committed_position()).filter(|_| !is_append),
-        };
-        let (history, last_update) = (self.history().id, self.view(cx).last_update_to_show());
-        Note::Replica { shard, from, to, lives, history, committed, last_update, body }
-    }
-
-    pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
-        let has_halted = self.meta.halted.is_some() && self.takeover.is_none();
-        let result = result.map_err(|decline| match decline {
-            _ if self.is_retiring() || self.is_parting() || self.is_filling() => Decline::NotHere,
-            _ if has_halted => Decline::Halted,
-            decline => decline,
-        });
-        // The catalog's own map may be ahead of its node's.
-        let map = self
-            .machine
-            .state()
-            .map
-            .as_ref()
-            .filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
-        let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
-        let leader = self.view(cx).leader_hint().filter(|_| !self.cannot_relay(cx));
-        cx.respond_with_claim(to, leader, map_claim, result);
     }
 
     pub(crate) fn machine(&self) -> &Machine {
@@ -458,7 +288,7 @@ impl Replica {
     }
 
     pub(crate) fn is_durable(&self) -> bool {
-        self.durable
+        self.storage.is_durable()
     }
 
     pub(crate) fn fate(&self) -> Option<Fate> {
@@ -466,27 +296,69 @@ impl Replica {
     }
 
     pub(crate) fn awaits_sync(&self) -> bool {
-        self.journal.awaits_sync() || self.former_life.is_some()
+        self.storage.journal().awaits_sync() || self.trust.awaits_sync()
     }
 
-    pub(crate) fn take_client_rows(&mut self) -> u64 {
-        std::mem::take(&mut self.client_rows)
+    /// Applies committed entries, as far as the rows keep up.
+    fn apply_committed(&mut self, cx: &mut Context) {
+        while let Some(Applied { entry, outcome, event }) = self.apply_next(cx) {
+            match event {
+                Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
+                Some(Event::NewMembers) => self.follow_members(cx),
+                Some(Event::TableCameBack) => {
+                    self.checkpoints.abandon_uncut(view!(self, cx), &mut cx.out);
+                    if !self.is_whole() {
+                        self.restart_copy(cx);
+                    }
+                }
+                Some(Event::Halt(loss)) => self.halt(cx, loss),
+                Some(Event::Pushed { .. }) | None => {}
+            }
+            if let Some(leader) = &mut self.leader {
+                leader.handle_applied(&entry, outcome);
+            }
+        }
     }
 
-    pub(crate) fn row_bytes(&self) -> u64 {
-        self.machine.rows().bytes()
+    fn apply_next(&mut self, cx: &mut Context) -> Option<Applied> {
+        let host = Host {
+            commit: self.meta.commit,
+            history: &self.meta.members.history,
+            history_age: self.trust.history_age(view!(self, cx)),
+            is_exact: self.stage.is_joined(),
+        };
+        self.machine.apply_next(&cx.env, &mut cx.out, &mut cx.memory, self.engine.log_mut(), &host)
     }
 
-    /// The map, in a replica of the catalog.
-    pub(crate) fn map(&self) -> Option<&Arc<ClusterMap>> {
-        self.machine
-            .state()
-            .map
-            .as_ref()
-            .filter(|_| self.takeover.is_none() && !matches!(self.stage, Stage::Founding))
+    fn follow_members(&mut self, cx: &mut Context) {
+        let members = self.machine.members().clone();
+        self.peers.meet_all(&members);
+        if let Some((role, term)) = self.engine.role().zip(self.engine.term()) {
+            if !members.is_voter(self.meta.id) && role != Role::Follower {
+                cx.cover("leader or candidate removed");
+                self.engine.step_down(term);
+            }
+            self.recount(cx);
+            self.absorb(cx, Vec::new());
+        }
+        self.adopt_members(cx, members);
     }
 
-    pub(crate) fn former_nodes(&self) -> &FormerNodes {
-        &self.machine.state().former_nodes
+    pub(crate) fn end_cut_for_room(&mut self, cx: &mut Context, index: u64) {
+        self.machine.end_cut_for_room(&mut cx.out, index);
+    }
+
+    fn history(&self) -> &History {
+        &self.meta.members.history
+    }
+
+    /// Whether it is neither loading nor copying, nor taking over the rows of another, nor retiring.
+    fn is_established(&self) -> bool {
+        self.stage.is_ready() && self.takeover.is_none() && !self.is_retiring()
+    }
+
+    /// See [`Stage::is_whole`].
+    pub(crate) fn is_whole(&self) -> bool {
+        self.stage.is_whole() && !self.is_filling()
     }
 }

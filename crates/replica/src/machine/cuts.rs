@@ -1,61 +1,125 @@
-//! Has the rows follow the [cuts](crate::read::Cuts) that snapshots take.
+//! The cuts that a replica holds for snapshots: its tables and writers as they were at one entry of the log.
+//!
+//! They are no part of the replicated state. A replica that applies the entry while it serves holds the same rows as
+//! every other that does, so a reader can go on at any of them. Each may give a cut up by itself, at any time, and then
+//! says so: that costs a snapshot at worst.
 
-use embedps_protocol::{Answer, Claim, CutStep, Position};
+use std::time::Duration;
+
+use embedps_protocol::{CutFate, Position, Time, WriterPage, WriterState};
 use embedps_table::Cursor;
 
-use super::Machine;
-use super::apply::Step;
-use crate::RowJob;
-use crate::context::{Env, Outbox};
-use crate::push::Outcome;
+/// Each adds to the work of a push. Beyond them, the oldest gives way.
+const MAX_CUTS: usize = 4;
+/// A page ends with the writer that takes it beyond this.
+const PAGE_BYTES: usize = 64 << 10;
 
-impl Machine {
-    pub(super) fn apply_cut(&mut self, step: &mut Step, position: Position, cut: &CutStep) -> Outcome {
-        if let CutStep::Take { key, .. } = cut
-            && let Some(earlier) = self.cuts.position_of(*key)
+/// Oldest first. The methods that end cuts return their indexes, so that their rows can be thawed.
+#[derive(Default)]
+pub(crate) struct Cuts(Vec<Cut>);
+
+struct Cut {
+    key: u64,
+    position: Position,
+    /// The rows before this have been let go.
+    from: Cursor,
+    heard: Time,
+    writers: Vec<WriterState>,
+    writer_bytes: u64,
+    /// When they were last measured.
+    row_bytes: u64,
+    is_out_of_room: bool,
+}
+
+impl Cuts {
+    /// Of the entry at which the cut with this key was taken.
+    pub(crate) fn position_of(&self, key: u64) -> Option<Position> {
+        self.0.iter().find(|cut| cut.key == key).map(|cut| cut.position)
+    }
+
+    pub(crate) fn take(
+        &mut self,
+        now: Time,
+        key: u64,
+        position: Position,
+        writers: Vec<WriterState>,
+    ) -> Option<u64> {
+        let ended = (self.0.len() >= MAX_CUTS).then(|| self.0.remove(0).position.index);
+        let writer_bytes = writers.iter().map(bytes_of).sum::<usize>() as u64;
+        self.0.push(Cut {
+            key,
+            position,
+            from: Cursor::START,
+            heard: now,
+            writers,
+            writer_bytes,
+            row_bytes: 0,
+            is_out_of_room: false,
+        });
+        ended
+    }
+
+    /// The index of the cut, if there is one with this key.
+    pub(crate) fn advance(&mut self, now: Time, key: u64, to: Cursor) -> Option<u64> {
+        let cut = self.0.iter_mut().find(|cut| cut.key == key)?;
+        (cut.from, cut.heard) = (cut.from.max(to), now);
+        let index = cut.position.index;
+        self.0.retain(|cut| cut.from < Cursor::END);
+        Some(index)
+    }
+
+    pub(crate) fn end_silent(&mut self, now: Time, lease: Duration) -> Vec<u64> {
+        self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.position.index).collect()
+    }
+
+    /// It is remembered, so that its reader learns why. Returns whether it was held until now.
+    pub(crate) fn end_for_room(&mut self, index: u64) -> bool {
+        let held = self.0.iter_mut().find(|cut| cut.position.index == index && !cut.is_out_of_room);
+        held.map(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new())).is_some()
+    }
+
+    pub(crate) fn handle_measured(&mut self, sizes: &[(u64, u64)]) {
+        for cut in &mut self.0 {
+            cut.row_bytes =
+                sizes.iter().find(|(index, _)| *index == cut.position.index).map_or(0, |(_, bytes)| *bytes);
+        }
+    }
+
+    /// The bytes and the index of each.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.0
+            .iter()
+            .filter(|cut| !cut.is_out_of_room)
+            .map(|cut| (cut.row_bytes + cut.writer_bytes, cut.position.index))
+    }
+
+    pub(crate) fn writers(&self, key: u64, index: u64, skip: usize) -> Result<WriterPage, CutFate> {
+        let cut = self
+            .0
+            .iter()
+            .find(|cut| (cut.key, cut.position.index) == (key, index))
+            .ok_or(CutFate::Unknown)?;
+        self.check(index, cut.from)?;
+        let (mut rest, mut writers, mut bytes) = (cut.writers.iter().skip(skip), Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some(writer) = rest.next()
         {
-            let claim = step.env.sign(self.shard, Claim { history: step.host.history.id, position: earlier });
-            return Outcome::Other(Answer::Saved { claim, credit_bytes: 0 });
+            bytes += bytes_of(writer);
+            writers.push(writer.clone());
         }
-        match *cut {
-            CutStep::Take { key, ref tables } if step.host.is_exact => {
-                let writers = self.state.writers.after("").collect();
-                if let Some(ended) = self.cuts.take(step.env.now, key, position, writers) {
-                    self.thaw(step.out, ended, Cursor::END);
-                }
-                let room = step.memory.cut_room.clone();
-                step.out
-                    .rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
-                self.rows.note_changed_rows();
-            }
-            CutStep::Take { .. } => {}
-            CutStep::Advance { key, to } => {
-                if let Some(index) = self.cuts.advance(step.env.now, key, to) {
-                    self.thaw(step.out, index, to);
-                }
-            }
-        }
-        Outcome::Saved
+        Ok(WriterPage { index, writers, more: rest.next().is_some() })
     }
 
-    /// At each tick.
-    pub(crate) fn end_silent_cuts(&mut self, env: &Env, out: &mut Outbox) {
-        let Some(lease) = env.map.as_ref().map(|map| map.settings.lease()) else { return };
-        for index in self.cuts.end_silent(env.now, lease) {
-            tracing::warn!(shard = %self.shard, ?lease, "giving up a snapshot whose writer is silent");
-            self.thaw(out, index, Cursor::END);
+    /// Whether the cut at this index can be read from there on.
+    pub(crate) fn check(&self, index: u64, from: Cursor) -> Result<(), CutFate> {
+        match self.0.iter().find(|cut| cut.position.index == index && cut.from <= from) {
+            Some(cut) if cut.is_out_of_room => Err(CutFate::OutOfRoom),
+            Some(_) => Ok(()),
+            None => Err(CutFate::Unknown),
         }
     }
+}
 
-    pub(crate) fn end_cut_for_room(&mut self, out: &mut Outbox, index: u64) {
-        if self.cuts.end_for_room(index) {
-            tracing::warn!(shard = %self.shard, "giving up a snapshot, whose old rows take too much memory");
-            self.thaw(out, index, Cursor::END);
-        }
-    }
-
-    fn thaw(&mut self, out: &mut Outbox, index: u64, to: Cursor) {
-        out.rows(self.shard, RowJob::Thaw { index, to });
-        self.rows.note_changed_rows();
-    }
+fn bytes_of(writer: &WriterState) -> usize {
+    size_of::<WriterState>() + writer.name.len() + size_of_val(&*writer.positions)
 }

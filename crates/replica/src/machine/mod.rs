@@ -6,6 +6,7 @@
 mod apply;
 mod cuts;
 mod fill;
+mod freezing;
 mod room;
 mod row_work;
 mod state;
@@ -20,6 +21,7 @@ use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Time, WriterOp
 use embedps_table::TableId;
 
 pub(crate) use self::apply::{Applied, Event, Host};
+use self::cuts::Cuts;
 pub(crate) use self::room::Weight;
 use self::row_work::RowWork;
 pub(crate) use self::state::{
@@ -30,7 +32,6 @@ use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::memory::Promise;
 use crate::push::sessions::Sessions;
-use crate::read::Cuts;
 use crate::{Limits, RowJob, RowResult};
 
 pub(crate) struct Machine {

@@ -37,9 +37,11 @@ use self::roll_call::RollCall;
 use crate::catalog::Steward;
 use crate::context::{Context, Env, Outbox};
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
-use crate::group::{Fate, Read, Replica, Sender, retire_record};
+use crate::given_up::Read;
+use crate::group::{Replica, Sender};
 use crate::link::{Ages, CpuTimes, Outgoing, forwarding};
 use crate::machine::{map_in, tables_in};
+use crate::stage::Fate;
 use crate::{Config, Output, RowResult};
 
 /// How long a stopping node may take to hand its leaderships over.
@@ -101,7 +103,7 @@ impl Node {
         }
         for shard in found.unreadable {
             cx.given_up.note_failed_read(shard);
-            cx.rereads.schedule(now, shard, Read::Head, Ticket::default());
+            cx.given_up.rereads.schedule(now, shard, Read::Head, Ticket::default());
         }
         let relics = found.checkpoints.iter().filter(|(shard, _)| !found.replicas.contains_key(shard));
         let salvaged_tables = relics.filter_map(|(_, head)| tables_in(head)).max_by_key(|(it, _)| it.version);
@@ -242,7 +244,7 @@ impl Node {
         }
         self.bury(shard);
         // A replica that could be read would retire now. The one that is given up must, if it comes back.
-        retire_record(&mut self.cx, shard, &members.history.replaced);
+        self.cx.given_up.retire_record(&mut self.cx.out, &mut self.cx.disk, shard, &members.history.replaced);
         let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
         let is_barred = self.cx.given_up.bars_copy(shard, &members)
             || self.inquiries.bars_copy(&mut self.cx, held, shard, &members);
@@ -296,7 +298,7 @@ impl Node {
 
     /// Whether this was the repetition of a failed read, and has worked. A successor is left alone, unless it is stranded.
     fn is_readable_again(&mut self, shard: ShardId, ticket: Ticket, is_sound: bool) -> bool {
-        self.cx.rereads.finish(self.cx.now, shard, ticket)
+        self.cx.given_up.rereads.finish(self.cx.now, shard, ticket)
             && is_sound
             && self.replicas.get(&shard).is_none_or(|successor| successor.is_stranded(&self.cx))
             && !self.cx.stopping

@@ -13,8 +13,10 @@ use super::Node;
 use super::maps::counts_on;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
-use crate::group::{Flaw, Replica, Takeover, retire_record};
+use crate::given_up::Flaw;
+use crate::group::Replica;
 use crate::machine::describe_checkpoint;
+use crate::trust::Takeover;
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
@@ -158,9 +160,9 @@ impl Node {
     /// The shard's checkpoint, unless nothing can be started from it.
     pub(super) fn relic(&self, shard: ShardId) -> Option<Relic> {
         let head = self.checkpoints.get(&shard)?;
-        let flaw = self.cx.flaws.get(&shard).filter(|(index, _)| *index == head.position.index);
+        let flaw = self.cx.given_up.flaw_of(shard, head);
         match flaw {
-            Some((_, Flaw::Useless)) => None,
+            Some(Flaw::Useless) => None,
             _ => describe_checkpoint(shard, head, flaw.is_some()),
         }
     }
@@ -226,10 +228,10 @@ impl Node {
         let objects = forced.is_none() && self.holding(shard) == Holding::Serving;
         if !holds_out && !objects && !ending.is_empty() {
             self.with(shard, |replica, cx| replica.retire_from(cx, ending));
-            retire_record(&mut self.cx, shard, ending);
+            self.cx.given_up.retire_record(&mut self.cx.out, &mut self.cx.disk, shard, ending);
         }
         let may_save = holds_out
-            || self.cx.given_up.may_save(&self.cx, shard, ending)
+            || self.cx.given_up.may_save(&self.cx.disk, shard, ending)
             || self.replicas.get(&shard).is_some_and(|it| it.may_save(&self.cx));
         self.cx.send(to, Note::Present { shard, nonce, holding: self.holding(shard), may_save });
     }

@@ -9,8 +9,9 @@ use embedps_protocol::peer::Note;
 
 use super::Node;
 use super::log_bound::{Usage, log_bound};
+use crate::context::Context;
 use crate::grants::Need;
-use crate::group::{Replica, clear_useless_records, repeat_failed_reads};
+use crate::group::Replica;
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
 
@@ -143,7 +144,7 @@ impl Node {
     /// The log's files are reused, so it may still be written on a disk that has no room for a checkpoint.
     pub(super) fn cannot_free_log(&self) -> bool {
         let needs_one = |it: &Replica| self.has_filled_log || it.is_retiring() || it.is_copying_to_disk();
-        self.replicas.values().any(|it| it.has_failed_checkpoint() && needs_one(it))
+        self.replicas.values().any(|it| it.checkpoints().has_failed() && needs_one(it))
     }
 
     /// Says what the disk has room for. Until it is called, only the limits bound the log.
@@ -175,13 +176,14 @@ impl Node {
     fn pace_log(&mut self, bound_bytes: u64) {
         let (cx, replicas) = (&mut self.cx, &self.replicas);
         let debt = |replica: &Replica| {
-            let (row_bytes, whole_bytes) = replica.checkpoint_work_bytes(cx);
+            let (row_bytes, whole_bytes) = replica.checkpoints().work_bytes(&replica.view(cx));
             (Debt { log_bytes: replica.uncovered_log_bytes(cx), row_bytes }, whole_bytes)
         };
         let debts: Vec<_> = replicas.values().map(debt).collect();
         let round_bytes = debts.iter().map(|(_, whole_bytes)| whole_bytes).sum();
-        let is_checkpointing = |shard: &ShardId| replicas.get(shard).is_some_and(Replica::is_checkpointing);
-        let speed = cx.disk.checkpoint_speed.tick(cx.now, round_bytes, is_checkpointing);
+        let is_checkpointing =
+            |shard: &ShardId| replicas.get(shard).is_some_and(|it| it.checkpoints().is_under_way());
+        let speed = cx.transfers.checkpoint_speed.tick(cx.now, round_bytes, is_checkpointing);
         cx.disk.log_pace.fade(cx.disk.log_offset() - self.log_offset_at_tick);
         cx.disk.log_pace.plan(speed, bound_bytes, debts.into_iter());
     }
@@ -221,8 +223,9 @@ impl Node {
 
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.env.replicas = self.replicas.len();
-        clear_useless_records(&mut self.cx);
-        repeat_failed_reads(&mut self.cx);
+        let Context { env, out, disk, given_up, .. } = &mut self.cx;
+        given_up.clear_useless_records(env, out, disk);
+        given_up.rereads.repeat_failed_reads(env, out, disk);
         if !self.cx.stopping && self.replicas.values().any(Replica::is_durable) {
             self.cx.disk.probe(&self.cx.env, &mut self.cx.out);
         }
@@ -269,7 +272,7 @@ impl Node {
         self.cx.disk.log_full = free_bytes == 0
             || directory_bytes.saturating_sub(uncommitted_bytes) / 2 > self.cx.limits.log_directory_bytes;
         self.has_filled_log = self.cx.disk.log_full
-            || (self.has_filled_log && self.replicas.values().any(Replica::has_failed_checkpoint));
+            || (self.has_filled_log && self.replicas.values().any(|it| it.checkpoints().has_failed()));
         // Without the slack, a small log would drop appends that the next tick's trimming has room for.
         self.cx.disk.log_overrun_at =
             self.cx.disk.log_offset().saturating_add(free_bytes).saturating_add(bound_bytes / 4);
@@ -336,7 +339,7 @@ impl Node {
         let strain = if is_in_use { cx.disk.sync_time().div_duration_f64(cx.limits.tick / 3) } else { 0.0 };
         let debts = replicas.map(|replica| Debt {
             log_bytes: replica.uncovered_log_bytes(cx),
-            row_bytes: replica.unwritten_row_bytes(),
+            row_bytes: replica.checkpoints().unwritten_row_bytes(&replica.view(cx)),
         });
         let by_log = logged_bytes as f64 * pace(debts.collect(), span_bytes, strain);
         // With a log, the period only shortens a restart. That is not worth making pushes wait for the disk.
@@ -344,11 +347,11 @@ impl Node {
         let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
         let earned_bytes = if strain > 1.0 { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
-        self.cx.disk.checkpoint_credit_bytes =
+        self.cx.transfers.checkpoint_credit_bytes =
             if cx.disk.log_full || cx.saving || cx.disk.log_pace.is_binding(cx.limits.tick) {
                 i64::MAX
             } else {
-                cx.disk.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
+                cx.transfers.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
             };
         self.log_offset_at_tick = self.cx.disk.log_offset();
     }
@@ -362,7 +365,7 @@ impl Node {
         let held_bytes = |replica: &Replica| replica.row_bytes().min(2 * self.cx.limits.piece_bytes as u64);
         let (mut free_bytes, mut due) = (self.cx.limits.checkpoint_bytes, Vec::new());
         for (shard, replica) in &self.replicas {
-            if replica.is_checkpointing() {
+            if replica.checkpoints().is_under_way() {
                 free_bytes = free_bytes.saturating_sub(held_bytes(replica));
                 room_bytes = room_bytes.saturating_sub(cost_bytes(replica));
             } else if let Some(urgency) = replica.checkpoint_due(&self.cx, due_log_bytes) {

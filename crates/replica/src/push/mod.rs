@@ -1,10 +1,10 @@
-//! The parts that a push passes, in order: [`screening`] as it arrives, a [`proposal`] at the leader, the [`journal`] on
-//! each disk, and the verdicts of its session and its writer as it is applied ([`sessions`], [`writers`]). Meanwhile the leader keeps it among the
+//! The parts that a push passes, in order: [`screening`] as it arrives, a [`proposal`] at the leader,
+//! and the verdicts of its session and its writer as it is applied ([`sessions`], [`writers`]). Meanwhile the leader keeps it among the
 //! [`unanswered`], and [`aging`] keeps its rows from expiring.
 
 mod aging;
 mod bundles;
-mod journal;
+
 mod proposal;
 mod refusals;
 pub(crate) mod screening;
@@ -14,6 +14,5 @@ pub(crate) mod writers;
 
 pub(crate) use self::aging::Aging;
 pub(crate) use self::bundles::Bundles;
-pub(crate) use self::journal::Journal;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

@@ -52,7 +52,7 @@ struct Draft {
 
 /// What the checkpoint that is being written needs next.
 #[derive(Debug, PartialEq)]
-pub(crate) enum CheckpointStep {
+pub(super) enum CheckpointStep {
     Cut { ticket: Ticket, from: Cursor },
     Finish { ticket: Ticket },
 }
@@ -125,7 +125,7 @@ impl Checkpoints {
         self.draft.as_ref().map_or(0, |draft| draft.cut_bytes)
     }
 
-    pub(crate) fn begin(&mut self, now: Time, head: CheckpointHead, paced: bool) {
+    pub(super) fn begin(&mut self, now: Time, head: CheckpointHead, paced: bool) {
         self.last_begun = now;
         self.owed_since.get_or_insert(now);
         self.draft = Some(Draft {
@@ -146,7 +146,7 @@ impl Checkpoints {
 
     /// Of the tables that the job finds empty, or does not find, all rows are newer than the draft. It must come before the
     /// next entry. No log may ever be replayed on the draft then, since its stamps say that it has those rows.
-    pub(crate) fn leave_out_empty_tables(&mut self, listing: Ticket) {
+    pub(super) fn leave_out_empty_tables(&mut self, listing: Ticket) {
         self.draft.iter_mut().for_each(|draft| draft.listing = Some(listing));
     }
 
@@ -157,14 +157,14 @@ impl Checkpoints {
     }
 
     /// Where the draft goes on, if it leaves this table out.
-    pub(crate) fn skips_to(&self, table: TableId) -> Option<Cursor> {
+    pub(super) fn skips_to(&self, table: TableId) -> Option<Cursor> {
         let filled = self.draft.as_ref()?.filled.as_ref()?;
         let next = filled.get(filled.binary_search(&table).err()?);
         Some(next.map_or(Cursor::END, |&table| Cursor { table, hash: 0 }))
     }
 
     /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
-    pub(crate) fn poll(
+    pub(super) fn poll(
         &mut self,
         has_credit: bool,
         synced: Option<u64>,
@@ -186,7 +186,7 @@ impl Checkpoints {
 
     /// Takes note of what each table takes now. Returns whether a start from the draft could take well over what
     /// the rows ever did, since it holds each table as of another moment.
-    pub(crate) fn is_bloated(
+    pub(super) fn is_bloated(
         &mut self,
         tables: impl Iterator<Item = (TableId, u64)>,
         slack_bytes: u64,
@@ -207,7 +207,7 @@ impl Checkpoints {
     }
 
     /// The piece that was being cut goes to the disk. Returns what it takes of the node's credit.
-    pub(crate) fn add(&mut self, write: Ticket, piece: &Piece) -> i64 {
+    pub(super) fn add(&mut self, write: Ticket, piece: &Piece) -> i64 {
         let draft = self.draft.as_mut().expect("a piece was being cut");
         (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
         draft.cut_bytes += piece.rows.len() as u64;
@@ -215,12 +215,12 @@ impl Checkpoints {
         if draft.paced { piece.rows.len() as i64 } else { 0 }
     }
 
-    pub(crate) fn is_writing(&self, write: Ticket) -> bool {
+    pub(super) fn is_writing(&self, write: Ticket) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.writing.contains(&write))
     }
 
     /// Returns whether that has finished the checkpoint.
-    pub(crate) fn handle_written(&mut self, write: Ticket) -> bool {
+    pub(super) fn handle_written(&mut self, write: Ticket) -> bool {
         self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
         let Some(Draft { head, cut_bytes, .. }) = self.draft.take_if(|draft| draft.finishing) else {
             return false;
@@ -232,7 +232,7 @@ impl Checkpoints {
         true
     }
 
-    pub(crate) fn fail(&mut self, retry_at: Time) {
+    pub(super) fn fail(&mut self, retry_at: Time) {
         (self.draft, self.owed_since, self.retry_at) = (None, None, Some(retry_at));
     }
 
@@ -241,12 +241,12 @@ impl Checkpoints {
     }
 
     /// Returns whether one was being written that still lacked pieces.
-    pub(crate) fn abandon_if_uncut(&mut self) -> bool {
+    pub(super) fn abandon_if_uncut(&mut self) -> bool {
         self.draft.take_if(|draft| draft.next != Cursor::END).is_some()
     }
 
     /// No checkpoint so far counts any more. Returns whether one was being written.
-    pub(crate) fn disown(&mut self) -> bool {
+    pub(super) fn disown(&mut self) -> bool {
         (self.covered, self.owed_since) = (0, None);
         self.draft.take().is_some()
     }

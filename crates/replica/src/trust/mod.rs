@@ -5,15 +5,131 @@
 //! ([`crate::catalog::Records`]). A replica that has restarted asks for it, and serves nothing until it holds it ([`Probation`]).
 //! A leader is told it with each answer, so a shard that had to start without the catalog is checked later.
 //! Where the catalog itself may be a former one, its nodes give the present one time to speak ([`Arrival`]).
+//!
+//! [`Trust`] keeps all of this for one replica. [`rollbacks`] says when a group halts, [`parting`] how former members give way, and
+//! [`takeover`] how an operator starts a group anew.
 
+mod appends;
 mod arrival;
 mod early_commit;
+mod lives;
+mod parting;
 mod probation;
 mod recovery;
 mod regrowth;
+mod rollbacks;
+mod tails;
+mod takeover;
+#[cfg(test)]
+mod tests;
+mod witnesses;
 
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Claim, HistoryAge, Loss, Position, ReplicaId, Time};
+
+pub(crate) use self::appends::end_at_promotion;
 pub(crate) use self::arrival::Arrival;
-pub(crate) use self::early_commit::{Accepted, EarlyCommit};
-pub(crate) use self::probation::Probation;
-pub(crate) use self::recovery::{Own, Recovery};
-pub(crate) use self::regrowth::is_bare_majority;
+pub(crate) use self::early_commit::Accepted;
+use self::early_commit::EarlyCommit;
+pub(crate) use self::lives::lives_with;
+pub(crate) use self::parting::{Parting, Reaction};
+use self::probation::Probation;
+use self::recovery::Recovery;
+pub(crate) use self::rollbacks::{Objection, judge_claims, shows_fork};
+pub(crate) use self::tails::TailUse;
+pub(crate) use self::takeover::Takeover;
+pub(crate) use self::witnesses::Question;
+use crate::context::Outbox;
+use crate::link::Links;
+use crate::stage::Stage;
+use crate::view::View;
+
+pub(crate) struct Trust {
+    recovery: Option<Recovery>,
+    /// What it tells others in place of a new life that is not yet synced. See [`lives`].
+    former_life: Option<u64>,
+    /// The requests for [`tails`] that it has yet to answer: after which entry, and up to which floor.
+    wanted_tails: BTreeMap<ReplicaId, (Position, Position)>,
+    probation: Probation,
+    /// A committed entry that it lacked as a leader, and the term in which it heard of that.
+    lacked: Option<(Loss, u64)>,
+    early_commit: EarlyCommit,
+    /// Since when, at least, it has belonged to its history.
+    in_history_since: Time,
+}
+
+impl Trust {
+    pub(crate) fn new(now: Time, links: &Links) -> Self {
+        Self {
+            recovery: None,
+            former_life: None,
+            wanted_tails: BTreeMap::new(),
+            probation: Probation::Over,
+            lacked: None,
+            early_commit: EarlyCommit::new(links.rounds.next()),
+            in_history_since: now,
+        }
+    }
+
+    pub(crate) fn enter_history(&mut self, now: Time) {
+        self.in_history_since = now;
+    }
+
+    /// The operator has vouched for the replica.
+    pub(crate) fn take_over(&mut self, now: Time) {
+        (self.recovery, self.probation, self.in_history_since) = (None, Probation::Over, now);
+    }
+
+    pub(crate) fn begin_probation(&mut self) {
+        self.probation = Probation::START;
+    }
+
+    pub(crate) fn is_on_probation(&self) -> bool {
+        self.probation != Probation::Over
+    }
+
+    pub(crate) fn awaits_record(&self) -> bool {
+        matches!(self.probation, Probation::Waiting { .. })
+    }
+
+    pub(crate) fn hear_record(&mut self, recorded: Claim) {
+        self.probation.hear(recorded);
+    }
+
+    pub(crate) fn advance_probation(&mut self, view: &View, out: &mut Outbox, stage: &Stage) {
+        if self.is_on_probation()
+            && self.trusted_commit(view, stage).is_some()
+            && self
+                .probation
+                .advance(view.env.now, view.env.limits.catalog_patience, |claim| view.has_reached(claim))
+        {
+            tracing::warn!(shard = %view.shard(), "the catalog does not answer, so the replica serves before it is checked");
+            out.cover("replica serves unchecked");
+        }
+    }
+
+    pub(crate) fn history_age(&self, view: &View) -> HistoryAge {
+        HistoryAge { history: view.history().id, at_least: view.env.now - self.in_history_since }
+    }
+
+    /// The commit position, unless the replica may have known a later one before it started.
+    pub(crate) fn trusted_commit(&self, view: &View, stage: &Stage) -> Option<Position> {
+        let Stage::Joined { started_at } = *stage else { return None };
+        view.log().position(view.meta.commit).filter(|committed| {
+            *committed >= started_at && self.recovery.is_none() && !view.awaits_next_majority()
+        })
+    }
+
+    pub(crate) fn can_prove(&self, view: &View, stage: &Stage) -> bool {
+        self.trusted_commit(view, stage).is_some() && self.probation == Probation::Over
+    }
+
+    /// A candidate must have reached its floor, and must count votes under the newest committed members.
+    pub(crate) fn is_eligible(&self, view: &View) -> bool {
+        view.pending_removal().unwrap_or(view.members()).is_voter(view.meta.id)
+            && self.recovery.is_none()
+            && view.log().memberships.front().is_none_or(|members| members.index > view.meta.commit)
+            && view.is_able()
+    }
+}

@@ -6,13 +6,13 @@
 //!
 //! - A voter that leads or stands for election first moves to a new term. That voids every vote and
 //!   confirmation from the asker's earlier life, counted or still on its way.
-//! - Once all have answered, the asker begins a new life, and asks again until all have synced that (`group/lives.rs`).
-//!   One whose disk hangs answers from memory, and keeps that life in its mark instead (`group/recovery.rs`).
+//! - Once all have answered, the asker begins a new life, and asks again until all have synced that (`lives.rs`).
+//!   One whose disk hangs answers from memory, and keeps that life in its mark instead (`group/trust.rs`).
 //! - While an answer is late, the question and its answer also go by way of the other members (`link/forwarding.rs`).
 //! - The asker takes the highest term it hears, and casts no vote in it.
 //! - It takes the best log end it hears from then on as its *floor*, and enters the group. It votes for no shorter log,
 //!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
-//!   If no leader does that, it fetches the entries from a witness (`group/tails.rs`).
+//!   If no leader does that, it fetches the entries from a witness (`tails.rs`).
 //! - Until then it keeps asking. If a witness loses entries in turn, the floor sinks with it: only a
 //!   minority of the disks can be old ones, so whatever was committed is still on another.
 //!

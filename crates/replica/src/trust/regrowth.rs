@@ -6,7 +6,7 @@
 //!   voters, or until another `recover`. No later life can begin either, so a mark can be believed. Only where one
 //!   replica is the rule does a sole voter go on by itself.
 //! - **Three of five.** Two of them can go on without the third, which then knows nothing of it. So they recover only
-//!   one at a time. Of two stale marks, one then knows the other's later life (`group/lives.rs`).
+//!   one at a time. Of two stale marks, one then knows the other's later life (`lives.rs`).
 //! - **Three, and a fourth on the way.** Once any replica knows that promotion to be committed, two may recover together.
 //!   So from the moment that it is in a log, it takes three of the four to elect a leader or to commit an entry, and
 //!   whatever follows is on a sound disk. Other changes of members count only once they are applied.
@@ -32,6 +32,6 @@ pub(super) fn can_vouch(settings: Option<&Settings>, asker: Heard, witnesses: &[
         && bare.all(|members| all().filter(|(id, it)| it.unproven && members.is_voter(*id)).count() <= 1)
 }
 
-pub(crate) fn is_bare_majority(settings: Option<&Settings>, voters: usize) -> bool {
+pub(super) fn is_bare_majority(settings: Option<&Settings>, voters: usize) -> bool {
     settings.is_some_and(|settings| settings.is_bare_majority(voters))
 }

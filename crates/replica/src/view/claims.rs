@@ -1,6 +1,6 @@
 //! Which entries a replica has, by its applied state and its log. [`crate::trust`] acts on that.
 
-use embedps_protocol::{Claim, History, Position, Verdict};
+use embedps_protocol::{Claim, History, Position, SignedClaim, Verdict};
 
 use super::View;
 
@@ -59,5 +59,13 @@ impl<'a> View<'a> {
     /// A busy group spares the bytes: whoever lacks its leader's reign lacks an update too.
     pub(crate) fn last_update_to_show(&self) -> Option<Position> {
         self.last_update().filter(|it| self.meta.halted.is_some() || !self.committed_position().covers(*it))
+    }
+
+    pub(crate) fn applied_claim(&self) -> Claim {
+        self.claim_at(self.machine.applied_position(self.log()))
+    }
+
+    pub(crate) fn sign_applied(&self) -> SignedClaim {
+        self.env.sign(self.shard(), self.applied_claim())
     }
 }

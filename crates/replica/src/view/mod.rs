@@ -7,6 +7,7 @@ mod bids;
 mod claims;
 mod others;
 mod peers;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,7 @@ use crate::consensus::{Engine, Log, Role, is_sound};
 use crate::context::{Disk, Env};
 use crate::disk::Meta;
 use crate::machine::Machine;
-use crate::push::Journal;
+use crate::storage::Journal;
 
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
@@ -46,6 +47,10 @@ impl<'a> View<'a> {
     /// As of the applied entry. Those in `meta` may be newer.
     pub(crate) fn members(&self) -> &'a Membership {
         self.machine.members()
+    }
+
+    pub(crate) fn leads(&self) -> bool {
+        self.engine.role() == Some(Role::Leader)
     }
 
     pub(crate) fn is_log_full(&self) -> bool {
@@ -108,11 +113,8 @@ impl<'a> View<'a> {
 
     pub(crate) fn leader_hint(&self) -> Option<LeaderHint> {
         let term = self.engine.term()?;
-        let node = if self.engine.role() == Some(Role::Leader) {
-            &self.env.address
-        } else {
-            &self.peers.get(self.engine.leader()?)?.node
-        };
+        let node =
+            if self.leads() { &self.env.address } else { &self.peers.get(self.engine.leader()?)?.node };
         Some(LeaderHint { term, node: node.clone() })
     }
 

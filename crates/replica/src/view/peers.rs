@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Headway, LogRate, Prospects, Room};
-use embedps_protocol::{Address, Membership, ReplicaId, Time};
+use embedps_protocol::peer::{Body, Headway, LogRate, Prospects, Room, Status};
+use embedps_protocol::{Address, Membership, Position, ReplicaId, Time};
 
 use super::bids::Bids;
 use crate::grants::{Stopwatch, Straggler};
@@ -124,6 +124,21 @@ impl Peer {
 
     pub(crate) fn heard_within(&self, span: Duration, now: Time) -> bool {
         self.heard.is_some_and(|heard| now - heard <= span)
+    }
+
+    /// `committed` came with the note.
+    pub(crate) fn hear_status(&mut self, now: Time, status: &Status, committed: Position) {
+        self.awaits_status |= status.asks;
+        self.knows = self.knows.max(status.knows);
+        self.fit_since = status.fit.then(|| self.fit_since.unwrap_or(now));
+        let is_proofless = !status.fit && status.trusted && status.prospects.can_write;
+        self.proofless_since = is_proofless.then(|| self.proofless_since.unwrap_or(now));
+        (self.prospects, self.room) = (status.prospects, status.room);
+        self.backlog_bytes = Some(status.backlog_bytes as usize);
+        (self.log_rate, self.disk_is_outgrown) = (status.log_rate, status.disk_is_outgrown);
+        if status.trusted {
+            self.note_progress(committed.index, now);
+        }
     }
 }
 

@@ -37,17 +37,17 @@ pub(crate) struct Journal {
 
 impl Journal {
     /// For a log that starts afresh on the disk.
-    pub(crate) fn opened() -> Self {
+    pub(super) fn opened() -> Self {
         Self { open: true, ..Self::default() }
     }
 
     /// For a log in memory, once that write has cleared it from the disk.
-    pub(crate) fn closed(cleared: Ticket) -> Self {
+    pub(super) fn closed(cleared: Ticket) -> Self {
         Self { last_write: cleared, last_meta_write: cleared, ..Self::default() }
     }
 
     /// For a log found on the disk.
-    pub(crate) fn reopened() -> Self {
+    pub(super) fn reopened() -> Self {
         Self { open: true, offsets: [(0, 0)].into(), ..Self::default() }
     }
 
@@ -55,7 +55,7 @@ impl Journal {
         self.open
     }
 
-    pub(crate) fn drop_held_messages(&mut self) {
+    pub(super) fn drop_held_messages(&mut self) {
         self.held.clear();
     }
 
@@ -80,18 +80,18 @@ impl Journal {
     }
 
     /// The commit index has been written, or needs no writing.
-    pub(crate) fn saved_commit(&mut self, write: Option<Ticket>) {
+    pub(super) fn saved_commit(&mut self, write: Option<Ticket>) {
         self.last_write = write.unwrap_or(self.last_write);
         self.commit_unsaved = false;
     }
 
     /// The last write has changed the term, the vote or the members.
-    pub(crate) fn changed_meta(&mut self) {
+    pub(super) fn changed_meta(&mut self) {
         self.last_meta_write = self.last_write;
     }
 
     /// The entry at `index` has been written at `offset` of the node's log, in place of any from that index on.
-    pub(crate) fn wrote_entry(&mut self, write: Ticket, index: u64, offset: u64, limits: &Limits) {
+    pub(super) fn wrote_entry(&mut self, write: Ticket, index: u64, offset: u64, limits: &Limits) {
         while self.offsets.back().is_some_and(|(from, _)| *from >= index) {
             self.offsets.pop_back();
         }
@@ -106,7 +106,7 @@ impl Journal {
     }
 
     /// The end of the log after the oldest write, once that is synced.
-    pub(crate) fn pop_synced(&mut self, is_synced: impl Fn(Ticket) -> bool) -> Option<u64> {
+    pub(super) fn pop_synced(&mut self, is_synced: impl Fn(Ticket) -> bool) -> Option<u64> {
         self.unsynced.pop_front_if(|(ticket, _)| is_synced(*ticket)).map(|(_, end)| end)
     }
 
@@ -115,13 +115,13 @@ impl Journal {
     }
 
     /// Keeps the message until all that has been written so far is synced.
-    pub(crate) fn hold(&mut self, to: ReplicaId, body: Body) {
+    pub(super) fn hold(&mut self, to: ReplicaId, body: Body) {
         if self.held.len() < MAX_HELD_MESSAGES {
             self.held.push_back((self.last_write, to, body));
         }
     }
 
-    pub(crate) fn pop_released(&mut self, is_synced: impl Fn(Ticket) -> bool) -> Option<(ReplicaId, Body)> {
+    pub(super) fn pop_released(&mut self, is_synced: impl Fn(Ticket) -> bool) -> Option<(ReplicaId, Body)> {
         self.held.pop_front_if(|(ticket, ..)| is_synced(*ticket)).map(|(_, to, body)| (to, body))
     }
 
@@ -129,12 +129,12 @@ impl Journal {
         self.reading.is_some()
     }
 
-    pub(crate) fn begin_reading(&mut self, ticket: Ticket) {
+    pub(super) fn begin_reading(&mut self, ticket: Ticket) {
         assert!(self.reading.replace(ticket).is_none(), "one read at a time");
     }
 
     /// Returns whether that read is still awaited.
-    pub(crate) fn finish_reading(&mut self, ticket: Ticket) -> bool {
+    pub(super) fn finish_reading(&mut self, ticket: Ticket) -> bool {
         self.reading.take_if(|reading| *reading == ticket).is_some()
     }
 
@@ -145,11 +145,11 @@ impl Journal {
     }
 
     /// All entries are about to be written again.
-    pub(crate) fn forget_offsets(&mut self) {
+    pub(super) fn forget_offsets(&mut self) {
         self.offsets.clear();
     }
 
-    pub(crate) fn note_damage(&mut self, through: u64) {
+    pub(super) fn note_damage(&mut self, through: u64) {
         self.damaged_through = through;
     }
 
@@ -161,7 +161,7 @@ impl Journal {
         self.trimmed
     }
 
-    pub(crate) fn trim(&mut self, through: u64, last_index: u64) {
+    pub(super) fn trim(&mut self, through: u64, last_index: u64) {
         self.trimmed = through;
         if through == last_index {
             self.offsets.clear();

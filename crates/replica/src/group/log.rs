@@ -1,0 +1,332 @@
+//! Keeps the replica on the disk: its log through the [storage](crate::storage), and its rows in [checkpoints](Checkpoints).
+
+use embedps_protocol::Entry;
+
+use super::Replica;
+use crate::context::Context;
+use crate::disk::{CheckpointHead, Damaged, Origin, Ticket};
+use crate::stage::{Fate, Stage};
+use crate::storage::Needs;
+use crate::transfer::Checkpoints;
+
+const CALL_TICKS: u64 = 4;
+
+impl Replica {
+    /// Writes `self.meta`. Call it whenever anything but the commit index has changed.
+    pub(super) fn save_meta(&mut self, cx: &mut Context) {
+        let is_kept = self.may_write_meta(cx);
+        self.storage.save_meta(&mut cx.out, &mut cx.disk, Some(&self.meta).filter(|_| is_kept));
+    }
+
+    fn may_write_meta(&self, cx: &Context) -> bool {
+        !matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_))
+            && self.takeover.is_none()
+            && !cx.given_up.has_record(self.shard)
+    }
+
+    /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
+    ///
+    /// The record that this erases is of no more use: a checkpoint that the operator has ordered covers it, or the replica
+    /// is about to [copy](Self::hollow_out), or it holds no entry yet.
+    pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
+        self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
+        self.storage.erase(&mut cx.out, &mut cx.disk, &mut cx.given_up, matches!(origin, Origin::Copy(_)));
+        if self.is_durable() {
+            self.save_meta(cx);
+            self.storage.write_after(
+                &cx.env,
+                &mut cx.out,
+                &mut cx.disk,
+                &self.meta,
+                self.engine.log_mut(),
+                origin.position().index,
+            );
+        }
+    }
+
+    /// No checkpoint frees uncommitted entries. If they alone hold on to the start of the node's log, they are
+    /// written again at its end. Otherwise a shard without a majority would fill the log for all others.
+    pub(crate) fn carry_uncommitted_forward(&mut self, cx: &mut Context) {
+        if self.machine.applied() > self.checkpoints.covered() || !self.is_established() {
+            return;
+        }
+        self.trim(cx, usize::MAX, 0);
+        if self.storage.base_on_disk(self.engine.log()) == self.machine.applied()
+            && !self.storage.journal().awaits_sync()
+        {
+            cx.cover("uncommitted entries written again");
+            self.storage.rewrite_entries(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log());
+        }
+    }
+
+    pub(super) fn take_synced(&mut self, cx: &mut Context) {
+        self.trust.take_synced(view!(self, cx));
+        self.storage.take_synced(&cx.disk, self.engine.log_mut());
+        self.commit_early(cx);
+        while !self.view(cx).has_backlog()
+            && let Some((to, body)) = self.storage.pop_released(&cx.disk)
+        {
+            self.release(cx, to, body);
+        }
+    }
+
+    /// Saves the commit index beside the new entries of a turn.
+    pub(crate) fn save_commit(&mut self, cx: &mut Context) {
+        if self.storage.journal().is_commit_unsaved() && cx.disk.has_writes() {
+            let is_kept = self.may_write_meta(cx);
+            self.storage.save_commit(&mut cx.out, &mut cx.disk, Some(&self.meta).filter(|_| is_kept));
+        }
+    }
+
+    /// Reads an entry back from the disk, if one was needed and was not in memory.
+    pub(super) fn read_back_wanted(&mut self, cx: &mut Context) {
+        if let Some(from) = self.log().wanted.take()
+            && !self.storage.journal().is_reading()
+            && self.storage.damage_on_disk(self.engine.log()).is_none()
+            && from > self.log().base().index
+        {
+            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2 * self.windows(cx)));
+        }
+    }
+
+    pub(crate) fn is_reading_back(&self) -> bool {
+        self.storage.journal().is_reading()
+    }
+
+    /// What it has read back, and has yet to send or to apply.
+    pub(crate) fn read_back_bytes(&self) -> usize {
+        let is_replaying = matches!(self.stage, Stage::Replaying);
+        self.log().read_back_bytes() + if is_replaying { self.machine.rows().applying_bytes() } else { 0 }
+    }
+
+    pub(crate) fn let_go_of_read_backs(&mut self) {
+        self.engine.log_mut().evict_read_back(u64::MAX);
+    }
+
+    /// Of the entries that wait for this follower's own disk or rows, and for no other node.
+    pub(crate) fn followed_bytes(&self, cx: &Context) -> usize {
+        let log = self.log();
+        let committed_bytes = log.cached_bytes_between(self.machine.applied(), self.view(cx).known_commit());
+        let bytes =
+            log.cached_bytes_after(log.synced) + committed_bytes + self.machine.rows().applying_bytes();
+        if self.leader.is_some() { 0 } else { bytes }
+    }
+
+    pub(crate) fn handle_entries(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        entries: Result<Vec<Entry>, Damaged>,
+    ) {
+        if self.storage.finish_reading(ticket) {
+            cx.buffers.read_backs.finish(entries.iter().flatten().map(Entry::cost_bytes).sum());
+            match entries {
+                Ok(entries) => {
+                    cx.cover("entries read back from the disk");
+                    self.engine.log_mut().add_read_back(entries);
+                }
+                // The rows have that entry, and may be its last copy.
+                Err(Damaged) if self.stage.is_ready() => {
+                    tracing::warn!(shard = %self.shard, "writing a checkpoint in place of a damaged part of the log");
+                    cx.cover("damaged entry replaced by a checkpoint");
+                    self.storage.note_damage(self.engine.log());
+                    if self.checkpoints.is_under_way() {
+                        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+                    }
+                }
+                Err(Damaged) => self.give_up(cx, "an entry of its log is damaged"),
+            }
+        }
+    }
+
+    /// Drops the entries up to a damaged one, as soon as a checkpoint covers them. Whoever lacks them then takes a copy.
+    pub(super) fn outgrow_damage(&mut self, cx: &mut Context) {
+        match self.storage.damage_on_disk(self.engine.log()).filter(|_| self.is_established()) {
+            Some(through) if self.checkpoints.covered() >= through => {
+                self.storage.trim_disk(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log(), through)
+            }
+            Some(_) => self.checkpoints.begin_urgently(view!(self, cx), &mut cx.out, &mut cx.transfers),
+            None => {}
+        }
+    }
+
+    pub(crate) fn uncommitted_log_bytes(&self) -> u64 {
+        if self.storage.journal().is_open() {
+            self.log().cached_bytes_after(self.meta.commit) as u64
+        } else {
+            0
+        }
+    }
+
+    pub(crate) fn cache_bytes(&self) -> usize {
+        self.log().cache_bytes()
+    }
+
+    /// See [`crate::storage::Storage::trim`].
+    pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
+        let (needs, bounds) =
+            (Needs::of(&self.view(cx), self.checkpoints.covered()), (keep_cache_bytes, keep_log_bytes));
+        self.storage.trim(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log_mut(), needs, bounds);
+    }
+
+    pub(crate) fn pinned_log_bytes(&self, cx: &Context) -> u64 {
+        self.storage.pinned_log_bytes(&cx.disk, self.log())
+    }
+
+    pub(crate) fn entries_on_disk(&self) -> u64 {
+        self.storage.entries_on_disk(self.log())
+    }
+
+    pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
+        cx.links.count_logged(entry.cost_bytes());
+        self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
+    }
+
+    pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
+        if self.is_reading_back() || from >= self.log().cached_from() {
+            return;
+        }
+        if cx.buffers.read_backs.begin(&cx.env.limits, self.shard) {
+            self.storage.read_back(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log(), from, max_bytes);
+        } else {
+            self.log().wanted.set(Some(from));
+        }
+    }
+
+    pub(crate) fn take_finished_checkpoint(&mut self) -> Option<CheckpointHead> {
+        self.checkpoints.take_finished()
+    }
+
+    /// How much the node has written to its log since what this replica's checkpoint covers.
+    pub(crate) fn uncovered_log_bytes(&self, cx: &Context) -> u64 {
+        self.storage.log_bytes_after(&cx.disk, self.engine.log(), self.checkpoints.covered())
+    }
+
+    /// About what its finished checkpoint takes on the disk.
+    pub(crate) fn checkpoint_bytes(&self) -> u64 {
+        self.checkpoints.covered_bytes().unwrap_or(self.row_bytes())
+    }
+
+    /// If a checkpoint is due, the log it would free and how long ago the last was begun.
+    pub(crate) fn checkpoint_due(
+        &self,
+        cx: &Context,
+        due_log_bytes: u64,
+    ) -> Option<(u64, std::time::Duration)> {
+        let (covered, age) = (self.checkpoints.covered(), self.checkpoints.age(cx.now));
+        let log_bytes = self.uncovered_log_bytes(cx);
+        let due = self.machine.applied() > covered
+            && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
+        ((due || self.owes_checkpoint(cx))
+            && self.is_established()
+            && !self.checkpoints.is_backing_off(cx.now))
+        .then_some((log_bytes, age))
+    }
+
+    /// Whether its copy has all rows, and cannot end because its checkpoint has failed.
+    pub(crate) fn lacks_room_for_copy(&self) -> bool {
+        matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.machine.applied()))
+            && self.checkpoints.has_failed()
+    }
+
+    pub(crate) fn checkpoints(&self) -> &Checkpoints {
+        &self.checkpoints
+    }
+
+    pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
+        self.checkpoints.begin_paced(view!(self, cx), &mut cx.out, &mut cx.transfers);
+    }
+
+    pub(crate) fn handle_written(&mut self, cx: &mut Context, ticket: Ticket, ok: bool) {
+        self.checkpoints.finish_write(view!(self, cx), &mut cx.out, &mut cx.transfers, ticket, ok);
+    }
+
+    /// An orderly stop in memory mode loses nothing.
+    ///
+    /// A stopping replica leaves its group and becomes a replica on disk: it writes its term, its vote, the lives and
+    /// the end of its log, and then a checkpoint. Rows alone would not do, because a leader may have committed any entry
+    /// that it has confirmed. Without that checkpoint the next start gives the replica up, as after a crash.
+    ///
+    /// The next start finds it like any replica on disk, under the same rules for old disks.
+    /// It stays on disk while it loads and waits for the others, so that a crash costs nothing then.
+    /// In its group it would promise what the disk does not hold. So it enters only once its record has been cleared,
+    /// and that has been synced. It clears it only when it hears a majority: alone it could do nothing but lose it.
+    pub(super) fn move_to_disk_if_stopping(&mut self, cx: &mut Context) {
+        if !cx.saving || self.is_durable() || self.takeover.is_some() || self.is_retiring() {
+            return;
+        }
+        let origin = match &self.stage {
+            Stage::Copying(copy) if copy.is_whole() => Origin::Draft(self.applied_position()),
+            Stage::Copying(_) => Origin::Copy(self.meta.origin.position()),
+            Stage::Whole | Stage::Joined { .. } => {
+                self.leave_group(cx);
+                self.stage = Stage::Whole;
+                Origin::Checkpoint(self.applied_position())
+            }
+            _ => return,
+        };
+        if self.checkpoints.covered() < self.machine.applied() {
+            self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        }
+        cx.cover("replica in memory moves to the disk");
+        self.storage.make_durable();
+        self.restart_journal(cx, origin);
+    }
+
+    /// Whether the replica is where it belongs while in its group. If not, it works towards that.
+    pub(super) fn prepare_to_join(&mut self, cx: &mut Context) -> bool {
+        if !cx.is_in_memory(self.shard) {
+            return true;
+        }
+        if self.is_durable() && !cx.saving {
+            if !self.view(cx).hears_majority() {
+                return false;
+            }
+            cx.cover("replica on the disk moves to memory");
+            self.storage.close_journal(&mut cx.out, &mut cx.disk, &mut cx.given_up, self.engine.log_mut());
+        }
+        !cx.saving && self.view(cx).is_meta_synced()
+    }
+
+    /// Makes itself heard while it waits for a majority. After a stop of all, nobody else would speak first.
+    pub(super) fn call_for_majority(&self, cx: &mut Context) {
+        let is_waiting =
+            self.is_durable() && cx.is_in_memory(self.shard) && matches!(self.stage, Stage::Whole);
+        if is_waiting && !cx.stopping && self.takeover.is_none() && cx.ticks.is_multiple_of(CALL_TICKS) {
+            for voter in self.meta.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
+                self.excuse(cx, voter.id);
+            }
+        }
+    }
+
+    /// Another replica takes this one's place, and in memory mode will write nothing over its record. It is not whole,
+    /// so that record holds no entry.
+    pub(crate) fn make_way(&mut self, cx: &mut Context) {
+        if self.is_durable() && cx.is_in_memory(self.shard) {
+            self.end(cx, Fate::Abandoned);
+        }
+    }
+
+    /// Whether its node's stop waits for a checkpoint of it.
+    fn owes_checkpoint(&self, cx: &Context) -> bool {
+        cx.saving
+            && cx.is_in_memory(self.shard)
+            && self.is_established()
+            && self.checkpoints.covered() < self.meta.origin.position().index
+    }
+
+    /// Whether the end of the process would now cost it nothing that it has promised.
+    pub(crate) fn is_saved(&self, cx: &Context) -> bool {
+        match self.stage {
+            _ if !cx.is_in_memory(self.shard) => true,
+            Stage::Invited { .. } | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => true,
+            Stage::Founding | Stage::Joined { .. } => false,
+            Stage::Whole | Stage::Copying(_) => {
+                self.is_durable()
+                    && self.takeover.is_none()
+                    && self.view(cx).is_meta_synced()
+                    && !self.owes_checkpoint(cx)
+            }
+        }
+    }
+}

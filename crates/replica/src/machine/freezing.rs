@@ -1,0 +1,61 @@
+//! Has the rows follow the [cuts](super::cuts) that snapshots take.
+
+use embedps_protocol::{Answer, Claim, CutStep, Position};
+use embedps_table::Cursor;
+
+use super::Machine;
+use super::apply::Step;
+use crate::RowJob;
+use crate::context::{Env, Outbox};
+use crate::push::Outcome;
+
+impl Machine {
+    pub(super) fn apply_cut(&mut self, step: &mut Step, position: Position, cut: &CutStep) -> Outcome {
+        if let CutStep::Take { key, .. } = cut
+            && let Some(earlier) = self.cuts.position_of(*key)
+        {
+            let claim = step.env.sign(self.shard, Claim { history: step.host.history.id, position: earlier });
+            return Outcome::Other(Answer::Saved { claim, credit_bytes: 0 });
+        }
+        match *cut {
+            CutStep::Take { key, ref tables } if step.host.is_exact => {
+                let writers = self.state.writers.after("").collect();
+                if let Some(ended) = self.cuts.take(step.env.now, key, position, writers) {
+                    self.thaw(step.out, ended, Cursor::END);
+                }
+                let room = step.memory.cut_room.clone();
+                step.out
+                    .rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
+                self.rows.note_changed_rows();
+            }
+            CutStep::Take { .. } => {}
+            CutStep::Advance { key, to } => {
+                if let Some(index) = self.cuts.advance(step.env.now, key, to) {
+                    self.thaw(step.out, index, to);
+                }
+            }
+        }
+        Outcome::Saved
+    }
+
+    /// At each tick.
+    pub(crate) fn end_silent_cuts(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(lease) = env.map.as_ref().map(|map| map.settings.lease()) else { return };
+        for index in self.cuts.end_silent(env.now, lease) {
+            tracing::warn!(shard = %self.shard, ?lease, "giving up a snapshot whose writer is silent");
+            self.thaw(out, index, Cursor::END);
+        }
+    }
+
+    pub(crate) fn end_cut_for_room(&mut self, out: &mut Outbox, index: u64) {
+        if self.cuts.end_for_room(index) {
+            tracing::warn!(shard = %self.shard, "giving up a snapshot, whose old rows take too much memory");
+            self.thaw(out, index, Cursor::END);
+        }
+    }
+
+    fn thaw(&mut self, out: &mut Outbox, index: u64, to: Cursor) {
+        out.rows(self.shard, RowJob::Thaw { index, to });
+        self.rows.note_changed_rows();
+    }
+}

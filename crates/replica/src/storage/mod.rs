@@ -1,0 +1,219 @@
+//! A replica's share of the node's log on disk: what it writes there, what waits for the sync, and what
+//! it gives back.
+
+mod journal;
+#[cfg(test)]
+mod tests;
+mod trimming;
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{Command, Entry, ReplicaId, ShardId};
+
+pub(crate) use self::journal::Journal;
+pub(crate) use self::trimming::Needs;
+use crate::consensus::Log;
+use crate::context::{Disk, Env, Outbox};
+use crate::disk::{LogOp, Meta, Record, Ticket};
+use crate::given_up::{GivenUp, Read};
+
+pub(crate) struct Storage {
+    shard: ShardId,
+    durable: bool,
+    journal: Journal,
+    last_read: Read,
+}
+
+impl Storage {
+    pub(crate) fn new(shard: ShardId, durable: bool) -> Self {
+        Self { shard, durable, journal: Journal::default(), last_read: Read::default() }
+    }
+
+    /// Whether the log is kept on the disk. In memory mode it is from a stop until the replica is back in its group.
+    pub(crate) fn is_durable(&self) -> bool {
+        self.durable
+    }
+
+    pub(crate) fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    /// If the replica is given up for an error of the disk, this is the read to repeat.
+    pub(crate) fn last_read(&self) -> Read {
+        self.last_read
+    }
+
+    pub(crate) fn note_read(&mut self, read: Read) {
+        self.last_read = read;
+    }
+
+    pub(crate) fn make_durable(&mut self) {
+        self.durable = true;
+    }
+
+    /// Goes on with the entries that were found on the disk.
+    pub(crate) fn reopen(&mut self) {
+        self.journal = Journal::reopened();
+    }
+
+    /// Writes no more entries, and forgets what waits for the disk.
+    pub(crate) fn abandon(&mut self) {
+        self.journal = Journal::default();
+    }
+
+    /// Erases the replica's record, to begin anew. A copy writes no entries until it is whole.
+    pub(crate) fn erase(&mut self, out: &mut Outbox, disk: &mut Disk, given_up: &mut GivenUp, is_copy: bool) {
+        // In memory mode too, it takes the place of a replica that was given up, once it has all its rows.
+        let has_forerunner = given_up.has_record(self.shard);
+        if !is_copy && (has_forerunner || self.durable) {
+            given_up.clear_record(out, disk, self.shard);
+        } else if !is_copy {
+            given_up.rereads.forget(self.shard);
+        } else if !has_forerunner {
+            // A checkpoint that could not be read stays until the copy is whole, and so it is still tried.
+            given_up.rereads.forget_outlines(self.shard);
+            if self.durable {
+                disk.write(out, Record::Clear(self.shard));
+            }
+        }
+        if self.durable {
+            self.journal = if is_copy { Journal::default() } else { Journal::opened() };
+        }
+    }
+
+    /// Writes the entries after `index` into a log that has just begun anew.
+    pub(crate) fn write_after(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        meta: &Meta,
+        log: &mut Log,
+        index: u64,
+    ) {
+        if self.journal.is_open() {
+            log.compact(index);
+            log.synced = index;
+            self.rewrite_entries(env, out, disk, meta, log);
+        }
+    }
+
+    /// As [`Self::save_commit`], for a change of which nobody may hear before it is synced.
+    pub(crate) fn save_meta(&mut self, out: &mut Outbox, disk: &mut Disk, meta: Option<&Meta>) {
+        self.save_commit(out, disk, meta);
+        self.journal.changed_meta();
+    }
+
+    /// `meta` is `None` while the replica must leave no record.
+    pub(crate) fn save_commit(&mut self, out: &mut Outbox, disk: &mut Disk, meta: Option<&Meta>) {
+        let record = meta.filter(|_| self.durable).map(|meta| Record::Meta(self.shard, meta.clone()));
+        self.journal.saved_commit(record.map(|record| disk.write(out, record)));
+    }
+
+    /// Tells the log how far it is synced.
+    pub(crate) fn take_synced(&mut self, disk: &Disk, log: &mut Log) {
+        while let Some(end) = self.journal.pop_synced(|write| disk.is_synced(write)) {
+            log.synced = log.synced.max(end);
+        }
+    }
+
+    /// Keeps the message until all that was written so far is synced.
+    pub(crate) fn hold(&mut self, to: ReplicaId, body: Body) {
+        self.journal.hold(to, body);
+    }
+
+    pub(crate) fn pop_released(&mut self, disk: &Disk) -> Option<(ReplicaId, Body)> {
+        self.journal.pop_released(|write| disk.is_synced(write))
+    }
+
+    pub(crate) fn drop_held_messages(&mut self) {
+        self.journal.drop_held_messages();
+    }
+
+    /// Returns whether that was the read that it waits for.
+    pub(crate) fn finish_reading(&mut self, ticket: Ticket) -> bool {
+        self.journal.finish_reading(ticket)
+    }
+
+    /// Some entry that is not in memory could not be read back.
+    pub(crate) fn note_damage(&mut self, log: &Log) {
+        self.journal.note_damage(log.cached_from() - 1);
+    }
+
+    /// Adds the entry to the log, in place of any from its index on. Those are uncommitted, since a later leader lacks them.
+    pub(crate) fn append(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        meta: &Meta,
+        log: &mut Log,
+        entry: Entry,
+    ) {
+        let index = entry.position.index;
+        if self.journal.is_open() {
+            self.write_entry(env, out, disk, meta, entry.clone());
+        }
+        log.append(entry);
+        if !self.journal.is_open() {
+            log.synced = index;
+        }
+    }
+
+    fn write_entry(&mut self, env: &Env, out: &mut Outbox, disk: &mut Disk, meta: &Meta, entry: Entry) {
+        let index = entry.position.index;
+        // The commit index goes into the same write. With it, a log never holds two changes of members
+        // without knowing that the first is committed.
+        let commit = meta.commit.min(index);
+        let is_change = matches!(entry.command, Command::Members { .. });
+        let offset = disk.log_offset();
+        let write = disk.write(out, Record::Entry(self.shard, entry));
+        self.journal.wrote_entry(write, index, offset, &env.limits);
+        if is_change {
+            disk.write(out, Record::Meta(self.shard, Meta { commit, ..meta.clone() }));
+        }
+    }
+
+    pub(crate) fn rewrite_entries(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        meta: &Meta,
+        log: &Log,
+    ) {
+        let entries: Vec<Entry> = log.cached_after(self.base_on_disk(log)).cloned().collect();
+        self.journal.forget_offsets();
+        entries.into_iter().for_each(|entry| self.write_entry(env, out, disk, meta, entry));
+    }
+
+    /// Clears the replica from the disk. From now on its log is what it has in memory. That is all that memory mode
+    /// promises once a majority is there, and the checkpoint of its stop stays.
+    pub(crate) fn close_journal(
+        &mut self,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        given_up: &mut GivenUp,
+        log: &mut Log,
+    ) {
+        let cleared = given_up.clear_record(out, disk, self.shard);
+        (self.journal, self.durable) = (Journal::closed(cleared), false);
+        log.synced = log.last().index;
+        log.compact(log.cached_from() - 1);
+    }
+
+    /// Reads the entries from that index on, as far as they are not in memory.
+    pub(crate) fn read_back(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        log: &Log,
+        from: u64,
+        max_bytes: usize,
+    ) {
+        let (ticket, to) = (out.ticket(), log.cached_from() - 1);
+        self.journal.begin_reading(ticket);
+        self.last_read = Read::Entries { from, to, max_bytes };
+        disk.log(env, out, LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
+    }
+}

@@ -1,0 +1,155 @@
+//! What a group starts from after `embedps recover`.
+
+use std::sync::Arc;
+
+use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, ReplicaId, ShardId, Source};
+use embedps_table::Table;
+
+use crate::context::Env;
+use crate::machine::{Machine, State};
+
+/// After `recover`, the tables' version is this many times the index at least. Each new table takes a long step.
+const TABLE_VERSIONS_PER_INDEX: u64 = 1 << 12;
+
+/// An operator's order to start the group anew from this replica alone.
+pub(crate) struct Takeover {
+    order: Order,
+    /// The catalog's map as it was before the end of the log, which may never have been committed, was applied.
+    committed_map: Option<Arc<ClusterMap>>,
+}
+
+impl Takeover {
+    pub(crate) fn new(order: Order) -> Self {
+        Self { order, committed_map: None }
+    }
+
+    pub(crate) fn accepts_damage(&self) -> bool {
+        matches!(self.order.source, Source::DamagedRelic(_))
+    }
+
+    /// The map that the catalog goes on from, with the tables of all maps that are known to have been committed.
+    ///
+    /// A higher version alone is no reason to prefer one: it may be a deposed leader's, or come after a rollback.
+    fn map(&self, held: Option<&Arc<ClusterMap>>, logged: Option<&Arc<ClusterMap>>) -> ClusterMap {
+        let mut newest = &self.order.map;
+        for map in held.into_iter().chain(logged) {
+            if map.version > newest.version && map.comes_from(&newest.claim()) {
+                newest = map;
+            }
+        }
+        let mut map = ClusterMap::clone(newest);
+        // The plan's orders for the shards would be refused for a history that only this log has heard of.
+        let known = held.filter(|held| held.is_newer_than(&self.order.map)).unwrap_or(&self.order.map);
+        for (placement, known) in map.shards.iter_mut().zip(&known.shards) {
+            if placement.members.history.id != known.members.history.id {
+                placement.members.clone_from(&known.members);
+            }
+        }
+        // The plan knew nothing of what a later map has done to its tables.
+        let is_overtaken = |table: &Table| match newest.tables.get(table.id) {
+            Some(later) => later.version > table.version,
+            None => self.order.map.tables.has_in_place(table.id),
+        };
+        self.order.tables.iter().filter(|it| !is_overtaken(it)).for_each(|it| map.tables.keep(it.clone()));
+        let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
+        for table in rivals.flat_map(|rival| rival.tables.visible()) {
+            if let Some(table) = map.tables.to_keep(table, |_| true) {
+                map.tables.keep(table);
+            }
+        }
+        map
+    }
+
+    /// The identity that the replica is to take.
+    pub(crate) fn replica(&self) -> ReplicaId {
+        self.order.replica
+    }
+
+    /// Call it before the end of the log is applied.
+    pub(crate) fn note_committed(&mut self, state: &State) {
+        if self.committed_map.is_none() {
+            self.committed_map.clone_from(&state.map);
+        }
+    }
+
+    /// The members of the new history, and its map if it is the catalog's.
+    pub(crate) fn first_state(&self, env: &Env, machine: &Machine) -> (Membership, Option<Arc<ClusterMap>>) {
+        let (id, mut history) = (self.order.replica, self.order.history.clone());
+        history.replace(machine.members().history.ids());
+        let position @ Position { term, index, reign } = history.first_position();
+        let members = Membership {
+            history,
+            index,
+            term,
+            reign,
+            voters: vec![Member { id, node: env.address.clone() }],
+            learners: Vec::new(),
+        };
+        let map = (machine.shard() == ShardId::CATALOG).then(|| {
+            let mut map = self.map(env.map.as_ref(), machine.state().map.as_ref());
+            map.advance_to(position);
+            map.catalog.members = members.clone();
+            // Shards and clients may know of tables that lost entries made, and must take them for dropped.
+            let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
+            map.tables.version = map.tables.version.max(least);
+            Arc::new(map)
+        });
+        (members, map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{
+        ClusterMap, History, Membership, Order, OrderStep, Placement, Position, Reign, ReplicaId, ShardId,
+    };
+    use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSpec};
+
+    use super::*;
+    use crate::node::map_with;
+
+    const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+
+    fn order(map: ClusterMap, tables: Vec<Table>) -> Order {
+        Order {
+            shard: ShardId::CATALOG,
+            step: OrderStep::Begin,
+            replica: ReplicaId(1),
+            history: History::default(),
+            source: Source::Nothing,
+            map: map.into(),
+            tables,
+            voters: Vec::new(),
+            given_up: Vec::new(),
+            force: false,
+        }
+    }
+
+    #[test]
+    fn a_table_that_a_rival_map_has_in_place_does_not_stay_staged() {
+        let mut ours = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        let (table, mut rival) = (Table::new(TableId(1), "t".into(), SPEC), ours.clone());
+        ours.tables.keep(Table { staged: Some(7), ..table.clone() });
+        rival.tables.keep(table);
+        ours.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        rival.advance_to(Position { index: 2, term: 1, reign: Reign(2) });
+        let order = order(ours, Vec::new());
+        let map = Takeover { order, committed_map: Some(rival.into()) }.map(None, None);
+        assert!(map.tables.named("t").is_some(), "it stays staged, and will be dropped");
+    }
+
+    #[test]
+    fn a_rate_that_the_plan_keeps_undoes_nothing_that_the_log_has_done_since() {
+        let table = |id| Table::new(TableId(id), format!("t{id}"), SPEC);
+        let with_rate = |id, version| Table { rate: Rate::chosen(version as f32), version, ..table(id) };
+        let mut planned = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        planned.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        let mut logged = planned.clone();
+        logged.advance_to(Position { index: 3, term: 1, reign: Reign(1) });
+        (1..=3).for_each(|id| planned.tables.keep(table(id)));
+        [with_rate(1, 7), table(2)].into_iter().for_each(|it| logged.tables.keep(it));
+        let order = order(planned, (1..=3).map(|id| with_rate(id, 3 + id)).collect());
+        let map = Takeover::new(order).map(None, Some(&logged.into()));
+        assert_eq!(map.tables.tables, [with_rate(1, 7), with_rate(2, 5)]);
+    }
+}

@@ -16,6 +16,8 @@ plain, and the last row holds, as in `assign`.
 | Several passes, each for a range of hashes | The time is quadratic. |
 | A hash table of 34 MiB that spills into 64 temporary files, and those again | Built. It writes 12 bytes for each ID, at most twice for up to 7 billion. |
 
+On a busy machine, one run each, a repeat among 10 million IDs was found in 1.6 s and among 40 million in 5.0 s. The process peaked at 159 and 161 MiB.
+
 Every part reads the IDs of all files, or else one could write rows while another refuses. From S3 it fetches only the footer and that column.
 
 **Found on the way.** The Parquet library stops at a page without values as it does at the end of a column, so sound files from Arrow were refused. And the library for S3

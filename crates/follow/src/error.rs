@@ -48,6 +48,12 @@ impl From<embedps_client::Error> for Error {
 }
 
 impl Error {
+    /// Whether it ends the whole follower, since no later try can do better.
+    pub(crate) fn is_final(&self) -> bool {
+        use embedps_client::Error::Panicked;
+        matches!(self, Self::Fenced | Self::Swapped(_) | Self::OtherCluster(_) | Self::Client(Panicked(_)))
+    }
+
     /// Whether one table at the destination cannot be used until somebody acts, though others may.
     pub(crate) fn is_unfit_copy(&self) -> bool {
         matches!(self, Self::UnfitCopy { .. } | Self::Occupied(_))

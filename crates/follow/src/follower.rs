@@ -92,7 +92,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
             listed = look => match listed {
                 Ok(listed) if follows_all => names = listed,
                 Ok(_) => {}
-                Err(error @ (Error::Fenced | Error::OtherCluster(_) | Error::Client(embedps_client::Error::Panicked(_)))) => return Err(error),
+                Err(error) if error.is_final() => return Err(error),
                 Err(error) => tracing::warn!("cannot look for new tables: {error}"),
             },
         }
@@ -120,7 +120,7 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
         match result {
             Err(error) if error.is_unfit_copy() && metrics.are_all_unfit() => return error,
             Ok(()) => tracing::info!("table {name:?} has been replaced, or its copy recovered"),
-            Err(error @ (Error::Fenced | Error::Swapped(_))) => return error,
+            Err(error) if error.is_final() => return error,
             // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
             Err(Error::Client(error @ embedps_client::Error::Refused(Refusal::Invalid(_))))
                 if !writer.has_taken_name() =>
@@ -139,6 +139,7 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
 async fn look_at(option: &'static str, client: &Client, admin: &Admin) -> Result<Vec<Table>, Error> {
     let error = match client.tables(PATIENCE).await {
         Ok(tables) => return Ok(tables),
+        Err(error @ embedps_client::Error::Panicked(_)) => return Err(error.into()),
         Err(error) => error,
     };
     // A client that has itself met two clusters refuses all calls so.
@@ -156,9 +157,7 @@ async fn watch_destination(ends: &Ends, metrics: &Metrics) -> Error {
         let asked_at = Instant::now();
         match look_at("--to", &ends.destination, &ends.destination_admin).await {
             Ok(_) => metrics.see_destination(ends.destination.map(), asked_at),
-            Err(error @ (Error::OtherCluster(_) | Error::Client(embedps_client::Error::Panicked(_)))) => {
-                return error;
-            }
+            Err(error) if error.is_final() => return error,
             Err(error) => tracing::warn!("--to: {error}"),
         }
     }

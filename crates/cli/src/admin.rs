@@ -9,7 +9,7 @@ use embedps_net::Credentials;
 use embedps_protocol::Role;
 
 use crate::args::{self, RepairsAction, TableAction, TokenRole};
-use crate::{Outcome, show, tell};
+use crate::output::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
     let settings = args.shape.settings(args.nodes);

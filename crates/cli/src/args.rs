@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
-use embedps_admin::{Admin, Force};
-use embedps_net::Credentials;
+use embedps_admin::Force;
 use embedps_protocol::{Address, Durability, Settings, ShardId};
+
+use crate::options::{Cluster, address, duration};
 
 /// Enough that a cluster can grow severalfold and stay balanced.
 const DEFAULT_SHARDS_PER_NODE: u32 = 4;
@@ -111,14 +112,6 @@ pub(crate) enum Command {
     Bench(Box<embedps_bench::Options>),
     /// Judge recorded pulls and pushes against the promises; exit with 0 only if they held
     Check(embedps_bench::CheckOptions),
-}
-
-#[derive(Args)]
-pub(crate) struct Cluster {
-    /// Any of the cluster's nodes, separated by commas
-    #[arg(long, env = "EMBEDPS_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
-    #[arg(global = true, hide_env_values = true)]
-    pub(crate) address: Vec<Address>,
 }
 
 #[derive(Args)]
@@ -329,15 +322,6 @@ pub(crate) enum TokenRole {
     Read,
 }
 
-impl Cluster {
-    pub(crate) fn admin(self) -> crate::Outcome<Admin> {
-        if self.address.is_empty() {
-            return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS".into());
-        }
-        Ok(Admin::new(self.address, Credentials::from_env()?))
-    }
-}
-
 impl Shape {
     pub(crate) fn settings(&self, nodes: u32) -> Settings {
         Settings {
@@ -372,20 +356,6 @@ fn forced(text: &str) -> Result<Force, String> {
     } else {
         text.split(',').map(group).collect::<Result<_, _>>().map(Force::Groups)
     }
-}
-
-pub(crate) fn address(text: &str) -> Result<Address, &'static str> {
-    match text.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
-        _ => Err("expected HOST:PORT, such as 10.0.0.1:7400"),
-    }
-}
-
-pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {
-    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
-    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let span = seconds.or_else(|| humantime::parse_duration(text).ok());
-    span.filter(|&span| span <= YEAR).ok_or("expected seconds, or a time such as 500ms or 2m, up to a year")
 }
 
 fn size(text: &str, at_least: ByteSize) -> Result<u64, String> {

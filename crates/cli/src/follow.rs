@@ -10,8 +10,8 @@ use embedps_protocol::Address;
 use embedps_table::{Storage, Wire};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::Outcome;
-use crate::args::{address, duration};
+use crate::options::{address, duration};
+use crate::output::Outcome;
 
 #[derive(Args)]
 pub(crate) struct Follow {

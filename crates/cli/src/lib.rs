@@ -7,12 +7,14 @@ mod admin;
 mod allocator;
 mod args;
 mod follow;
+mod options;
+mod output;
 mod serve;
 mod transfer;
 mod up;
 
 use std::ffi::OsString;
-use std::io::{self, Write};
+use std::io;
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
@@ -20,9 +22,7 @@ use tracing_subscriber::prelude::*;
 
 pub use crate::allocator::Allocator;
 use crate::args::{Cli, Command};
-
-/// A failure's message is all that the command line does with it.
-type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
+use crate::output::{Outcome, tell};
 
 /// Runs a command line, without the program's name, and returns the exit code.
 ///
@@ -99,18 +99,4 @@ fn passed(verdict: Result<bool, impl std::fmt::Display>) -> Outcome {
         Ok(false) => Err("the checks did not pass".into()),
         Err(error) => Err(format!("{error:#}").into()),
     }
-}
-
-/// Prints a result. Unlike `print!`, it takes no offence at a reader like `head` that has had enough.
-fn show(text: impl std::fmt::Display) -> Outcome {
-    let mut stdout = io::stdout().lock();
-    match write!(stdout, "{text}").and_then(|()| stdout.flush()) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
-}
-
-/// Prints a line that is not the result.
-fn tell(line: &str) {
-    let _ = writeln!(io::stderr(), "{line}");
 }

@@ -6,7 +6,8 @@ use embedps_net::{Credentials, Sources};
 use embedps_node::Options;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::{Outcome, args};
+use crate::args;
+use crate::output::Outcome;
 
 pub(crate) fn run(args: args::Serve) -> Outcome {
     if args.exit_with_stdin || args.stop_with_stdin {

@@ -8,8 +8,8 @@ use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
 use embedps_export::{ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, Restored};
 
-use crate::args::{Cluster, duration};
-use crate::{Outcome, show, tell};
+use crate::options::{Cluster, duration};
+use crate::output::{Outcome, show, tell};
 
 /// The most of `--timeout` that connecting gets, so that a wrong address is told soon.
 const LONGEST_CONNECT: Duration = Duration::from_secs(10);

@@ -9,7 +9,8 @@ use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Outcome, args, show, tell};
+use crate::args;
+use crate::output::{Outcome, show, tell};
 
 const DEFAULT_PORT: u16 = 7400;
 const START_TIMEOUT: Duration = Duration::from_secs(120);

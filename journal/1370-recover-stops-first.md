@@ -33,3 +33,6 @@ still lists that checkpoint as perhaps of another history. That case is outside 
 pulls showed sums that the final rows lack. They were made just as the new history began. Its one replica had applied the
 uncommitted end of its log, and then lost its memory before a second was built. Pulls would have to wait for a majority to prevent
 that, and then could not be served at all while too few machines are left. So that scenario and `recover-chosen-destroyed` stay as they were.
+
+**Results.** `recover-chosen-crashes` held in six of six runs, with no excuse. `moves-memory` now runs `recover` if its shards refuse at the
+end. That happened in one of six runs, on seed 527678, and no acknowledged push was lost.

@@ -116,6 +116,26 @@ def test_a_writer_that_replays_makes_the_loaded_shard_exact(start_cluster: Start
         assert (train(client, 6).pull(IDS, PATIENCE_S) == before).all()
 
 
+def test_workers_can_go_on_without_a_replay(start_cluster: StartCluster) -> None:
+    cluster, ones = start_cluster(6, shards=2), -np.ones((len(IDS), 1), np.float32)
+    lost = shard_apart_from_the_catalog(cluster)
+    with cluster.connect() as running:
+        table = counts(running)
+        path = snapshot(cluster)
+        table.push(IDS, ones).result(PATIENCE_S)
+        with embedps.connect(cluster.address, PATIENCE_S, writer="w") as writer:
+            counts(writer).push(IDS, ones, batch=0)
+        destroy(cluster.replicas(lost))
+        cluster.run("recover", "--yes", "--from", path)
+        table.push(IDS, ones, PATIENCE_S).result(PATIENCE_S)
+        running.forget_writer("w")
+        with embedps.connect(cluster.address, PATIENCE_S, writer="w") as writer:
+            counts(writer).push(IDS, ones, batch=1)
+        cluster.verify()
+        expected = np.where(table.shard_of(IDS) == lost, 2, 4)
+        eventually(lambda: (table.pull(IDS, PATIENCE_S)[:, 0] == expected).all(), "the writer's push", 2)
+
+
 @pytest.mark.parametrize(
     ("moment", "fault"),
     [(LOADING, it) for it in ("command", "restart", "stop", "pause")]

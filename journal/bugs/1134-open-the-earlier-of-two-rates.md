@@ -9,3 +9,5 @@
 A rule for both must know where the lines parted, and so whether the newest map's rate was set since. The shards' reports do not say. That takes a change of protocol, which was not made.
 
 **Test.** `recover_keeps_the_rate_that_was_set_after_a_rollback`, expected to fail.
+
+**Fixed** in [1371](../1371-recover-asks-instead-of-guessing.md).

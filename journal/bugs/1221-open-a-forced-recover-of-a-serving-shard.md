@@ -10,3 +10,5 @@ The documents of 0.2.0 also let `--force` give up all replicas but one.
 What the chosen node has heard in statuses would not do, since the last of them may be late or lost.
 
 **Test.** `a_forced_order_keeps_the_pushes_that_its_node_has_missed_since_the_plan`, expected to fail.
+
+**Fixed** in [1370](../1370-recover-stops-first.md).

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -106,3 +107,41 @@ def test_a_large_deletion_with_a_number_counts_once(start_cluster: StartCluster)
             table.delete(ids, PATIENCE_S, batch=1)
             count(table, ids, batch=2).result(PATIENCE_S)
             assert (table.pull(ids, PATIENCE_S) == 1).all()
+
+
+@pytest.mark.parametrize(("dim", "step"), [(64, 8000), (64, 70_000), (4, 50_000)])
+def test_the_snapshot_and_the_export_of_a_full_cluster_fit_back_in(
+    start_cluster: StartCluster, tmp_path: Path, dim: int, step: int
+) -> None:
+    """The last of the large steps take the nodes well past their limit for rows."""
+    cluster = start_cluster(serve_arguments=["--memory-limit", "256MiB"])
+    fill(cluster, dim, step)
+    before = rows(cluster)
+    with cluster.connect() as client:
+        snapshot = client.snapshot(tmp_path / "snapshot")
+        count(client.table("stream")).result(PATIENCE_S)
+        snapshot.result(PATIENCE_S)
+        cluster.run("export", "stream", str(tmp_path / "export"))
+        for command, folder, value in ("restore", "snapshot", 1), ("import", "export", 2):
+            client.drop_table("stream", PATIENCE_S)
+            cluster.run(command, str(tmp_path / folder))
+            assert rows(cluster) == before
+            assert (client.table("stream").pull(IDS, PATIENCE_S) == value).all()
+        # Its rows are all there, so it needs no room.
+        cluster.run("import", str(tmp_path / "export"))
+    assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+def test_an_import_that_cannot_fit_is_refused_before_it_begins(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    large = start_cluster(1, replicas=1)
+    with large.connect() as client:
+        client.table("t", 256).load(np.ones((50_000, 256), np.float32))
+    large.run("export", "t", str(tmp_path))
+    small = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    # One part of two would fit.
+    for part in [], ["--part", "0/2"]:
+        refused = small.run("import", str(tmp_path), *part, check=False)
+        assert refused.returncode != 0 and "nothing was imported" in refused.stderr
+        assert "needs at least 50 MiB" in refused.stderr and not small.status()["tables"]

@@ -14,3 +14,5 @@
 | Write only the records that a table had at the beginning | This could work, since a record's number never rises. But dividing a table numbers them anew, and counts for admission have no number. A mistake would lose old rows in silence. |
 
 **Test.** `tables_that_have_a_row_ahead_of_their_turns_do_not_put_off_checkpoints` is expected to fail.
+
+**Decided.** It stays a limit. One rule would do away with all the others: to hold new rows back while an overdue checkpoint is written. But then one slow disk stops a cluster whose mode was chosen for not waiting on disks.

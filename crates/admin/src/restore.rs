@@ -1,12 +1,12 @@
 //! The catalog's and the shards' side of a restore. See [`RestoreStep`].
 
 use std::collections::BTreeSet;
+use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    ClusterMap, MAX_STALENESS, NodeState, Op, Refusal, RestoreStep, ShardId, WriterOp, WriterState,
-    max_push_bytes,
+    ClusterMap, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, WriterOp, WriterState, load_limit_bytes,
 };
 use embedps_table::{Rate, Table, TableId, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ask::SLOW;
 use crate::caller::Caller;
 use crate::scan::{saved, writer_page};
-use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS, Survey};
+use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
@@ -23,8 +23,6 @@ pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 /// What helps a restore that does not fit.
 pub const MAKE_ROOM: &str = "drop the old tables first, add nodes or raise --memory-limit";
 
-/// Within this, the rows of a dropped table are usually freed.
-const DROP_TIME: Duration = Duration::from_secs(3);
 /// Keeps a request within a few hundred KiB.
 pub const WRITERS_PER_REQUEST: usize = 512;
 
@@ -69,41 +67,14 @@ impl Staged<'_> {
         self.map.tables.staged_by(self.key)
     }
 
-    /// Fails if so many more bytes of rows would fill a node.
+    /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit.
     pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
-        if self.check_room_now(bytes).await.is_ok() {
-            return Ok(());
+        let limit = if self.map.tables.is_replaced_by(self.key) { identity } else { load_limit_bytes };
+        let each_bytes = bytes / self.map.shards.len() as u64;
+        match self.admin.find_shortage(&self.map, limit, |_| each_bytes).await {
+            None => Ok(()),
+            Some(shortage) => Err(Error::Invalid(format!("{}; {MAKE_ROOM}", shortage.describe("snapshot")))),
         }
-        // The nodes may have yet to hear that the old tables were dropped, or those of another restore.
-        sleep(DROP_TIME).await;
-        self.check_room_now(bytes).await
-    }
-
-    async fn check_room_now(&self, bytes: u64) -> Result<(), Error> {
-        let Survey { map, reports, .. } = self.admin.survey_from(self.map.clone()).await;
-        for (node, report) in &reports {
-            let shards = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG).count();
-            let needed_bytes = (bytes / map.shards.len() as u64).saturating_mul(shards as u64);
-            let free_bytes = report.memory_limit_bytes.saturating_sub(report.row_bytes);
-            if shards > 0 && free_bytes == 0 {
-                return Err(Error::Invalid(format!(
-                    "{node} has no room for the snapshot's tables beside its own; {MAKE_ROOM}"
-                )));
-            } else if needed_bytes > free_bytes {
-                return Err(Error::Invalid(format!(
-                    "{node} needs at least {} MiB for the snapshot's rows beside its own, and has {} MiB free; {MAKE_ROOM}",
-                    needed_bytes.div_ceil(1 << 20),
-                    free_bytes >> 20
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// The most memory that the rows which are under way may take, so that on any node they leave others some room.
-    pub fn flight_bytes(&self) -> u64 {
-        let living = self.map.nodes.values().filter(|info| info.state != NodeState::Dead);
-        living.map(|info| max_push_bytes(info.limit_bytes) / 2).min().unwrap_or(u64::MAX)
     }
 
     /// Gives each shard its writers' positions in the tables, as far as it has room, and tells it where some are

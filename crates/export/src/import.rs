@@ -66,6 +66,11 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         Some(_) => (check_listed(&folder, &own).await?, 0),
         None => check_plain(&folder, &sources, job.part, &layout).await?,
     };
+    // Of plain files, only this part's rows have been counted.
+    let listed_rows = sources.iter().try_fold(0, |sum, source| Some(source.rows?.saturating_add(sum)));
+    let (map, least_rows) = (job.client.map(), listed_rows.unwrap_or(rows.saturating_sub(superseded)));
+    let room = job.admin.check_room_for_import(&map, existing.as_ref().map(|it| it.id), &spec, least_rows);
+    room.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
     let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
     let mut table = match existing {
@@ -79,7 +84,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
 
     let loading = async {
         let histories = job.admin.histories(job.client.map(), job.patience).await?;
-        load(job, &folder, &own, &table, &layout, rows, usize::MAX).await?;
+        load(job, &folder, &own, &table, &layout, rows).await?;
         histories.check(job.admin, job.patience).await?;
         let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
         ensure!(

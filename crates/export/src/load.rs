@@ -4,7 +4,7 @@ use std::io::Seek;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
-use embedps_client::Edit;
+use embedps_client::{Edit, PushPlan};
 use embedps_table::Table;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,21 +18,27 @@ use crate::job::{Job, PARALLEL_FILES, progress_bar};
 use crate::manifest::{Listed, sha256};
 use crate::reader::{Layout, Reader};
 
-/// A file to load. Only those that a manifest lists have a checksum.
+/// A file to load. Only those that a manifest lists have a checksum and a count of rows.
 #[derive(Clone)]
 pub(crate) struct Source {
     pub(crate) name: String,
     pub(crate) bytes: u64,
+    pub(crate) rows: Option<u64>,
     sha256: Option<String>,
 }
 
 impl Source {
     pub(crate) fn listed(file: &Listed) -> Self {
-        Self { name: file.name.clone(), bytes: file.bytes, sha256: Some(file.sha256.clone()) }
+        Self {
+            name: file.name.clone(),
+            bytes: file.bytes,
+            rows: Some(file.rows),
+            sha256: Some(file.sha256.clone()),
+        }
     }
 
     pub(crate) fn plain((name, bytes): (String, u64)) -> Self {
-        Self { name, bytes, sha256: None }
+        Self { name, bytes, rows: None, sha256: None }
     }
 }
 
@@ -71,7 +77,6 @@ pub(crate) async fn open_column(folder: &Folder, source: &Source, column: &str) 
     Ok(reader)
 }
 
-/// At most `flight_rows` are under way at once.
 pub(crate) async fn load(
     job: &Job<'_>,
     folder: &Folder,
@@ -79,8 +84,8 @@ pub(crate) async fn load(
     table: &Table,
     layout: &Layout,
     rows: u64,
-    flight_rows: usize,
 ) -> Result<()> {
+    let flight_rows = embedps_admin::flight_rows(&job.client.map(), &table.spec);
     let bar = progress_bar("Importing", rows);
     let loads = stream::iter(sources).map(async |source| {
         let (reader, (sender, mut chunks)) = (open(folder, source).await?, mpsc::channel(1));
@@ -92,7 +97,8 @@ pub(crate) async fn load(
             while let Some(chunk) = chunks.recv().await {
                 let whole_rows = (widths.state > 0).then(|| chunk.whole_rows(widths));
                 let edit = whole_rows.as_deref().map_or(Edit::Weights(&chunk.vectors), Edit::WholeRows);
-                job.client.edit(table, &chunk.ids, edit, job.patience).await?;
+                let plan = PushPlan::import(&job.client.map(), table, &chunk.ids, edit)?;
+                job.client.push_batch(plan, None, job.patience).await?;
                 // With the other files' chunks the shards have enough to do, and a failure stops the import.
                 job.client.flush(job.patience).await?;
                 bar.inc(chunk.ids.len() as u64);

@@ -155,9 +155,8 @@ async fn load_all(
     for table in staged.tables() {
         let sources: Vec<_> = files_of(parts, &table.name).map(Source::listed).collect();
         let rows = files_of(parts, &table.name).map(|file| file.rows).sum();
-        let flight_rows = (staged.flight_bytes() / table.spec.row_memory_bytes()) as usize;
         let layout = Layout { names: ColumnNames::default(), widths: Widths::whole(&table.spec) };
-        load(job, folder, &sources, table, &layout, rows, flight_rows).await.map_err(explain)?;
+        load(job, folder, &sources, table, &layout, rows).await.map_err(explain)?;
         all_rows += rows;
     }
     // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.

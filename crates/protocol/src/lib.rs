@@ -36,7 +36,7 @@ pub use position::{Position, Reign};
 pub use report::{Counters, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
-pub use room::{Shortfall, max_push_bytes, row_limit_bytes};
+pub use room::{Shortfall, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};

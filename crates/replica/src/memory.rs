@@ -6,6 +6,7 @@
 //! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
 //!
 //! A node at its limit is **full**. Its shards then weigh every push, and take those that add no row.
+//! An import, or a restore that replaces no table, may go on a little further than any pushes could have.
 //!
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
 //! as every replica does, and stays behind if there is none.
@@ -91,7 +92,9 @@ impl Memory {
 
     /// What pushes may still add. Buffers and all else may have left less than the count says, but cuts give way.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
-        let most_bytes = limits.row_bytes.saturating_add(limits.overdraft_bytes);
+        // Only a backup gets rows into a full node. See [`embedps_protocol::load_limit_bytes`].
+        let load_bytes = if self.counted_bytes >= limits.row_bytes { limits.overdraft_bytes / 3 } else { 0 };
+        let most_bytes = limits.row_bytes.saturating_add(limits.overdraft_bytes).saturating_add(load_bytes);
         let process_bytes = self.process_free_bytes.map(|bytes| bytes.saturating_add(self.seen_cut_bytes));
         most_bytes.saturating_sub(self.counted_bytes).min(process_bytes.unwrap_or(u64::MAX))
     }

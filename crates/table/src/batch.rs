@@ -20,6 +20,8 @@ pub const HEADER_BYTES: usize = 16;
 
 /// The action of an [update](Action::Update) that ends in a factor for the learning rate.
 const SCHEDULED_UPDATE: u32 = 4;
+/// The action of an [assignment](Action::Assign) that [is part of an import](is_import).
+const IMPORT: u32 = 5;
 /// Added to the action of an update that [refits the state](Section::refits_state).
 const REFITS_STATE: u32 = 8;
 
@@ -148,6 +150,16 @@ pub fn gradient_header(table: &Table, count: u32, has_factor: bool) -> [u8; HEAD
     header(table.id, table.spec.wire_words() | flags << 16, count)
 }
 
+/// The bytes that open the assignment of an [import](is_import).
+pub fn import_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
+    header(table, dim | IMPORT << 16, count)
+}
+
+/// Whether its rows may go into the last of a full node's room. They are applied like any others.
+pub fn is_import(batch: &[u8]) -> bool {
+    batch.first_chunk().is_some_and(|header| u32::from((u128::from_le_bytes(*header) >> 80) as u16) == IMPORT)
+}
+
 /// The sections of a batch. Nothing follows an error.
 pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Malformed>> {
     std::iter::from_fn(move || {
@@ -266,6 +278,7 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (dim, code, refits_state) = (dim & 0xffff, dim >> 16 & !REFITS_STATE, dim >> 16 & REFITS_STATE != 0);
     let action = match code {
         SCHEDULED_UPDATE => Action::Update,
+        IMPORT => Action::Assign,
         _ => *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(code as usize)?,
     };
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;

@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Rate, Storage, Wire};
@@ -365,6 +367,12 @@ impl TableSet {
     /// Those that the restore with this key is loading.
     pub fn staged_by(&self, key: u64) -> impl Iterator<Item = &Table> {
         self.tables.iter().filter(move |table| table.staged == Some(key))
+    }
+
+    /// Whether any table of this restore has the name of one that is in use.
+    pub fn is_replaced_by(&self, key: u64) -> bool {
+        let names: BTreeSet<_> = self.visible().map(|table| &table.name).collect();
+        self.staged_by(key).any(|table| names.contains(&table.name))
     }
 
     /// Whether the table existed, and no longer does.

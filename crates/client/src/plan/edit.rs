@@ -23,6 +23,21 @@ pub enum Edit<'a> {
 impl PushPlan {
     /// Checks the edit, and splits it by shard. Of a repeated ID's values the last holds.
     pub fn edit(map: &ClusterMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+        Self::edit_or_import(map, table, ids, edit, false)
+    }
+
+    /// As [`Self::edit`], for the rows of an [import](batch::is_import).
+    pub fn import(map: &ClusterMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+        Self::edit_or_import(map, table, ids, edit, true)
+    }
+
+    fn edit_or_import(
+        map: &ClusterMap,
+        table: &Table,
+        ids: &[u64],
+        edit: Edit,
+        is_import: bool,
+    ) -> Result<Self, Error> {
         let (action, dim, values) = match edit {
             Edit::Weights(values) => (Action::Assign, table.spec.dim, values),
             Edit::WholeRows(values) => (Action::Assign, table.spec.whole_row_floats(), values),
@@ -63,7 +78,10 @@ impl PushPlan {
         {
             let batch = &mut batches[shard];
             batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
-            batch.extend(action.header(table.id, dim, positions.len() as u32));
+            batch.extend(match action {
+                Action::Assign if is_import => batch::import_header(table.id, dim, positions.len() as u32),
+                _ => action.header(table.id, dim, positions.len() as u32),
+            });
             batch.extend(positions.iter().flat_map(|(_, id)| id.to_le_bytes()));
             positions
                 .iter()

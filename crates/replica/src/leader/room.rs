@@ -103,7 +103,7 @@ impl Account {
         if most_bytes > 0 && memory.unfit_restore.is_some_and(|key| is_of_restore(tables, batch, key)) {
             return Some(Fit::TooMuch);
         }
-        let is_full = has_full_voter(view, memory);
+        let is_full = has_full_voter(view, memory) && !batch::is_import(batch);
         if !is_full && std::mem::take(&mut next.is_weighed_early) {
             next.weight = Weight::Unknown;
         }

@@ -26,6 +26,8 @@ const FULL_QUEUE_DIVISOR: usize = 4;
 const ROW_BYTES_PER_CUT_BYTE: u64 = 6;
 /// Or this, if it is more. Training touches all of a small table at once.
 const MIN_CUT_BYTES: u64 = 64 << 20;
+/// A cut without old rows is only a list of tables, for which there is always a little room.
+const SPARE_BYTES_PER_IDLE_CUT_BYTE: u64 = 8;
 
 /// The log's room as the number of its entries last limited it, and where the log then ended.
 pub(super) struct SmallEntries {
@@ -89,13 +91,13 @@ impl Node {
         replicas.values_mut().for_each(|replica| allotment.keep(replica.review_promise()));
         replicas.values_mut().for_each(|replica| replica.give_room(cx, &mut allotment));
 
-        let is_crowded = memory_bytes >= cx.limits.row_bytes
-            || cx.memory.is_process_tight(&cx.limits)
-            || allotment.is_awaited();
         // Keys are drawn at random, so only the newest tables tell which restore is the present one.
         let restores =
             replicas.values().filter(|_| staged_bytes > 0).filter_map(|it| it.machine().staged_restore());
         let key = restores.max().map(|(_, key)| key);
+        let is_at_limit = memory_bytes >= cx.limits.row_bytes || cx.memory.is_process_tight(&cx.limits);
+        let could_make_room = |key| cx.map.as_ref().is_some_and(|map| map.tables.is_replaced_by(key));
+        let is_crowded = allotment.is_awaited() || (is_at_limit && key.is_some_and(could_make_room));
         if cx.memory.judge_restore(key, is_crowded)
             && let Some(key) = key
         {
@@ -122,12 +124,16 @@ impl Node {
         self.replicas.values().flat_map(|it| it.machine().cuts().sizes()).map(|(bytes, _)| bytes).sum()
     }
 
-    /// Snapshots have only what the memory limit leaves, and give way to the rows. So they never have a push refused.
+    /// Snapshots have what the rows' limit leaves, or on a fuller node a part of its slack. They give way to the rows, so
+    /// they never have a push refused.
     fn keep_cuts_within(&mut self, row_bytes: u64, free_bytes: u64) {
-        let bound_bytes = (row_bytes / ROW_BYTES_PER_CUT_BYTE).max(MIN_CUT_BYTES).min(free_bytes);
+        let spare_bytes =
+            self.cx.limits.overdraft_bytes.min(self.cx.limits.row_bytes / ROW_BYTES_PER_CUT_BYTE);
+        let bound_bytes =
+            (row_bytes / ROW_BYTES_PER_CUT_BYTE).max(MIN_CUT_BYTES).min(free_bytes.max(spare_bytes));
         let bound_bytes = bound_bytes.min(self.cx.memory.process_cut_bytes(&self.cx.limits));
         self.cx.memory.cut_room.limit(bound_bytes);
-        while self.cut_bytes() > bound_bytes {
+        while self.cut_bytes() > bound_bytes.max(spare_bytes / SPARE_BYTES_PER_IDLE_CUT_BYTE) {
             let cuts = self
                 .replicas
                 .iter()

@@ -1,0 +1,94 @@
+//! Whether the rows of an import or a restore can fit on the nodes. It refuses only what cannot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{
+    Address, ClusterMap, NodeState, ReplicaReport, ShardId, load_limit_bytes, max_push_bytes,
+};
+use embedps_table::{TableId, TableSpec};
+use tokio::time::sleep;
+
+use crate::{Admin, Error};
+
+/// Within this, the rows of a dropped table are usually freed.
+const DROP_TIME: Duration = Duration::from_secs(3);
+
+pub(crate) struct Shortage {
+    node: Address,
+    needed_bytes: u64,
+    free_bytes: u64,
+}
+
+impl Shortage {
+    pub(crate) fn describe(&self, source: &str) -> String {
+        let Self { node, needed_bytes, free_bytes } = self;
+        if *free_bytes == 0 {
+            return format!("{node} has no room for the {source}'s tables beside its own");
+        }
+        format!(
+            "{node} needs at least {} MiB for the {source}'s rows beside its own, and has {} MiB free",
+            needed_bytes.div_ceil(1 << 20),
+            free_bytes >> 20
+        )
+    }
+}
+
+/// How many of such a table's rows a load may have under way, so that on any node they leave others some room.
+pub fn flight_rows(map: &ClusterMap, spec: &TableSpec) -> usize {
+    let living = map.nodes.values().filter(|info| info.state != NodeState::Dead);
+    let bytes = living.map(|info| max_push_bytes(info.limit_bytes) / 2).min().unwrap_or(u64::MAX);
+    (bytes / spec.row_memory_bytes()) as usize
+}
+
+impl Admin {
+    /// Fails if a table cannot have so many rows. Those that it has, if it exists, may be among them.
+    pub async fn check_room_for_import(
+        &self,
+        map: &Arc<ClusterMap>,
+        existing: Option<TableId>,
+        spec: &TableSpec,
+        rows: u64,
+    ) -> Result<(), Error> {
+        let needed_bytes = |replica: &ReplicaReport| {
+            let held = replica.rows.iter().find(|(id, _)| Some(*id) == existing).map_or(0, |(_, rows)| *rows);
+            (rows / map.shards.len() as u64)
+                .saturating_sub(held)
+                .saturating_mul(spec.least_row_memory_bytes())
+        };
+        match self.find_shortage(map, load_limit_bytes, needed_bytes).await {
+            None => Ok(()),
+            Some(shortage) => Err(Error::Invalid(format!(
+                "{}; drop a table, add nodes or raise --memory-limit",
+                shortage.describe("import")
+            ))),
+        }
+    }
+
+    /// A node that would pass the `limit` for its rows' usual one, if each of its replicas needed so many more bytes.
+    pub(crate) async fn find_shortage(
+        &self,
+        map: &Arc<ClusterMap>,
+        limit: fn(u64) -> u64,
+        bytes: impl Fn(&ReplicaReport) -> u64,
+    ) -> Option<Shortage> {
+        self.find_shortage_now(map, limit, &bytes).await?;
+        // The nodes may have yet to hear that tables were dropped, or those of another restore.
+        sleep(DROP_TIME).await;
+        self.find_shortage_now(map, limit, &bytes).await
+    }
+
+    async fn find_shortage_now(
+        &self,
+        map: &Arc<ClusterMap>,
+        limit: fn(u64) -> u64,
+        bytes: &impl Fn(&ReplicaReport) -> u64,
+    ) -> Option<Shortage> {
+        self.survey_from(map.clone()).await.reports.iter().find_map(|(node, report)| {
+            let replicas = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG);
+            let needed_bytes = replicas.map(bytes).reduce(u64::saturating_add)?;
+            let free_bytes = limit(report.memory_limit_bytes).saturating_sub(report.row_bytes);
+            (needed_bytes >= free_bytes).then(|| Shortage { node: node.clone(), needed_bytes, free_bytes })
+        })
+    }
+}

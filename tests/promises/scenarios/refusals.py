@@ -24,7 +24,9 @@ def threads_flush(run):
     def train(thread: int) -> None:
         keys, saved = np.arange(30) + 100 * thread, np.zeros(30)
         while now() < deadline:
-            handle, error = table.push(keys, -np.ones((30, 4), np.float32), timeout=SERVE_S), None
+            # A full node refuses only the pushes that need a new row.
+            ids = np.r_[keys, np.random.default_rng().integers(1 << 32, 1 << 62, 30)]
+            handle, error = table.push(ids, -np.ones((60, 4), np.float32), timeout=SERVE_S), None
             try:
                 client.flush(timeout=SERVE_S)
             except embedps.PushError as raised:

@@ -25,6 +25,8 @@ That also mends `drop_table` followed at once by `table`.
 
 The same load then failed 0 runs of 12.
 
+**What it uncovered.** With 512 replicas in 64 MiB there was now room for a push, which took the node to 66 MiB. Each shard was given room for 20 rows, and took two whole chunks of 16. So the first eight chunks of a table now grow by steps.
+
 **Guessed wrong.** That the log's cache or the threads' caches held the memory, and that an option of mimalloc would free it.
 
 **Tests.** `test_a_small_node_gives_back_the_memory_of_a_dropped_table` and `a_table_is_refused_for_memory_only_if_the_lack_of_it_lasts`.

@@ -22,6 +22,8 @@ const MIN_MAPPED_BYTES: usize = MAX_HEAP_BYTES / 4;
 /// A chunk has a power of two of records, and from this to twice this many bytes.
 const MIN_HEAP_CHUNK_BYTES: usize = 32 << 10;
 const MIN_MAPPED_CHUNK_BYTES: usize = 32 << 20;
+/// The first chunks grow by steps. Pushes are given room by their rows, so a small slab must not take far more than those.
+const STEPWISE_CHUNKS: usize = 8;
 
 /// The largest of the usual pages on any machine.
 const SMALL_PAGE_BYTES: usize = 64 << 10;
@@ -133,8 +135,8 @@ impl<T: Pod> Slab<T> {
                 Chunk::Heap(Vec::new())
             });
         }
-        // Only the first chunk grows by steps.
-        let bytes = if self.chunks.len() == 1 { self.len * self.record_bytes() } else { chunk_bytes };
+        let last = self.chunks.len() - 1;
+        let bytes = if last < STEPWISE_CHUNKS { self.used_bytes(last) } else { chunk_bytes };
         if let Some(Chunk::Heap(lines)) = self.chunks.last_mut()
             && size_of_val(&**lines) < bytes
         {
@@ -226,6 +228,15 @@ impl<T: Pod> Slab<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_slab_takes_little_more_than_its_records() {
+        let mut slab = Slab::<f32>::new(768);
+        for records in 1..1000 {
+            slab.push();
+            assert!(slab.memory_bytes() <= records * 3072 * 13 / 10, "with {records} records");
+        }
+    }
 
     #[test]
     fn records_start_as_zeros_and_keep_their_values_from_the_heap_into_a_second_chunk_and_back() {

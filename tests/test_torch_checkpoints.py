@@ -24,7 +24,7 @@ from torch.distributed.checkpoint.state_dict import (
 from embedps.torch import Embedding, _checkpoint, load, prefetch, save
 from embedps.torch._dense import Dense
 from embedps.torch._ranks import Ranks
-from torch_loops import pushing, sums
+from torch_loops import on_two_ranks, pushing, sums
 
 IDS = torch.arange(8)
 
@@ -64,10 +64,6 @@ class Trainer:
 
 
 def _go_back(rank: int | None, address: str, name: str, folder: Path) -> None:
-    if rank is not None:
-        distributed.init_process_group(
-            "gloo", init_method=f"file://{folder}/meeting", rank=rank, world_size=2
-        )
     path = folder / "checkpoint"
     with embedps.connect(address) as client:
         trainer = Trainer(client, name, rank)
@@ -83,20 +79,15 @@ def _go_back(rank: int | None, address: str, name: str, folder: Path) -> None:
         for again in trainer, Trainer(client, name, rank):
             assert load(again.everything(), path, client) == {"rank": None if rank is None else 0}
             assert again.train(3) == expected
-    if rank is not None:
-        distributed.destroy_process_group()
 
 
-@pytest.mark.filterwarnings("error:load_state_dict")
+@pytest.mark.filterwarnings("error::UserWarning:embedps")
 def test_training_repeats_itself_from_a_checkpoint(cluster: Cluster, name: str, tmp_path: Path) -> None:
     _go_back(None, cluster.address, name, tmp_path)
 
 
-def test_ranks_share_the_saving_and_all_go_back(
-    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    torch.multiprocessing.spawn(_go_back, (cluster.address, name, tmp_path), nprocs=2)
+def test_ranks_share_the_saving_and_all_go_back(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    on_two_ranks(_go_back, tmp_path, cluster.address, name, tmp_path)
     assert len(list(tmp_path.glob("checkpoint/_manifest-*-of-2.json"))) == 2
 
 
@@ -174,22 +165,19 @@ class Everything:
 
 
 def _go_back_wrapped(rank: int, address: str, name: str, folder: Path, wrapper: str) -> None:
-    distributed.init_process_group("gloo", init_method=f"file://{folder}/meeting", rank=rank, world_size=2)
     with embedps.connect(address) as client:
         model: Any = nn.Sequential(Embedding(client.table(name, 1), gradient_scale=1), nn.Linear(1, 1))
         model = nn.parallel.DistributedDataParallel(model) if wrapper == "DDP" else torch.compile(model)
         save({"all": Everything(model)}, folder / "step", client).result(PATIENCE_S)
         distributed.barrier()
         load({"all": Everything(model)}, folder / "step", client)
-    distributed.destroy_process_group()
 
 
 @pytest.mark.parametrize("wrapper", ["DDP", "compile"])
 def test_a_checkpoint_of_a_wrapped_model_can_be_loaded(
-    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, wrapper: str
+    cluster: Cluster, name: str, tmp_path: Path, wrapper: str
 ) -> None:
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    torch.multiprocessing.spawn(_go_back_wrapped, (cluster.address, name, tmp_path, wrapper), nprocs=2)
+    on_two_ranks(_go_back_wrapped, tmp_path, cluster.address, name, tmp_path, wrapper)
 
 
 def test_a_subclass_keeps_its_own_parameters_in_a_checkpoint(
@@ -262,7 +250,7 @@ def test_a_checkpoint_of_0_2_0_takes_back_no_table_of_another_job(
                 patch.setattr(_checkpoint, "DENSE_PREFIX", "dense-")
             save({"model": model}, tmp_path, client, tables=names).result(PATIENCE_S)
         for table in tables:
-            table.push([7], torch.ones(1, 1).numpy()).result(PATIENCE_S)
+            table.push([7], torch.ones(1, 1).cpu().numpy()).result(PATIENCE_S)
         client.drop_table("gone")
         load({"model": model}, tmp_path, client)
         rows = [client.table(name).pull([7], PATIENCE_S).item() for name in names]
@@ -271,7 +259,6 @@ def test_a_checkpoint_of_0_2_0_takes_back_no_table_of_another_job(
 
 
 def _go_back_unevenly(rank: int, address: str, name: str, folder: Path) -> None:
-    distributed.init_process_group("gloo", init_method=f"file://{folder}/meeting", rank=rank, world_size=2)
     with embedps.connect(address) as client:
         theirs = Embedding(client.table(f"{name}-theirs", 1))
         state = {
@@ -280,18 +267,16 @@ def _go_back_unevenly(rank: int, address: str, name: str, folder: Path) -> None:
             )
         }
         save(state, folder / "step", client).result(PATIENCE_S)
-        theirs.table.push([rank], torch.ones(1, 1).numpy()).result(PATIENCE_S)
+        theirs.table.push([rank], torch.ones(1, 1).cpu().numpy()).result(PATIENCE_S)
         load(state, folder / "step", client)
         assert theirs.table.pull([rank], PATIENCE_S).item() == -1, "another job's push is erased"
-    distributed.destroy_process_group()
 
 
 def test_a_rank_without_modules_adds_no_tables_to_those_of_the_others(
-    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, name: str, tmp_path: Path
 ) -> None:
     """As in a pipeline, whose first stage has all embeddings. Each rank also reads another job's table."""
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    torch.multiprocessing.spawn(_go_back_unevenly, (cluster.address, name, tmp_path), nprocs=2)
+    on_two_ranks(_go_back_unevenly, tmp_path, cluster.address, name, tmp_path)
 
 
 def test_the_dense_half_is_read_from_any_file_system(name: str) -> None:

@@ -160,7 +160,7 @@ def test_reading_the_gradient_changes_nothing(client: embedps.Client, counter: E
     optimizer = SGD(counter.parameters(), 1.0)
     (counter(torch.tensor([7, 8])) * torch.tensor([[3.0], [4.0]])).sum().backward()
     grad = counter.stand_in.grad
-    assert grad.item() == grad.numpy()[0] == grad.tolist()[0] == grad.pow(2).sum().sqrt() == 5
+    assert grad.item() == grad.cpu().numpy()[0] == grad.tolist()[0] == grad.pow(2).sum().sqrt() == 5
     assert grad.isfinite().all() and "5." in f"{grad!r}" and grad.norm(1) == 7
     nn.utils.clip_grad_norm_(counter.parameters(), 1.0)
     counter.half()

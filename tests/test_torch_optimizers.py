@@ -168,7 +168,7 @@ HOOKS: dict[str, Callable[[Any], Any]] = {
     "sets data": lambda grad: setattr(grad, "data", grad.clamp(-1, 1)),
     "through the data of a view": lambda grad: grad.view(-1).data.data.clamp_(-1, 1).grad,
     "only returns it, as it was": lambda grad: grad.contiguous(),
-    "only copies it": lambda grad: copy.deepcopy(grad.detach()).add_(grad.data.numpy().sum()).grad,
+    "only copies it": lambda grad: copy.deepcopy(grad.detach()).add_(grad.data.cpu().numpy().sum()).grad,
     "only reads data": lambda grad: grad.data.norm().grad,
     "only looks": lambda grad: None,
     "only returns it": lambda grad: grad,
@@ -191,6 +191,8 @@ def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
 
 @pytest.mark.parametrize("way", ["through NumPy", "on its node", "to nothing"])
 def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embedding, way: str) -> None:
+    if way == "through NumPy":
+        counter.cpu()
     optimizer, node = SGD(counter.parameters(), 1.0), get_gradient_edge(counter.stand_in).node
     if way == "on its node":
         node.register_prehook(lambda grads: (grads[0].clamp(-1, 1),))
@@ -233,7 +235,8 @@ def test_other_ways_to_raw_memory_are_refused(client: embedps.Client, counter: E
     def write(grad: Any) -> None:
         RAW_HOOKS[hook](grad)
 
-    counter.stand_in.register_hook(write)
+    # NumPy and ctypes reach only the host's memory.
+    counter.cpu().stand_in.register_hook(write)
     with pytest.raises(RuntimeError, match="register_hook"):
         train(SGD(counter.parameters(), 1.0), counter)
     assert saved(client, counter) == 0

@@ -25,6 +25,7 @@ from torchrec.optim.warmup import WarmupOptimizer, WarmupStage
 
 from embedps.torch import EmbeddingBagCollection, attach
 from test_torch import DIM, LR, ROWS, new_table, rows_of
+from test_torch import device as device
 from test_torch_random_loops import LOOPS
 
 FEATURES = {"user": 0, "seen": 1, "liked": 1}
@@ -69,7 +70,7 @@ def train(seed: int, bags: nn.Module, settle: Callable[[], None]) -> list[torch.
                 lengths = [dice.randrange(3) for _ in range(2 * len(FEATURES))]
                 ids = torch.tensor(dice.choices(range(ROWS), k=sum(lengths)), dtype=torch.int64)
                 pooled = bags(torchrec.KeyedJaggedTensor(list(FEATURES), ids, lengths=torch.tensor(lengths)))
-                model["top"](torch.cat([pooled[it] for it in FEATURES], 1)).tanh().sum().backward()
+                model["top"](torch.cat([pooled[it] for it in FEATURES], 1).cpu()).tanh().sum().backward()
             optimizer.step()
             scheduler.step()
             settle()
@@ -90,7 +91,7 @@ def one_thread() -> Iterator[None]:
 
 @pytest.mark.usefixtures("one_thread")
 @pytest.mark.filterwarnings("error::UserWarning:embedps")
-def test_random_loops_train_as_torchrec_does(client: embedps.Client, name: str) -> None:
+def test_random_loops_train_as_torchrec_does(client: embedps.Client, name: str, device: str) -> None:
     for seed in range(LOOPS // 6):
         tables = [new_table(client, f"{name}-{seed}-{nth}") for nth in range(2)]
         features = [[it for it in FEATURES if FEATURES[it] == nth] for nth in range(2)]
@@ -101,7 +102,7 @@ def test_random_loops_train_as_torchrec_does(client: embedps.Client, name: str) 
         for weight, table in zip(weights, tables, strict=True):
             weight.copy_(rows_of(table))
         expected = [*train(seed, theirs, lambda: None), *weights]
-        ours = EmbeddingBagCollection({feature: tables[nth] for feature, nth in FEATURES.items()})
+        ours = EmbeddingBagCollection({feature: tables[nth] for feature, nth in FEATURES.items()}).to(device)
         found = [*train(seed, ours, lambda: client.flush(PATIENCE_S)), *map(rows_of, tables)]
         torch.testing.assert_close(found, expected, rtol=2e-3, atol=2e-4, msg=f"seed {seed}")
         for table in tables:

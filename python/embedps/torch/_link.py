@@ -18,7 +18,7 @@ from embedps.torch._devices import Download, adopt
 from embedps.torch._held import Held
 from embedps.torch._norms import has_other_workers
 from embedps.torch._pulling import Found, Lookup, Prefetched, pull
-from embedps.torch._pushing import Gradient, raise_failed_push
+from embedps.torch._pushing import Gradient
 from embedps.torch._scalers import refuse_scaled_pass
 from embedps.torch._schedules import refuse_schedule
 from embedps.torch._table_checks import ZeroStart, check_optimizers
@@ -73,7 +73,7 @@ class Link:
                 "rows may have changed since the forward pass; look them up before the checkpoint, and give "
                 "it the module's output as an argument"
             )
-        raise_failed_push(self.connection)
+        self.connection.raise_late()
         if trains:
             self.tie(stand_in)
         self.held.refuse_overwritten()

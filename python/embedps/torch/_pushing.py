@@ -235,8 +235,3 @@ def _bare(error: BaseException) -> BaseException:
 
 def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
     return parts[0] if len(parts) == 1 else np.concatenate(parts)
-
-
-def raise_failed_push(connection: Connection) -> None:
-    """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
-    connection.raise_late()

@@ -31,6 +31,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
 - [158: What justifies each deletion](158-what-justifies-each-deletion.md)
 - [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)
+- [1370: `recover` stops a shard first, and chooses afterwards](1370-recover-stops-first.md)
+- [1371: `recover` asks where it used to guess](1371-recover-asks-instead-of-guessing.md)
+- [1372: Loading only the lost shards from a snapshot](1372-recover-from-a-snapshot.md)
 
 ## The link, flow control and overload
 
@@ -74,6 +77,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [069: Stripes](069-stripes.md)
 - [070: Less memory: float16 weights, and small tables](070-float16-and-small-tables.md)
 - [110: What the process holds](110-what-the-process-holds.md)
+- [1440: A small node uses the system's allocator](1440-the-allocator-of-a-small-node.md)
+- [1441: A full node takes every small push that adds no row](1441-what-a-full-node-takes.md)
+- [1442: The backup of a full cluster fits back in](1442-the-backup-of-a-full-cluster.md)
 
 ## The log, checkpoints and copies
 
@@ -87,6 +93,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
 - [100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way](100-new-blocks.md)
 - [101: Logging on a majority and checkpoints in turn, prototyped and removed](101-majority-logs-prototyped.md)
+- [1410: A link that is cut between two voters](1410-a-link-that-is-cut-between-two-voters.md)
+- [1411: The log grows with the rows, or pushes keep to the pace of checkpoints](1411-pushes-keep-to-the-pace-of-checkpoints.md)
+- [1412: The seeds that failed beside lasting faults](1412-the-failing-seeds.md)
 
 ## Placement
 
@@ -107,6 +116,15 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [103: The training thread's wait, measured](103-pytorch-measured.md)
 - [108: On a GPU at last](108-on-a-gpu-at-last.md)
 - [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
+- [1310: `step()` pushes, and `push_on_backward` is explicit](1310-step-pushes.md)
+- [1311: The stand-in tells what a loop has done](1311-the-stand-in-tells-what-happened.md)
+- [1330: A state_dict lacks its rows](1330-a-state-dict-lacks-its-rows.md)
+- [1331: Frozen tables in checkpoints](1331-frozen-tables-in-checkpoints.md)
+- [1332: Sharded TorchRec is the reference](1332-sharded-torchrec-is-the-reference.md)
+- [1390: A default secret that only its user can read](1390-a-default-secret.md)
+- [1391: Failed pushes that nobody flushes](1391-failed-pushes-that-nobody-flushes.md)
+- [1392: A panic ends the client](1392-a-panic-ends-the-client.md)
+- [1393: The Ray launcher creates a cluster only when asked](1393-ray-creates-only-when-asked.md)
 
 ## Snapshots, exports and following
 
@@ -116,6 +134,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [088: A restore loads hidden tables, and swaps them in the catalog](088-restore.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
 - [090: What a second reader found in snapshots, restores, writers and following](090-review-of-a-models-life.md)
+- [1350: A snapshot is cut once, and its parts read that cut](1350-one-cut-and-a-ticket.md)
+- [1351: FTRL goes on from the weights that a row has](1351-ftrl-goes-on-from-the-weights.md)
+- [1352: A follower takes only empty tables and recorded copies](1352-a-follower-takes-only-copies.md)
+- [1353: An import refuses a folder whose rows it cannot know](1353-an-import-refuses-what-it-cannot-know.md)
 
 ## Operating and security
 
@@ -138,6 +160,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [099: Cores, one shard and the peers](099-cores-and-peers.md)
 - [104: What a small part costs](104-the-cost-of-a-part.md)
 - [109: The final timing](109-the-final-timing.md)
+- [118: All the figures of 0.2.0, beside 0.1.0 and our targets](118-the-figures-of-0.2.0.md)
 
 ## Runs on many machines
 

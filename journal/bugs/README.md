@@ -226,7 +226,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
 - [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
 - [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)
-- [1043: Open: large deletions take a full node of 64 MiB past its limit](1043-large-deletions-on-a-full-small-node.md)
+- [1043: Large deletions take a full node of 64 MiB past its limit](1043-large-deletions-on-a-full-small-node.md)
 - [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
 - [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)

@@ -1,5 +1,6 @@
 """The Kubernetes manifests are valid and their command lines work. Other versions are refused clearly."""
 
+import os
 import random
 import re
 import socket
@@ -109,6 +110,7 @@ class Pods:
         """Fills in variables and arguments as Kubernetes would."""
         fields = {"metadata.name": pod, "metadata.namespace": "ranking"}
         environment = {"PATH": "/usr/bin:/bin", "EMBEDPS_MARK_DIR": str(self.marks / self.ips.get(pod, ""))}
+        environment["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
 
         def expand(text: str) -> str:
             text = re.sub(r"\$\((\w+)\)", lambda match: environment[match[1]], text)

@@ -113,6 +113,11 @@ def main() -> int:
         copies.put(Copy(number, max(1, cores // arguments.jobs)))
 
     def is_caught(bug: Bug) -> bool:
+        try:
+            bug.plant()
+        except (ValueError, FileNotFoundError) as error:
+            print(f"UNFIT {bug.name}: {error}", flush=True)
+            return False
         copy, began = copies.get(), time.monotonic()
         try:
             copy.plant(bug)

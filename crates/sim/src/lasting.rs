@@ -16,7 +16,6 @@
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
 //! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
-//! So do a faulty node's connections for small notes, if it is cut off from a worker as well. Otherwise even those stay dead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -154,12 +153,6 @@ impl Lasting {
                     [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
                 let lanes = dice.pick(&lanes);
                 mute.extend((lanes != [Lane::Log]).then_some(node));
-                let is_cut = |a, b| world.network.is_cut(a, b) || world.network.is_cut(b, a);
-                let needs_relays =
-                    (0..world.workers.len()).any(|it| is_cut(Host::Node(node), Host::Worker(it)));
-                if needs_relays && lanes == [Lane::Control] {
-                    return links.for_each(|(from, to)| world.stall_connection(from, to));
-                }
                 links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
             }
         }
@@ -171,7 +164,7 @@ impl Lasting {
             let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
             let mut seats = self.seats_of(node);
             let Self { world, dice, minority, .. } = self;
-            let fault = dice.below(10);
+            let (fault, may_be_given_up_at) = (dice.below(10), world.now + world.plan.settings.grace);
             let is_silenced =
                 matches!(fault, 2 | 3) || (matches!(fault, 0 | 1 | 5) && world.is_on_disk(ShardId(0)));
             match fault {
@@ -214,7 +207,11 @@ impl Lasting {
             if !minority.contains(&node) && is_given_up(world, node) {
                 seats.extend(self.seats_of(node));
                 self.given_up.extend(seats);
-            } else if !minority.contains(&node) && !world.machines[node].draining && is_silenced {
+            } else if !minority.contains(&node)
+                && !world.machines[node].draining
+                && is_silenced
+                && world.now >= may_be_given_up_at
+            {
                 // An announcement from before its fault may have come late, so that the map has it as active again.
                 let is_short_of_it = |voters: Vec<usize>| {
                     voters.len() < world.plan.settings.replicas as usize && !voters.contains(&node)

@@ -95,7 +95,14 @@ fn a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers()
             world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
             world.cut_lane(mute, leader, Lane::Log);
             world.stall_connection(leader, deaf);
+            let stalled = world.now();
             world.run_for(ms(20_000));
+            let slowest = world.acknowledgements(0, stalled).pop().expect("no push is saved");
+            // The stall, and the longest pause before the client sends again.
+            assert!(
+                slowest < ms(12_000 + 4000),
+                "a push waits long after the replacement: {slowest:?} in all"
+            );
             let since = world.now();
             world.run_for(ms(30_000));
             let saved = world.acknowledgements(0, since).len();

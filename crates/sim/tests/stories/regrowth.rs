@@ -416,9 +416,10 @@ fn elect_again_with_the_promotion_pending(world: &mut World, pair @ [leader, _]:
 fn two_voters_commit_nothing_beyond_the_promotion_of_a_fourth_from_an_earlier_term() {
     tell(five_replicas, |world| {
         let (pair, _, away) = promote_without_the_third(world);
+        let before = last_index(world, pair[0]);
         let leader = elect_again_with_the_promotion_pending(world, pair);
         // Just before the new leader's first entry. The crash may have cut unsynced entries off the earlier term.
-        let end = last_index(world, leader) - 1;
+        let end = before.min(last_index(world, leader) - 1);
         assert_two_commit_nothing_beyond(world, end, pair);
 
         world.await_service(&[SHARD]);

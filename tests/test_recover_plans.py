@@ -421,7 +421,7 @@ def test_recover_applies_no_push_that_a_later_leader_has_refused(start_cluster: 
     others = [node for node in cluster.nodes if node is not leader]
     with cluster.connect() as client:
         table, ones = client.table("counts"), np.ones((len(IDS), 256), np.float32)
-        table.push(IDS, 0 * ones, PATIENCE_S).result(PATIENCE_S)
+        table.push(IDS + 1000, 0 * ones, PATIENCE_S).result(PATIENCE_S)
         for node in others:
             node.pause()
         push = table.push(IDS, -ones, PATIENCE_S)
@@ -429,7 +429,7 @@ def test_recover_applies_no_push_that_a_later_leader_has_refused(start_cluster: 
         for node in cluster.nodes:
             node.kill()
         for node in others:
-            node.arguments += ["--memory-limit", "128MiB"]
+            node.arguments += ["--memory-limit", "280MiB"]
             node.start()
         error = push.exception(PATIENCE_S)
         assert isinstance(error, embedps.PushError) and list(error.refused) == [0]

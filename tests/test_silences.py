@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster, eventually, reserve_port
-from wires import BOUND_S, CLIENTS, LOG_LANE, NODES, Proxies, settled_leader, worker
+from wires import BOUND_S, CLIENTS, CONTROL_LANE, LOG_LANE, NODES, Proxies, settled_leader, worker
 from wires import proxies as proxies
 
 IDS = np.arange(100)
@@ -84,7 +84,9 @@ def test_a_node_says_what_its_shards_wait_for(start_cluster: StartCluster) -> No
     eventually(lambda: "no shard is held up any more" in log.read_text(), "its end")
 
 
-@pytest.mark.parametrize("lanes", [NODES, LOG_LANE], ids=["all_lanes", "log_lane"])
+@pytest.mark.parametrize(
+    "lanes", [NODES, LOG_LANE, CONTROL_LANE], ids=["all_lanes", "log_lane", "control_lane"]
+)
 def test_nodes_replace_connections_among_themselves_that_carry_nothing(
     start_cluster: StartCluster, proxies: Proxies, lanes: Container[int]
 ) -> None:

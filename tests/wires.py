@@ -17,7 +17,7 @@ BOUND_S = 50
 
 # The last byte of a caller's greeting says what the connection is for: see `crates/net/src/handshake.rs`.
 GREETING_BYTES = 45
-CLIENTS, NODES, LOG_LANE = (0, 4, 5), (1, 2, 3), (2,)
+CLIENTS, NODES, CONTROL_LANE, LOG_LANE = (0, 4, 5), (1, 2, 3), (1,), (2,)
 
 
 class Wire:

@@ -1,5 +1,6 @@
 """`make promises` is too long for this suite. But its oracle must be able to fail, which needs no cluster."""
 
+import runpy
 import subprocess
 import sys
 from pathlib import Path
@@ -10,3 +11,9 @@ def test_the_oracle_of_the_promises_refuses_each_doctored_record() -> None:
     done = subprocess.run([sys.executable, check, "self-test"], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "an acknowledged push is lost: breaks P1" in done.stdout
+
+
+def test_only_the_documented_limits_are_excused() -> None:
+    root = Path(__file__).parents[1]
+    limits, known = (root / "docs/limits.md").read_text(), runpy.run_path(f"{root}/tests/promises/known.py")
+    assert [title for title, *_ in known["BUGS"] if f"**{title}.**" not in limits] == []

@@ -109,6 +109,7 @@ def refused_batch(number: int, t: float, shards: list[int], text: str) -> list[d
 
 
 GAP = [event("start", 0, safe=[], may_fail=["full"]), *refused_batch(0, 1, [0], "full")]
+DOUBTED = [*record(), *push(3, 4, saved=[], in_doubt=[0, 1], text="in doubt"), final(0, 1, 2)]
 CASES = {
     "honest": (
         [],
@@ -147,9 +148,13 @@ CASES = {
         [2, 5, 8, 9],
         [*record(), *push(3, 4, saved=[], refused=[0, 1], text="not sent"), final(0, 1, 2, 3)],
     ),
-    "a push is in doubt without a cause": (
-        [9],
-        [*record(), *push(3, 4, saved=[], in_doubt=[0, 1], text="in doubt"), final(0, 1, 2)],
+    "a push is in doubt without a cause": ([9], DOUBTED),
+    "recover leaves a waiting push in doubt": ([], [*DOUBTED, event("voter_short", 5, shards=[0, 1])]),
+    "it is in doubt on another shard": ([9], [*DOUBTED, event("voter_short", 5, shards=[0])]),
+    "a later push is in doubt": ([9], [*DOUBTED, event("voter_short", 3.5, shards=[0, 1])]),
+    "an optimizer's rows differ on a sound shard": (
+        [2, 42],
+        [*record(), event("voter_short", 4, shards=[0]), event("differ", 5, shards={0, 1}, text="")],
     ),
     "a batch is refused behind a gap": ([], [*GAP, *refused_batch(1, 2, [0], OVERTAKES)]),
     "a batch is refused behind another shard's gap": ([9], [*GAP, *refused_batch(1, 2, [0, 1], OVERTAKES)]),

@@ -1,6 +1,8 @@
 """The short names of the promises, and the scenarios that are known to break some."""
 
-# Each open bug: its title, the promises that it breaks, and the scenarios that can show it.
+# This one is excused only in a run whose scenario has found the stuck shards in that very state.
+VOTER_SHORT = "A disk that is lost while a given-up node is rebuilt makes their shards refuse"
+# Each limit: its title in docs/limits.md, the promises that it breaks, and the scenarios that can show it.
 BUGS = [
     (
         "Removed nodes that return on old disks can form a second cluster",
@@ -9,10 +11,11 @@ BUGS = [
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
     (
-        "Nodes whose logs are full most of the time copy their shards again and again",
-        [15],
-        ["memory-pressure"],
+        "A shard that saves far less than it is offered can keep a push waiting for over 40 s",
+        [12],
+        ["small-log"],
     ),
+    (VOTER_SHORT, [12, 21], ["moves", "moves-five", "moves-wide", "moves-memory"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 
@@ -67,4 +70,10 @@ PROMISES = {
     48: "PyTorch",
     49: "clocks",
     50: "status, alerts and deployments",
+    51: "a shard with no replica stays closed",
+    52: "a snapshot's parts hold one cut",
+    53: "a failed push raises at the next call",
+    54: "a full node trains the rows that it has",
+    55: "a log smaller than the rows",
+    56: "a reboot beside a cut link",
 }

@@ -79,6 +79,7 @@ class Oracle:
             self.copies,
             self.restores,
             self.warnings,
+            self.optimizers,
         ):
             rule()
         for fact in self.of["fact"]:
@@ -88,6 +89,7 @@ class Oracle:
         self.verdict.figures.update(
             reads=len(self.of["read"]), pushes=len(self.outcomes), faults=len(self.of["fault"])
         )
+        self.verdict.figures.update(e["kind"] for e in self.of["voter_short"])
         return self.verdict
 
     def at(self, t: float) -> str:
@@ -293,6 +295,7 @@ class Oracle:
             if (o["refused"] or o["in_doubt"])
             and not any(reason in o["text"] for reason in ("not sent", *self.start["may_fail"]))
             and not self.behind_a_gap(o)
+            and not self.ended_by_recover(o)
         ]
         self.verdict.judge(
             [9],
@@ -303,6 +306,19 @@ class Oracle:
                 for o in odd[:1]
             ],
         )
+
+    def ended_by_recover(self, outcome: dict) -> bool:
+        """`recover` leaves the pushes in doubt that were waiting for its shards."""
+        push = outcome["who"], outcome["number"]
+        sent = next(e["t"] for e in self.of["sent"] if (e["who"], e["number"]) == push)
+        return not outcome["refused"] and any(
+            set(outcome["in_doubt"]) <= set(e["shards"]) and sent < e["t"] for e in self.of["voter_short"]
+        )
+
+    def optimizers(self) -> None:
+        in_doubt = {shard for e in self.of["voter_short"] for shard in e["shards"]}
+        for e in self.of["differ"]:
+            self.verdict.judge([42, 2], 1, e["shards"] - in_doubt and [f"{self.at(e['t'])}: {e['text']}"])
 
     def behind_a_gap(self, outcome: dict) -> bool:
         """Whether a batch was rightly refused so as not to overtake (P29): each shard that refused it lacked

@@ -13,6 +13,8 @@ serves    began, shards, pullers, pushers, promises    these had to be served be
 refuses   began, shards                      these had no majority between `began` and `t`
 excused   who, began, until                       the process was frozen or dead meanwhile
 may_lose  began, shards                      `recover` gave up the pushes saved between `began` and `t`
+voter_short  shards                          these were stuck for want of a given-up voter, until `recover`
+differ    who, shards, text                  their rows differ from those of a run without faults
 warned    who                                the process got the warning PushesLost
 restore   began, generation, result          "done", "nothing" or "unknown"
 restored  who, began, values, stray          the distinct values in one pull of the restored tables

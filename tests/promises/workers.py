@@ -438,11 +438,12 @@ class Worker:
             itertools.takewhile(lambda step: step == 0 or self.going(), itertools.count()),
             self.pause,
         )
-        differ = (train("again", range(count), 0)[1] != rows).any(axis=2).sum(axis=1)
-        self.record.fact(
-            [42, 2],
-            not differ.any(),
-            f"after {count} steps, {differ} rows of Adam, FTRL and Adagrad differ from a run without faults",
+        differ = (train("again", range(count), 0)[1] != rows).any(axis=2)
+        self.note(
+            "differ",
+            shards=set(self.open["sum"].shard_of(np.flatnonzero(differ.any(axis=0))).tolist()),
+            text=f"after {count} steps, {differ.sum(axis=1)} rows of Adam, FTRL and Adagrad differ from "
+            "a run without faults",
         )
 
     def sessions(self) -> None:
@@ -462,17 +463,21 @@ class Worker:
             np.ones((64, 1), np.float32),
             embedps.Lifetime(admit_after=2, expire_after=2),
         )
+        pushes = []
         while self.going():
             try:
                 table = self.client.table("brief", dim=1, lifetime=lifetime, timeout=60)
+                while pushes:  # they have raced with the drop and the creation, and may have been refused
+                    pushes[-1].exception(60)
+                    pushes.pop()
                 self.record.fact(
                     [41],
                     not table.pull(keys, timeout=60).any(),
                     "a new table has rows of the one that was dropped",
                 )
                 began = now()
-                table.push(keys, -ones)
-                table.push(keys, -2 * ones).result(60)
+                pushes.extend(table.push(keys, -times * ones) for times in (1, 2))
+                pushes[-1].result(60)
                 while (rows := table.pull(keys, timeout=60)) is not None and now() < began + 2:
                     self.record.fact(
                         [31],
@@ -480,7 +485,7 @@ class Worker:
                         f"{now() - began:.2f} s after two pushes, rows are {np.unique(rows)}, not 2",
                     )
                     time.sleep(0.2)
-                table.push(keys, -ones)
+                pushes.append(table.push(keys, -ones))
             except (embedps.Error, TimeoutError) as error:
                 self.record.fact(
                     [41],

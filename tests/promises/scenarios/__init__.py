@@ -9,15 +9,18 @@ from . import (  # noqa: F401
     checkpoints,
     clocks,
     faults,
+    full_nodes,
     lasting,
     life,
     loads,
+    lost_shards,
     models,
     names,
     old_disks,
     recovering,
     refusals,
     security,
+    tickets,
     transfers,
 )
 from .common import SCENARIOS

@@ -1,5 +1,9 @@
 """How a scenario is declared, and the steps that many share."""
 
+import contextlib
+import itertools
+import threading
+
 import numpy as np
 
 import embedps
@@ -44,6 +48,22 @@ def rounds(seconds: float):
     deadline = now() + seconds
     while now() < deadline:
         yield
+
+
+@contextlib.contextmanager
+def meanwhile(step):
+    """Takes that step again and again in a thread. It may fail as any call to a cluster under faults may."""
+    stop = threading.Event()
+
+    def repeat() -> None:
+        for number in itertools.takewhile(lambda _: not stop.wait(0.03), itertools.count()):
+            with contextlib.suppress(embedps.Error, TimeoutError):
+                step(number)
+
+    (thread := threading.Thread(target=repeat, daemon=True)).start()
+    yield
+    stop.set()
+    thread.join()
 
 
 def harm(run, nodes, kinds=("kill", "pause", "cut"), cluster=None, seconds=(0.2, 3)) -> None:

@@ -507,6 +507,15 @@ def chaos(run, **options):
     run.finish()
 
 
+def stuck_a_voter_short(cluster, victim, replicas: int) -> list[int] | None:
+    """The shards without a leader, if each such group lacks a voter, and has the victim for another."""
+    status = cluster.status()
+    stuck = [group for group in [*status["shards"], status["catalog"]] if not group["leader"]]
+    voters = [[member["node"] for member in group["members"] if member["voter"]] for group in stuck]
+    if stuck and all(len(nodes) < replicas and victim.address in nodes for nodes in voters):
+        return [group["id"] for group in stuck if group is not status["catalog"]]
+
+
 @scenario("moves", {"nodes": 5}, safe=[6, 14], live=[21])
 @scenario("moves-reboots", {"nodes": 5, "ext4": 500}, safe=[6, 14], live=[21])
 @scenario("moves-five", {"nodes": 7, "replicas": 5, "tls": True}, safe=[6, 14], live=[21])
@@ -561,7 +570,10 @@ def moves(run, **options):
         run.sleep(0.1, 1.5)
     each(commands, "kill")
     if not run.must_serve("the faults ended"):
+        short = stuck_a_voter_short(cluster, victim, options.get("replicas", 3)) if copies[1:] else None
         recover_until_healthy(run)  # the outage still counts, and no loss is excused
+        if short is not None:
+            run.record.note("voter_short", shards=short)
     for node in cluster.nodes:
         cluster.command("drain", "--undo", node.address, limit=10)
     run.finish()

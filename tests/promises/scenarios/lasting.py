@@ -3,10 +3,11 @@
 import numpy as np
 
 import embedps
+from record import now
 from run import SERVE_S
 from workers import ended
 
-from .common import Ledger, ballast, each, rounds, scenario
+from .common import Ledger, ballast, each, harm, rounds, scenario
 from .plans import recover_until_healthy
 
 
@@ -188,4 +189,55 @@ def read_errors(run, replicas):
         if not (run.must_heal(after) and ledger.must_have(after, [1, 5, 6])):
             break
     assert struck
+    run.finish()
+
+
+@scenario(live=[55])
+def small_log(run):
+    """The rows take five times the log, and workers push as fast as they can. After a fault the cluster must
+    become healthy under that load, mostly stay so, and copy no more shards."""
+    cluster = run.begin(dim=256, log="8MiB", memory=128, trainers=2, load={"rows": 30, "receipts": False})
+    light = run.trainers
+    size = {"large": 2000, "every": 1, "universe": 45_000, "timeout": SERVE_S}
+    heavy = run.worker(clients=6, tables=["sum"], pause=0, pulls=False, receipts=False, **size)
+    assert cluster.wait(lambda status: (status["nodes"][0].get("row_bytes") or 0) > 40 << 20, 2 * SERVE_S)
+
+    def copies() -> int:
+        return sum(node.log.read_text().count("copying the shard") for node in cluster.nodes)
+
+    for fault in run.rng.sample(["pause", "kill", "wipe"], 2):
+        harm(run, [cluster.leader()], [fault], seconds=(4, 4))
+        if not (run.must_serve(f"a {fault}", workers=light) and run.must_heal(f"a {fault}")):
+            break
+        before, looks = copies(), []
+        for _ in rounds(20):
+            looks.append(bool(cluster.status().get("healthy")))
+            run.sleep(0.2)
+        run.fact([55], 2 * sum(looks) > len(looks), f"healthy at only {sum(looks)} of {len(looks)} looks")
+        run.fact([55], copies() == before, f"{copies() - before} shards were copied in 20 s without a fault")
+    assert copies()
+    began = now()
+    # A new push may wait behind its worker's backlog, which is a known limit. But every backlog must move.
+    run.must_serve("the faults ended", workers=[heavy], promises=[12])
+    served = {e["who"] for e in run.reader.read() if e["kind"] == "outcome" and e["t"] > began and e["saved"]}
+    run.fact([55], served >= set(heavy.clients), f"{set(heavy.clients) - served} got no push saved")
+    heavy.kill()
+    run.finish()
+
+
+@scenario(safe=[6], live=[56])
+def reboot_beside_cut(run):
+    """Two nodes cannot reach each other, and both reach the third. Both lose power, or one and the third, or
+    all three. The shards must serve while the link stays cut."""
+    cluster = run.begin(shards=3, ext4=300, log="32MiB")
+    for chosen in run.rng.sample([(0, 1), (0, 2), (1, 2), (0, 1, 2)], 4):
+        nodes = run.rng.sample(cluster.nodes, 3)
+        run.network.cut(nodes[:1], nodes[1:2], run.rng.choice(["drop", "refuse"]), run.rng.random() < 0.7)
+        run.sleep(0, 6)
+        each(rebooted := [nodes[index] for index in chosen], "reboot")
+        each(rebooted, "start")
+        served = run.must_serve(f"{rebooted} rebooted, with the link of {nodes[:2]} cut")
+        run.end_faults()
+        if not (served and run.must_heal("the link was mended")):
+            break
     run.finish()

@@ -23,7 +23,7 @@ class Twins:
     """One model twice: with its rows on the servers, and in plain PyTorch. With Adagrad, a gradient that is
     pushed in two parts gives other rows, as does one that is lost or doubled."""
 
-    def __init__(self, run: Run, on_step: bool):
+    def __init__(self, run: Run, on_step: bool, attached: bool):
         import torch
 
         import embedps.torch
@@ -44,6 +44,8 @@ class Twins:
         self.optimizers = [
             torch.optim.Adagrad(model.parameters(), lr=RATE, eps=0.01) for model in (self.ours, self.theirs)
         ]
+        if attached:
+            self.optimizers[0] = embedps.torch.attach(self.optimizers[0])
 
     @staticmethod
     def loss(model: Any, seed: int) -> Any:
@@ -102,14 +104,15 @@ class Twins:
 
 
 @scenario("pytorch", {"on_step": False})
-@scenario("pytorch-attached", {"on_step": True})
-def pytorch(run: Run, on_step: bool) -> None:
+@scenario("pytorch-step", {"on_step": True})
+@scenario("pytorch-attached", {"on_step": True, "attached": True})
+def pytorch(run: Run, on_step: bool, attached: bool = False) -> None:
     """A model trains beside its twin in plain PyTorch while nodes fail. Now and then it is saved, trained
     further alone, and loaded."""
     import embedps.torch
 
     cluster, done = run.begin(shards=3, trainers=2, readers=False), threading.Event()
-    twins = Twins(run, on_step)
+    twins = Twins(run, on_step, attached)
 
     def train() -> None:
         for turn, _ in enumerate(rounds(30)):

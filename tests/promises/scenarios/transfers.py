@@ -1,12 +1,10 @@
 """Rows on their way to a second cluster, by a snapshot or a follower."""
 
 import contextlib
-import itertools
 import math
 import re
 import signal
 import subprocess
-import threading
 import urllib.request
 
 import numpy as np
@@ -16,24 +14,8 @@ from machines import PROGRAM, Cluster, Machine
 from record import now
 from run import SERVE_S
 
-from .common import Ledger, each, harm, rounds, scenario
+from .common import Ledger, each, harm, meanwhile, rounds, scenario
 from .plans import Recover, recover_until_healthy
-
-
-@contextlib.contextmanager
-def meanwhile(step):
-    """Takes that step again and again in a thread. It may fail as any call to a cluster under faults may."""
-    stop = threading.Event()
-
-    def repeat() -> None:
-        for number in itertools.takewhile(lambda _: not stop.wait(0.03), itertools.count()):
-            with contextlib.suppress(embedps.Error, TimeoutError):
-                step(number)
-
-    (thread := threading.Thread(target=repeat, daemon=True)).start()
-    yield
-    stop.set()
-    thread.join()
 
 
 def take_cut(cluster: Cluster, file, *tables: str) -> list:

@@ -80,7 +80,8 @@ def test_only_the_thread_that_pushed_is_stopped_even_after_anothers_flush(client
 
 
 PRELUDE = """
-import atexit, contextlib, ctypes, multiprocessing, os, sys, threading
+import atexit, contextlib, ctypes, multiprocessing, os, sys, threading, time
+from concurrent.futures import ThreadPoolExecutor
 atexit.register(print, "handler")
 import embedps
 from test_failed_pushes import refuse
@@ -103,6 +104,17 @@ def leave_block(exception):
 
 def train():
     client.table("wide", dim=64).delete([7])
+
+def train_on():
+    with contextlib.suppress(embedps.Error):
+        table = client.table("wide", dim=64)
+        while True:
+            table.delete([7])
+
+def in_a_pool(*calls):
+    with ThreadPoolExecutor(1) as pool:
+        for call in calls:
+            pool.submit(call)
 
 def child(method, target):
     process = multiprocessing.get_context(method).Process(target=target)
@@ -136,6 +148,10 @@ def run(cluster: Cluster, folder: Path, *lines: str) -> subprocess.CompletedProc
         ("lose(); atexit.register(client.close)", 1),
         ("lose(); atexit.register(client.flush)", 1),
         ("lose_on_a_thread()", 1),
+        ("in_a_pool(lose, train)", 1),
+        ("in_a_pool(lose, train, client.flush)", 0),
+        ("lose(); train_on()", 0),
+        ("threading.Thread(target=train_on, daemon=True).start(); time.sleep(0.5)", 0),
         ("lose_and_exit()", 3),
         ("refuse(client).exception()", 0),
         ("refuse(embedps.connect()); sys.exit(3 + child('fork', train))", 3),

@@ -44,6 +44,8 @@ pub(super) struct State {
     pub core: Core,
     pub waiters: BTreeMap<CallId, Waiter>,
     pub last_push: CallId,
+    /// A close waits only for the pushes before it, so it must admit no more.
+    pub is_closing: bool,
     pub failures: Failures,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
@@ -152,6 +154,7 @@ impl Driver {
                 .with_session_keys(embedps_net::random),
             waiters: BTreeMap::new(),
             last_push: CallId(0),
+            is_closing: false,
             failures: Failures::default(),
             abandoned: Vec::new(),
             links: BTreeMap::new(),

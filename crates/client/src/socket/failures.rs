@@ -77,6 +77,8 @@ struct Failure {
     untold: Callers,
     /// A push that was given up has none, since whoever gave it up tells its maker.
     seen: Option<Seen>,
+    /// Those whose next call has failed for it. That error may have ended them, with nobody else the wiser.
+    shown_to: Option<Callers>,
 }
 
 impl Failure {
@@ -98,6 +100,7 @@ impl Failure {
         };
         (self.call, self.is_reported) = (None, self.is_reported && other.is_reported);
         self.untold.add(&other.untold);
+        self.shown_to = self.shown_to.take().or(other.shown_to);
         let PushReport { shards, halted, batch } = &mut self.report;
         // A resume answers for a failed batch, and must not hide other failures with it.
         match (batch.as_mut(), other.report.batch) {
@@ -131,7 +134,14 @@ impl Failures {
         if report.is_saved() {
             return;
         }
-        self.kept.push(Failure { call: Some(call), report, is_reported: false, untold: makers, seen });
+        self.kept.push(Failure {
+            call: Some(call),
+            report,
+            is_reported: false,
+            untold: makers,
+            seen,
+            shown_to: None,
+        });
         if self.kept.len() <= MAX_FAILURES {
             return;
         }
@@ -154,9 +164,10 @@ impl Failures {
         is_meant: impl Fn(&PushReport) -> bool,
     ) -> Vec<PushReport> {
         let mut shown = Vec::new();
-        for failure in &self.kept {
+        for failure in &mut self.kept {
             if failure.is_seen() == Some(false) && failure.is_for(callers) && is_meant(&failure.report) {
                 failure.seen.iter().for_each(Seen::mark);
+                failure.shown_to = Some(callers.clone());
                 shown.push(failure.report.clone());
             }
         }
@@ -164,7 +175,8 @@ impl Failures {
     }
 
     pub(super) fn dismiss_seen(&mut self, callers: &Callers) {
-        self.tell(callers, |failure| failure.is_seen() == Some(true));
+        let is_theirs = |shown_to: &Callers| shown_to.0.iter().all(|it| callers.has(it));
+        self.tell(callers, |it| it.is_seen() == Some(true) && it.shown_to.as_ref().is_none_or(is_theirs));
     }
 
     pub(super) fn begin_flush(&mut self, callers: &Callers) {

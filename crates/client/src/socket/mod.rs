@@ -247,7 +247,7 @@ impl Client {
         if reports.is_empty() { Ok(()) } else { Err(Error::EarlierPush(reports)) }
     }
 
-    /// The callers' next flush leaves out the failures that the program has seen, on a handle or by [`Client::check_pushes`].
+    /// The callers' next flush leaves out the failures that a handle has shown, or that [`Client::check_pushes`] has shown to them.
     pub fn dismiss_seen(&self) {
         self.driver().lock().failures.dismiss_seen(&Callers::new(&self.callers));
     }
@@ -255,6 +255,7 @@ impl Client {
     /// Flushes, and ends the sessions and connections. The client is closed even if that fails.
     pub async fn close(&self, timeout: Duration) -> Result<(), Error> {
         let callers = self.begin_flush();
+        self.driver().lock().is_closing = true;
         // Whatever is still unanswered fails now.
         let _ = self.settle(timeout).await;
         self.driver().abandon();
@@ -336,7 +337,10 @@ impl Client {
             Err(Error::Unavailable(_)) if !is_late => None,
             Err(error) => Some(Err(error)),
         };
-        self.driver().wait_until(timeout, admit).await
+        let admit_if_open = |state: &mut State, now, is_late| {
+            if state.is_closing { Some(Err(Error::Closed)) } else { admit(state, now, is_late) }
+        };
+        self.driver().wait_until(timeout, admit_if_open).await
     }
 
     /// As [`Client::flush`], but leaves the failures to be reported later.

@@ -1,0 +1,18 @@
+# 1511: The exit code, in programs with threads
+
+**Problem.** Of 24 ways to end a program, tried against the exit code of 1391, two common ones gave the wrong code.
+
+**A lost push, exit code 0, and nothing printed.** A task in a `ThreadPoolExecutor` pushed, and its next call raised for the refusal. Nobody asked the future.
+The failure counted as seen, so the close at the exit kept quiet.
+
+| option | verdict |
+|---|---|
+| `threading.excepthook` | Pools do not call it. |
+| Count only handles and flushes as seen | A script that dies of the error would print it twice. |
+| **Count the next call's error only for the thread that closes** | Chosen. A thread that means to go on calls `flush`, as it had to anyway. |
+
+**Exit code 1 on a healthy cluster.** A daemon thread was still pushing at the exit. `close` waited for the pushes before it, went on admitting new ones,
+and then gave those up as in doubt. Waiting until none is left might never end. So `close` now refuses new pushes from its start.
+
+**Left as they are.** `os._exit(0)` skips the last flush, a `multiprocessing` pool hides its workers' codes, and `sys.exit(256)` is 0 to the shell.
+A `close` in an exit handler sets the code even if that handler catches the error.

@@ -115,12 +115,15 @@ class Held:
 
     def refuse_overwritten(self) -> None:
         stand_in = None if self.stand_in is None else self.stand_in()
-        if stand_in is not None and self.mark.is_overwritten(stand_in):
+        # `torch.autograd.grad` gives the stand-in 0, so an update by hand leaves the mark as it is.
+        is_by_hand = self.were_diverted and not self.optimizers and not self.push_on_backward
+        if stand_in is not None and self.mark.is_overwritten(stand_in, even_unchanged=is_by_hand):
             self.mark.put(stand_in)
             raise RuntimeError(
-                f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init or "
-                "an average of parameters, and that cannot reach the rows; leave out the parameters named "
-                "stand_in, and set the rows with the table's init= or its load()"
+                f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init, an "
+                "average or an update by hand, and that cannot reach the rows; leave out the parameters "
+                "named stand_in, set the rows with the table's init= or its load(), and train them with "
+                "backward() and an optimizer"
             )
 
     def due(self) -> list[Gradient]:

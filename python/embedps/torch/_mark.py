@@ -33,11 +33,12 @@ class Mark:
         """An optimizer may write to the stand-in, until the next `put`."""
         self._value = None
 
-    def is_overwritten(self, stand_in: Tensor) -> bool:
+    def is_overwritten(self, stand_in: Tensor, *, even_unchanged: bool = False) -> bool:
         value = self._value
         # Reading it would wait for its device.
         if value is None or stand_in._version == self._version:
             return False
         self._version = stand_in._version
+        counts = even_unchanged or not math.isclose(stand_in.item(), value, rel_tol=1e-6)
         # Another thread may have begun a step meanwhile.
-        return not math.isclose(stand_in.item(), value, rel_tol=1e-6) and self._value is value
+        return counts and self._value is value

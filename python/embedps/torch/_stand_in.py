@@ -120,6 +120,8 @@ class RowsGrad(Tensor):
     own: Tensor
     # Once the parameter has been given another gradient, or none, this one no longer reaches the rows.
     clearings: int
+    # Whether an index has picked it, as in `grad[:100]`, which means only some of the rows.
+    is_part = False
 
     def __new__(cls, held: Held, own: Tensor, clearings: int) -> "RowsGrad":
         new: RowsGrad = Tensor._make_subclass(cls, own)
@@ -136,7 +138,7 @@ class RowsGrad(Tensor):
         return self.is_current and self.held.stepping is None
 
     def value(self) -> Tensor:
-        return _norms.norm(self.held, 2).view(self.shape) if self.reaches_rows else self.own
+        return _norms.norm(self.held, 2).expand(self.shape) if self.reaches_rows else self.own
 
     @classmethod
     @torch.compiler.disable
@@ -154,6 +156,9 @@ class RowsGrad(Tensor):
                 return func(args[0].clone(), *args[1:], **kwargs or {})
             if func == Tensor.data.__set__:
                 return _replace_data(*args)
+            if func in (Tensor.__getitem__, Tensor.__setitem__) and _picks_rows(*args[:2]):
+                part = _like(args[0], args[0].own)
+                part.is_part, args = True, (part, *args[1:])
             return func(*args, **kwargs or {})
 
     @classmethod
@@ -183,7 +188,16 @@ _types_for_clipping.append(RowsGrad)
 
 
 def _like(grad: RowsGrad, view: Tensor) -> Tensor:
-    return RowsGrad(grad.held, view, grad.clearings) if view.numel() == 1 else view
+    if view.numel() > 1:
+        return view
+    new = RowsGrad(grad.held, view, grad.clearings)
+    new.is_part = grad.is_part
+    return new
+
+
+def _picks_rows(tensor: Tensor, index: Any) -> bool:
+    is_all = index is ... or index is None or (isinstance(index, slice) and index == slice(None))
+    return isinstance(tensor, RowsGrad) and not is_all
 
 
 def _among(arguments: Any) -> list[RowsGrad]:
@@ -210,7 +224,7 @@ def _read(grad: RowsGrad, name: str, given: dict[str, Any]) -> Tensor:
     else:
         value = grad.value()
         grad.held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
-    return value.to(grad.dtype).view(grad.shape)
+    return value.to(grad.dtype).expand(grad.shape)
 
 
 def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
@@ -222,7 +236,12 @@ def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
         return found
 
     held, number = grad.held, operand("other", "scalar", "scalars", "value")
-    if name == "zero_" or (name == "fill_" and number == 0):
+    if grad.is_part and grad.reaches_rows:
+        held.refuse(
+            "were changed by index, but the stand_in has no rows to pick; to spare some rows, detach their "
+            "part of the module's output"
+        )
+    elif name == "zero_" or (name == "fill_" and number == 0):
         if grad.is_current:
             held.clear()
     elif not grad.reaches_rows or _is_algorithm(held, name, given):
@@ -235,7 +254,7 @@ def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
     elif held.push_on_backward:
         raise RuntimeError(
             f"the gradients of {held.names} cannot be clipped or changed, as backward() has pushed them; "
-            "build the module without push_on_backward"
+            "do without push_on_backward and apply_optimizer_in_backward"
         )
     elif name in ("mul_", "div_") and not isinstance(number, RowsGrad) and not given.get("rounding_mode"):
         held.scale(number, divides=name == "div_")

@@ -6,13 +6,14 @@ A module has one of two modes. By default its gradients are held until an optimi
 
 import warnings
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from typing import Any, NoReturn
 
 from torch import Tensor
 
 from embedps._arguments import as_seconds
 from embedps._table import Table
-from embedps.torch import _stand_in
+from embedps.torch import _in_backward, _stand_in
 from embedps.torch._backward import BackwardPass, Tracker, is_in_backward
 from embedps.torch._devices import Download, adopt
 from embedps.torch._held import Held
@@ -103,19 +104,23 @@ class Link:
     def receive(self, stand_in: Tensor, gradients: list[Gradient], backward_pass: BackwardPass) -> None:
         """Takes all of the module's gradients of a pass."""
         held = self.held
-        if not held.push_on_backward and not held.optimizers:
+        if rates := _in_backward.rate_factors(self.tables, stand_in, self.timeout):
+            held.push_on_backward = True
+            gradients = [replace(gradient, rate_factor=rate) for rate in rates for gradient in gradients]
+        elif held.push_on_backward:
+            refuse_schedule(held, stand_in)
+        elif not held.optimizers:
             raise RuntimeError(
                 f"backward() has reached the rows of {held.names}, and nothing would push their gradients. "
                 "Give the module's parameters to an optimizer, whose step() then pushes; or, in a loop "
                 "without one, build the module with push_on_backward=True; or freeze it with "
                 "requires_grad_(False). If an optimizer has it already, call embedps.torch.attach(optimizer)"
             )
-        check_optimizers(self.tables, stand_in)
+        check_optimizers(self.tables)
         scale = self._scale()
         gradients = [gradient.times(scale) for gradient in gradients]
         if held.push_on_backward:
             refuse_scaled_pass()
-            refuse_schedule(held, stand_in)
             held.steps += 1
             backward_pass.push_at_end(gradients, self.accumulated)
         else:

@@ -58,5 +58,6 @@ def refuse_scaled_pass() -> None:
         if is_scaled():
             raise RuntimeError(
                 "a GradScaler is in use, so backward() would push gradients that are still scaled; nothing "
-                "was pushed; build the module without push_on_backward, and give it to the scaler's optimizer"
+                "was pushed; do without push_on_backward and apply_optimizer_in_backward, and give the "
+                "module to the scaler's optimizer"
             )

@@ -13,8 +13,8 @@ TORCH ?= yes
 BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 CHECKED := $(CURDIR)/target/checked
-# Two runs of pip at once would spoil the environment.
-PIP := flock .venv $(BIN)/python -m pip --quiet --disable-pip-version-check
+# Two runs of pip at once would spoil the environment. Bytecode for modules that nobody imports would waste space.
+PIP := PIP_COMPILE=0 flock .venv $(BIN)/python -m pip --quiet --disable-pip-version-check
 
 .PHONY: benchmarks build demo docs wheel movielens torch test test-build test-rust test-sim test-python planted promises lint fmt clean
 
@@ -80,7 +80,7 @@ promises: build .venv/.test
 
 lint: .venv/.test
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	CARGO_INCREMENTAL=0 cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy

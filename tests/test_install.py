@@ -79,6 +79,7 @@ def test_a_clean_environment_gets_a_working_package_and_command(
     # What is tested here is the packaging, so it need not be optimized.
     # It is linked as by `make wheel`, so the build fails if the code comes to need a newer glibc.
     build = {
+        "CARGO_INCREMENTAL": "0",
         "CARGO_TARGET_DIR": str(ROOT / "target/wheel"),
         "MATURIN_PEP517_ARGS": "--profile dev --zig --compatibility manylinux2014",
         "CARGO_ZIGBUILD_ZIG_PATH": str(importlib.resources.files("ziglang") / "zig"),

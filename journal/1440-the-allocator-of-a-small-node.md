@@ -23,7 +23,7 @@ Near its limit, any node has its allocator give back free memory again and again
 A full node now declines a new table as busy, so that the client asks again. It refuses only after two seconds without room and without a drop.
 That also mends `drop_table` followed at once by `table`.
 
-The same load then failed 0 runs of 12.
+The same load then failed 0 runs of 12. What the system's allocator costs in speed was not measured.
 
 **What it uncovered.** With 512 replicas in 64 MiB there was now room for a push, which took the node to 66 MiB. Each shard was given room for 20 rows, and took two whole chunks of 16. So the first eight chunks of a table now grow by steps.
 

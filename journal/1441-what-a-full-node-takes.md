@@ -29,7 +29,12 @@ Six workers then sent 30 pushes each to all shards, one run for each line:
 
 With six deletions of 5.6 MB beside such pushes, the peak is 47 MiB with 8 shards, 54 with 128 and 60 with 400. Part of that is due to [1440](1440-the-allocator-of-a-small-node.md), with which alone the two old tests passed once.
 
-**Cost.** A large deletion is no longer atomic within its shard. If only some pieces are saved, because the table was dropped or the client closed, it is in doubt.
+With queues that small, every part must be offered and borrows from the node's reserve. On a machine with over four times more load than cores, 155 MB of such pushes went at 2 MB/s, a third were sent again, and some waited for over 90 s.
+To let no offer pass one of another shard that is a second older changed none of that, and was taken out again. So this stays a limit.
+The test's first form gave that whole backlog a deadline. It now requires the deletions and one push to end, and then offers as much for a fixed time, in which nothing may be refused.
+
+**Cost.** With 256 MiB and four shards, on an overloaded machine, four workers saved 101, 125 and 98 pushes of 3,000 rows a second when it was full, and 144, 135 and 114 with room, in turn.
+A large deletion is no longer atomic within its shard. If only some pieces are saved, because the table was dropped or the client closed, it is in doubt.
 
 **Guessed wrong.** That the rules by which refused pushes keep their rows from expiring could go. A push with one new ID is still refused as a whole, and its other rows must not expire for that.
 

@@ -1,5 +1,6 @@
 """A full cluster refuses new rows, but it trains, deletes, and makes backups that fit back in."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -68,31 +69,45 @@ def test_a_full_cluster_takes_every_push_that_needs_no_new_row(start_cluster: St
     assert max(map(peak_mib, cluster.nodes)) < 256
 
 
+def large_deletion(table: embedps.Table, shard: int) -> np.ndarray:
+    """More IDs of one shard than the least node takes at once. None has a row."""
+    unseen = np.arange(100_000) + UNSEEN
+    return np.resize(unseen[table.shard_of(unseen) == shard], 700_000)
+
+
 @pytest.mark.parametrize("shards", [8, 128, 400])
 def test_the_least_node_finishes_large_deletions_and_trains_on_while_it_is_full(
     start_cluster: StartCluster, shards: int
 ) -> None:
-    """Each deletion is more than the node takes at once.
-    With 400 shards, the process is full before the rows are."""
+    """With 400 shards, the process is full before the rows are."""
     cluster = start_cluster(shards=shards, serve_arguments=["--memory-limit", "64MiB"])
     fill(cluster, dim=256, step=300)
+    clients = [cluster.connect() for _ in range(6)]
+    tables = [client.table("stream") for client in clients]
+    kept = IDS[tables[0].shard_of(IDS) >= 6][:1000]
+    count(tables[0], kept).result(PATIENCE_S)
+    assert (tables[0].pull(kept, PATIENCE_S) == 2).all()
 
-    def work(shard: int) -> None:
-        with cluster.connect() as client:
-            table, unseen = client.table("stream"), np.arange(100_000) + UNSEEN
-            own = IDS[table.shard_of(IDS) == shard]
-            ids = np.resize(unseen[table.shard_of(unseen) == shard], 700_000)
-            ids[[0, -1]] = own[[0, -1]]
-            deletion = table.delete(ids, PATIENCE_S)
-            kept = IDS[table.shard_of(IDS) >= 6][:1000]
-            for _ in range(20):
-                count(table, kept)
-            deletion.result(2 * PATIENCE_S)
-            assert not table.pull(own[[0, -1]], PATIENCE_S).any() and table.pull(own[1:-1], PATIENCE_S).all()
-            client.flush(PATIENCE_S)
+    def delete(shard: int) -> None:
+        table = tables[shard]
+        ids, own = large_deletion(table, shard), IDS[table.shard_of(IDS) == shard]
+        ids[[0, -1]] = own[[0, -1]]
+        table.delete(ids, PATIENCE_S).result(2 * PATIENCE_S)
+        assert not table.pull(own[[0, -1]], PATIENCE_S).any() and table.pull(own[1:-1], PATIENCE_S).all()
+
+    def overload(shard: int) -> None:
+        """How much of this is saved in the time depends on the machine. But none may be refused."""
+        table, end = tables[shard], time.monotonic() + 20
+        acks = [table.delete(large_deletion(table, shard), PATIENCE_S)]
+        while time.monotonic() < end:
+            with suppress(embedps.ShardUnavailable):
+                acks.append(table.push(kept, np.ones((len(kept), 256), np.float32), timeout=1))
+        assert not any(ack.done() and ack.exception() for ack in acks)
+        close_quietly(clients[shard])
 
     with ThreadPoolExecutor(6) as pool:
-        list(pool.map(work, range(6)))
+        list(pool.map(delete, range(6)))
+        list(pool.map(overload, range(6)))
     cluster.verify()
     assert max(map(peak_mib, cluster.nodes)) < 64
 

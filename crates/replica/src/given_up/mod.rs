@@ -11,7 +11,7 @@
 //!   entries cannot be replayed then.
 //!
 //! If a majority of its voters are no members any more, they may have [gone another way](crate::trust::Parting). Then the map ends no record,
-//! and no newcomer takes the place of one that may read again, or whose [trace](Trace) the members have yet to dismiss.
+//! and no newcomer takes the place of one that may read again, or whose [trace](crate::disk::Trace) the members have yet to dismiss.
 //!
 //! Meanwhile its entries are parked, so that they do not keep all that the node's other shards write after them.
 //!
@@ -195,4 +195,34 @@ fn go_on_without(env: &Env, members: &Membership, meta: &Meta) -> bool {
     // It may have noted its own removal, and crashed before that erased its record.
     let is_current = members.is_newer_than(&meta.members) || *members == meta.members;
     is_current && !members.contains(meta.id) && has_majority && !has_halted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{SHARD, Scene, member};
+
+    #[test]
+    fn a_record_stays_until_the_map_shows_a_majority_without_it() {
+        let (mut scene, mut given_up) = (Scene::new(), GivenUp::default());
+        given_up.keep_record(SHARD, &scene.meta, 0);
+        let stays = [1..=3, 3..=3, 2..=3].map(|voters| {
+            let members = &mut scene.map_mut().shards[0].members;
+            (members.voters, members.index) = (voters.map(member).collect(), members.index + 1);
+            given_up.clear_useless_records(&scene.env, &mut scene.out, &mut scene.disk);
+            given_up.has_record(SHARD)
+        });
+        assert_eq!(stays, [true, true, false]);
+    }
+
+    #[test]
+    fn a_retired_record_may_save_until_that_is_synced() {
+        let (Scene { env, mut out, mut disk, meta, .. }, mut given_up) = (Scene::new(), GivenUp::default());
+        let ending = [meta.members.history.id];
+        given_up.keep_record(SHARD, &meta, 0);
+        given_up.retire_record(&mut out, &mut disk, SHARD, &ending);
+        assert!(given_up.may_save(&disk, SHARD, &ending));
+        disk.handle_synced(&env, &mut out, given_up.retirements[&SHARD]);
+        assert!(!given_up.may_save(&disk, SHARD, &ending));
+    }
 }

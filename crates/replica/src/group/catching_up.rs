@@ -1,4 +1,4 @@
-//! How a replica gets its rows: it [loads](Load) its checkpoint and replays its log, takes a [copy](Copy) from another,
+//! How a replica gets its rows: it [loads](Load) its checkpoint and replays its log, takes a [copy](struct@Copy) from another,
 //! or is [filled](Filling) from a snapshot.
 
 use embedps_protocol::peer::{Body, Parcel, Start};
@@ -166,7 +166,7 @@ impl Replica {
     pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position) {
         tracing::info!(shard = %self.shard, "copying the shard from another replica");
         self.leave_group(cx);
-        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        self.checkpoints.disown_all(self.shard, &mut cx.out);
 
         self.meta.commit = 0;
         self.engine = Engine::out(Log::default());
@@ -187,7 +187,7 @@ impl Replica {
         let Stage::Copying(copy) = &mut self.stage else { return };
         if may_end && copy.becomes_whole(self.machine.applied()) {
             if self.checkpoints.covered() < self.machine.applied() {
-                self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+                self.checkpoints.disown_all(self.shard, &mut cx.out);
             }
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }

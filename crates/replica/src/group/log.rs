@@ -12,6 +12,11 @@ use crate::transfer::Checkpoints;
 const CALL_TICKS: u64 = 4;
 
 impl Replica {
+    pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
+        cx.links.count_logged(entry.cost_bytes());
+        self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
+    }
+
     /// Writes `self.meta`. Call it whenever anything but the commit index has changed.
     pub(super) fn save_meta(&mut self, cx: &mut Context) {
         let is_kept = self.may_write_meta(cx);
@@ -89,6 +94,17 @@ impl Replica {
         }
     }
 
+    pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
+        if self.is_reading_back() || from >= self.log().cached_from() {
+            return;
+        }
+        if cx.buffers.read_backs.begin(&cx.env.limits, self.shard) {
+            self.storage.read_back(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log(), from, max_bytes);
+        } else {
+            self.log().wanted.set(Some(from));
+        }
+    }
+
     pub(crate) fn is_reading_back(&self) -> bool {
         self.storage.journal().is_reading()
     }
@@ -131,7 +147,7 @@ impl Replica {
                     cx.cover("damaged entry replaced by a checkpoint");
                     self.storage.note_damage(self.engine.log());
                     if self.checkpoints.is_under_way() {
-                        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+                        self.checkpoints.disown_all(self.shard, &mut cx.out);
                     }
                 }
                 Err(Damaged) => self.give_up(cx, "an entry of its log is damaged"),
@@ -175,22 +191,6 @@ impl Replica {
 
     pub(crate) fn entries_on_disk(&self) -> u64 {
         self.storage.entries_on_disk(self.log())
-    }
-
-    pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
-        cx.links.count_logged(entry.cost_bytes());
-        self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
-    }
-
-    pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
-        if self.is_reading_back() || from >= self.log().cached_from() {
-            return;
-        }
-        if cx.buffers.read_backs.begin(&cx.env.limits, self.shard) {
-            self.storage.read_back(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log(), from, max_bytes);
-        } else {
-            self.log().wanted.set(Some(from));
-        }
     }
 
     pub(crate) fn take_finished_checkpoint(&mut self) -> Option<CheckpointHead> {
@@ -266,7 +266,7 @@ impl Replica {
             _ => return,
         };
         if self.checkpoints.covered() < self.machine.applied() {
-            self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+            self.checkpoints.disown_all(self.shard, &mut cx.out);
         }
         cx.cover("replica in memory moves to the disk");
         self.storage.make_durable();

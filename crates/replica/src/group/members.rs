@@ -301,7 +301,7 @@ impl Replica {
         cx.cover("damaged replica given up");
         if self.is_durable() && !matches!(self.stage, Stage::Invited { .. }) {
             let offset = if self.storage.journal().is_open() {
-                cx.disk.log_offset() - self.storage.pinned_log_bytes(&cx.disk, self.engine.log())
+                cx.disk.log_offset() - self.pinned_log_bytes(cx)
             } else {
                 0
             };
@@ -372,7 +372,7 @@ impl Replica {
 
     pub(super) fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
         self.leave_group(cx);
-        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        self.checkpoints.disown_all(self.shard, &mut cx.out);
         self.storage.abandon();
         self.trust.abandon_recovery();
         self.machine.replace(State::default(), self.machine.applied());

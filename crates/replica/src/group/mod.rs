@@ -53,20 +53,22 @@ use crate::view::{Peers, View};
 
 pub(crate) struct Replica {
     shard: ShardId,
+    /// What a restart must find besides the entries. See [`Self::save_meta`].
     meta: Meta,
     stage: Stage,
     engine: Engine,
+    storage: Storage,
     machine: Machine,
-    arrears: Arrears,
+    peers: Peers,
+
+    reads: Reads,
+    leader: Option<Leader>,
     /// Pushed to it as the leader, since the last announcement.
     pushed_rows: u64,
 
-    peers: Peers,
-    storage: Storage,
-    reads: Reads,
     checkpoints: Checkpoints,
     source: Source,
-    leader: Option<Leader>,
+
     trust: Trust,
     parting: Parting,
     takeover: Option<Takeover>,
@@ -74,6 +76,7 @@ pub(crate) struct Replica {
     filling: Option<Filling>,
 
     elections: Elections,
+    arrears: Arrears,
     detours: Detours,
 }
 
@@ -143,7 +146,7 @@ impl Replica {
                 self.handle_gathered(cx, ticket, Ok(Answer::Changes { claim, page }))
             }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => {
-                self.checkpoints.write_piece(view!(self, cx), &mut cx.out, &mut cx.transfers, piece)
+                self.checkpoints.write_piece(self.shard, &mut cx.out, &mut cx.transfers, piece)
             }
             RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
@@ -306,7 +309,7 @@ impl Replica {
                 Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
                 Some(Event::NewMembers) => self.follow_members(cx),
                 Some(Event::TableCameBack) => {
-                    self.checkpoints.abandon_uncut(view!(self, cx), &mut cx.out);
+                    self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
                     if !self.is_whole() {
                         self.restart_copy(cx);
                     }

@@ -338,7 +338,7 @@ impl Replica {
     /// Starts the group anew from this replica, which is whole.
     pub(crate) fn take_over(&mut self, cx: &mut Context, takeover: Takeover) {
         self.leave_group(cx);
-        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        self.checkpoints.disown_all(self.shard, &mut cx.out);
         if !matches!(self.stage, Stage::Loading(_) | Stage::Replaying) {
             self.stage = Stage::Whole;
         }
@@ -374,7 +374,7 @@ impl Replica {
         position: Position,
         map: Option<Arc<ClusterMap>>,
     ) {
-        self.checkpoints.disown_all(view!(self, cx), &mut cx.out);
+        self.checkpoints.disown_all(self.shard, &mut cx.out);
         self.meta = Self::first_meta(id, members.clone());
         (self.meta.term, self.meta.commit) = (position.term, position.index);
         self.engine = Engine::out(Log::after(position));

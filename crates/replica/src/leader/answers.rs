@@ -1,7 +1,7 @@
 //! A request is answered only when a majority of the voters know that the entry is committed.
 //!
 //! That lets any replica prove itself fresh without the leader. It takes one round trip more than Raft needs, unless a
-//! follower can [commit early](crate::trust::EarlyCommit).
+//! follower can commit early (`trust/early_commit.rs`).
 //!
 //! After `recover` a majority of the voters can be a minority of the replicas that the group should have. Nothing is
 //! said to be saved until a majority of those know it too.

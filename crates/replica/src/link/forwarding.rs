@@ -1,4 +1,4 @@
-//! Gets the questions and answers of a [recovery](crate::trust::Recovery) round a cut link, by way of a third node.
+//! Gets the questions and answers of a [recovery](crate::trust) round a cut link, by way of a third node.
 //!
 //! A rebooted replica needs the word of every other voter, so one cut link would otherwise keep it out of its group. To its
 //! receiver a forwarded note is a late duplicate, as any note may be. It shows nothing of the link to its sender.

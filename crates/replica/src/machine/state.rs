@@ -32,7 +32,7 @@ pub(crate) struct State {
     /// Of the map that the tables are from. It is encoded behind the rest, where release 0.2.0 wrote nothing.
     #[serde(skip)]
     pub(crate) tables_claim: Option<Claim>,
-    /// No row expires before this age, by [`Command::KeepAll`]. It is encoded behind the rest too.
+    /// No row expires before this age, by [`embedps_protocol::Command::KeepAll`]. It is encoded behind the rest too.
     #[serde(skip)]
     pub(super) kept_until_s: u32,
     /// See [`crate::trust::Parting`]. It is not encoded, so any entry of a checkpoint or a copy may have been one.

@@ -1,6 +1,6 @@
 //! When a replica writes a [checkpoint](crate::transfer::Checkpoints), and the way of its pieces to the disk.
 
-use embedps_protocol::NodeState;
+use embedps_protocol::{NodeState, ShardId};
 use embedps_table::Piece;
 
 use super::checkpoints::CheckpointStep;
@@ -56,7 +56,7 @@ impl Checkpoints {
     /// Works towards a checkpoint of all that is applied, as fast as the disk allows.
     pub(crate) fn hurry(&mut self, view: &View, out: &mut Outbox, transfers: &mut Transfers) {
         if !self.is_hurrying_from(view.machine.applied()) && !self.is_backing_off(view.env.now) {
-            self.disown_all(view, out);
+            self.disown_all(view.shard(), out);
             self.begin_now(view, out, transfers);
         }
     }
@@ -109,7 +109,7 @@ impl Checkpoints {
 
     pub(crate) fn write_piece(
         &mut self,
-        view: &View,
+        shard: ShardId,
         out: &mut Outbox,
         transfers: &mut Transfers,
         mut piece: Piece,
@@ -124,7 +124,7 @@ impl Checkpoints {
         let ticket = out.ticket();
         transfers.checkpoint_credit_bytes -= self.add(ticket, &piece);
         transfers.checkpoint_speed.count(piece.rows.len() as u64);
-        out.checkpoint(view.shard(), CheckpointOp::Add { ticket, piece });
+        out.checkpoint(shard, CheckpointOp::Add { ticket, piece });
     }
 
     pub(crate) fn finish_write(
@@ -156,21 +156,21 @@ impl Checkpoints {
         });
         if self.is_bloated(tables, view.env.limits.piece_bytes as u64) {
             out.cover("checkpoint of tables that took turns given up");
-            self.abandon_uncut(view, out);
+            self.abandon_uncut(view.shard(), out);
         }
     }
 
     /// Gives up the one that is being written, unless it has all its pieces.
-    pub(crate) fn abandon_uncut(&mut self, view: &View, out: &mut Outbox) {
+    pub(crate) fn abandon_uncut(&mut self, shard: ShardId, out: &mut Outbox) {
         if self.abandon_if_uncut() {
-            out.checkpoint(view.shard(), CheckpointOp::Abandon);
+            out.checkpoint(shard, CheckpointOp::Abandon);
         }
     }
 
     /// The rows or the log are about to be replaced, so no checkpoint so far belongs to them.
-    pub(crate) fn disown_all(&mut self, view: &View, out: &mut Outbox) {
+    pub(crate) fn disown_all(&mut self, shard: ShardId, out: &mut Outbox) {
         if self.disown() {
-            out.checkpoint(view.shard(), CheckpointOp::Abandon);
+            out.checkpoint(shard, CheckpointOp::Abandon);
         }
     }
 }
@@ -180,4 +180,25 @@ fn has_lost_a_voter(view: &View) -> bool {
     let is_alive = |node| map.nodes.get(node).is_none_or(|info| info.state != NodeState::Dead);
     let voters = view.meta.members.voters.iter().filter(|voter| is_alive(&voter.node));
     voters.count() < map.settings.replicas as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+    use crate::testing::Scene;
+
+    #[test]
+    fn only_a_paced_checkpoint_waits_for_credit() {
+        let mut scene = Scene::new();
+        let (view, out, _) = scene.parts();
+        let (mut checkpoints, mut transfers) = (Checkpoints::new(0, view.env.now), Transfers::default());
+        checkpoints.begin_paced(&view, out, &mut transfers);
+        assert!(matches!(out.outputs[..], [Output::Checkpoint(_, CheckpointOp::Begin(_))]));
+        checkpoints.hurry(&view, out, &mut transfers);
+        assert!(matches!(
+            out.outputs[1..],
+            [Output::Checkpoint(_, CheckpointOp::Abandon), _, Output::Rows(_, RowJob::Cut { stamp: 1, .. })]
+        ));
+    }
 }

@@ -1,4 +1,4 @@
-//! What a [copier](Copy) asks for, and what its [source](Source) answers.
+//! What a [copier](struct@Copy) asks for, and what its [source](Source) answers.
 
 use embedps_protocol::peer::{Body, Headway, Parcel, Start};
 use embedps_protocol::{Member, ReplicaId, Time};
@@ -140,4 +140,29 @@ pub(crate) fn spares(view: &View, given_up: &GivenUp, on_disk: Option<&Checkpoin
     };
     members.voters.len() + members.learners.iter().filter(has_rows).count() < view.env.majority()
         && (given_up.has_failed_read(view.shard()) || on_disk.is_some_and(is_better))
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Position;
+
+    use super::*;
+    use crate::Output;
+    use crate::testing::{Scene, position};
+
+    #[test]
+    fn a_source_cuts_a_piece_only_if_it_is_ready_and_has_the_copiers_last_entry() {
+        let mut scene = Scene::new();
+        let (view, out, _) = scene.parts();
+        let foreign = Position { term: 2, ..position(1) };
+        let is_refused =
+            [(false, position(1)), (true, foreign), (true, position(1))].map(|(is_ready, committed)| {
+                let fetch = Fetch { nonce: 1, committed, begun: true, rows_from: Cursor::START };
+                let answer =
+                    Source::default().serve(&view, out, ReplicaId(2), (fetch, 1000), is_ready, false);
+                matches!(answer, Some(Body::Parcel { parcel: None, .. }))
+            });
+        assert_eq!(is_refused, [true, true, false]);
+        assert!(matches!(out.outputs[..], [Output::Rows(_, RowJob::Cut { .. })]));
+    }
 }

@@ -130,7 +130,7 @@ impl<'a> View<'a> {
     /// The members that the next change in the log makes, if it takes a voter away and leaves the majority as large as it is.
     ///
     /// Those who stay may have committed that, and begun new lives of which the removed voter has never heard. Its vote could
-    /// then elect a stale mark (`lives.rs`). So it counts no more, and does not stand.
+    /// then elect a stale mark (`trust/lives.rs`). So it counts no more, and does not stand.
     pub(crate) fn pending_removal(&self) -> Option<&'a Membership> {
         let members = self.members();
         let next = self.log().memberships.front().filter(|next| is_sound(next));

@@ -112,6 +112,36 @@ def test_the_least_node_finishes_large_deletions_and_trains_on_while_it_is_full(
     assert max(map(peak_mib, cluster.nodes)) < 64
 
 
+@pytest.mark.open_bug(
+    "A full node with hundreds of replicas in very little memory trains slowly",
+    but=["8", "128"],
+    always=False,
+)
+@pytest.mark.parametrize("shards", [8, 128, 400])
+def test_large_deletions_and_pushes_that_meet_on_the_least_full_node_are_all_saved(
+    start_cluster: StartCluster, shards: int
+) -> None:
+    cluster = start_cluster(shards=shards, serve_arguments=["--memory-limit", "64MiB"])
+    fill(cluster, dim=256, step=300)
+
+    def work(shard: int) -> None:
+        with cluster.connect() as client:
+            table = client.table("stream")
+            ids, own = large_deletion(table, shard), IDS[table.shard_of(IDS) == shard]
+            ids[[0, -1]] = own[[0, -1]]
+            deletion, kept = table.delete(ids, PATIENCE_S), IDS[table.shard_of(IDS) >= 6][:1000]
+            for _ in range(20):
+                count(table, kept)
+            deletion.result(2 * PATIENCE_S)
+            assert not table.pull(own[[0, -1]], PATIENCE_S).any() and table.pull(own[1:-1], PATIENCE_S).all()
+            client.flush(PATIENCE_S)
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(work, range(6)))
+    cluster.verify()
+    assert max(map(peak_mib, cluster.nodes)) < 64
+
+
 def test_a_large_deletion_with_a_number_counts_once(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
     ids = np.arange(300_000)

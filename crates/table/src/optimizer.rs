@@ -29,9 +29,10 @@ impl Optimizer {
         let (sums, squares) = columns.split_at_mut(weights.len());
         for ((w, z), n) in weights.iter().zip(sums).zip(squares) {
             let curvature = (beta + n.sqrt()) / lr + l2;
-            // Zero is the solution of every `z` up to `l1`, and says nothing about which.
-            let fits = *w == 0.0 || *w == ftrl_weight(*z, curvature, l1);
-            *z = if fits { *z } else { -saturate(w * curvature + l1.copysign(*w)) };
+            // Zero is the solution of every `z` up to `l1`, so it gets the nearest.
+            let fitting =
+                if *w == 0.0 { l1.copysign(*z) } else { -saturate(w * curvature + l1.copysign(*w)) };
+            *z = if *w == ftrl_weight(*z, curvature, l1) { *z } else { fitting };
         }
     }
 

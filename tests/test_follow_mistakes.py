@@ -75,3 +75,13 @@ def test_the_record_of_a_dropped_copy_does_not_vouch_for_a_new_table(pair: Pair,
     own = contents(destination)
     assert "--overwrite" in follow(source, destination).error()
     assert contents(destination) == own
+
+
+def test_swapped_addresses_take_no_table_that_is_about_to_be_trained(pair: Pair, follow: Follow) -> None:
+    serving, training = pair
+    count_up(serving)
+    with training.connect() as client:
+        client.table("t", 4)
+    said = follow(serving, training).error()
+    assert "swapped" in said and '--overwrite "t"' in said
+    assert contents(training) == {}

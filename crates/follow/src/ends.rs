@@ -1,7 +1,7 @@
 //! The two clusters, and which table at the destination may hold the copy of one at the source.
 //!
-//! A follower overwrites and deletes rows. So it takes only a table that is empty, that a follower has recorded as its copy,
-//! or that the user has given up by name. And it never takes the table of which its source is a copy.
+//! A follower overwrites and deletes rows. So it takes only a table that a follower has recorded as its copy, that the user has given
+//! up by name, or that is empty and cannot be trained. And it never takes the table of which its source is a copy.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -20,6 +20,17 @@ use crate::record::{self, Record};
 
 /// How long a follower waits for either cluster before it complains, and tries again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+/// That of a copy.
+const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
+
+/// Of a table at the destination.
+#[derive(PartialEq)]
+enum Standing {
+    /// It is a follower's, or the user has given it up.
+    Copy,
+    Empty,
+    Occupied,
+}
 
 /// What to follow, and how.
 pub struct Options {
@@ -144,8 +155,8 @@ impl Ends {
     /// A new copy has no optimizer state, and keeps every row that it is given.
     pub(crate) async fn create_copy(&self, destination: &Client, original: &Table) -> Result<Table, Error> {
         let TableSpec { dim, init, seed, wire, storage, .. } = original.spec;
-        let (storage, frozen) = (self.options.storage.unwrap_or(storage), Optimizer::Sgd { lr: 0.0 });
-        let spec = TableSpec { wire, storage, ..TableSpec::new(dim, frozen, init, seed) };
+        let storage = self.options.storage.unwrap_or(storage);
+        let spec = TableSpec { wire, storage, ..TableSpec::new(dim, FROZEN, init, seed) };
         Ok(destination.create_table(&original.name, spec, PATIENCE).await?)
     }
 
@@ -157,7 +168,8 @@ impl Ends {
             other => other?,
         };
         // First, since the advice on a flaw is to drop the table.
-        if !self.may_overwrite(destination, &copy).await? {
+        let standing = self.standing(destination, &copy).await?;
+        if standing == Standing::Occupied {
             return Err(Error::Occupied(name.clone()));
         }
         let flaw = if copy.spec.dim != dim {
@@ -172,25 +184,30 @@ impl Ends {
             "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
         } else if ![Wire::Float32, wire, self.options.wire].contains(&copy.spec.wire) {
             "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
+        } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
+            // A job that has only just begun has yet to push its first row.
+            return Err(Error::Occupied(name.clone()));
         } else {
             return Ok(Some(copy));
         };
         Err(Error::UnfitCopy { table: name.clone(), flaw })
     }
 
-    async fn may_overwrite(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
+    async fn standing(&self, destination: &Client, table: &Table) -> Result<Standing, Error> {
         let is_adopted = self.adopted.lock().expect("nothing panics under it").contains(&table.origin);
         if is_adopted
             || self.options.overwrite.contains(&table.name)
             || self.is_recorded_copy(destination, table).await?
-            || !self.has_rows(destination, table).await?
         {
-            return Ok(true);
+            return Ok(Standing::Copy);
+        }
+        if !self.has_rows(destination, table).await? {
+            return Ok(Standing::Empty);
         }
         // The rows may be those of a follower that has just begun, whose record did not show yet.
         sleep(MAX_STALENESS).await;
         destination.tables(PATIENCE).await?;
-        self.is_recorded_copy(destination, table).await
+        Ok(if self.is_recorded_copy(destination, table).await? { Standing::Copy } else { Standing::Occupied })
     }
 
     /// Any record will do, since a shard of the destination may have lost its own.

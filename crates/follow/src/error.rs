@@ -21,8 +21,8 @@ pub enum Error {
     )]
     Swapped(String),
     #[error(
-        "table {0:?} at --to has rows, and is not recorded as a follower's copy. Check that --from and --to are not \
-         swapped. To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
+        "table {0:?} at --to has rows or an optimizer, and is not recorded as a follower's copy. Check that --from and \
+         --to are not swapped. To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
     )]
     Occupied(String),
     #[error("{0}")]

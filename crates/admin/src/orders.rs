@@ -13,6 +13,7 @@ use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
+use crate::rewound::Rewound;
 use crate::text::group_names;
 use crate::{Admin, Backup, Error, RETRY_PAUSE, Restart, Review};
 
@@ -76,10 +77,13 @@ impl Orders<'_> {
         for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest, Wave::Refilled] {
             let wave_of = |it| if is_refilled(it) { Wave::Refilled } else { Wave::of(it, has_catalog) };
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
-            if wave == Wave::Refilled && !restarts.is_empty() {
+            let mut rewound = Rewound::default();
+            if let (Wave::Refilled, Some(first), Some(backup)) = (wave, restarts.first(), self.backup) {
+                rewound = Rewound::find(self.admin, self.map, &first.all_tables(self.map), backup).await?;
+                rewound.text().iter().for_each(|text| progress(text));
                 progress("loading the snapshot");
             }
-            done.extend(self.restart_all(restarts, &mut progress).await?);
+            done.extend(self.restart_all(restarts, &rewound, &mut progress).await?);
         }
         Ok(done)
     }
@@ -88,11 +92,12 @@ impl Orders<'_> {
     async fn restart_all(
         &self,
         mut running: Vec<Restart>,
+        rewound: &Rewound,
         mut progress: impl FnMut(&str),
     ) -> Result<Vec<Restart>, Error> {
         let (mut stopped, mut done, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         loop {
-            let results = self.prepare_each(&running).await;
+            let results = self.prepare_each(&running, rewound).await;
             for (restart, result) in running.drain(..).zip(results) {
                 stopped.extend(result.is_ok().then(|| (restart, Instant::now())));
                 outcome = outcome.and(result);
@@ -134,10 +139,10 @@ impl Orders<'_> {
     }
 
     /// Stops the groups, and loads those that come from a snapshot.
-    async fn prepare_each(&self, restarts: &[Restart]) -> Vec<Result<(), Error>> {
+    async fn prepare_each(&self, restarts: &[Restart], rewound: &Rewound) -> Vec<Result<(), Error>> {
         let (stops, began) = (self.tell_each(restarts, OrderStep::Stop).await, Instant::now());
         let refills = stream::iter(restarts.iter().zip(stops)).map(async |(restart, stop)| match stop {
-            Ok(()) if restart.source == Source::Snapshot => self.refill(restart).await,
+            Ok(()) if restart.source == Source::Snapshot => self.refill(restart, rewound).await,
             stop => stop,
         });
         let results = refills.buffered(PARALLEL_REFILLS).collect().await;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Answer, ClusterMap, Decline, Fill, FillContent, NodeState, Op, ReplicaId, ShardId, Source,
+    Answer, ClusterMap, Decline, Fill, FillContent, NodeState, Op, ReplicaId, ShardId, Source, WriterState,
 };
 use embedps_table::TableSet;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::orders::{AGAIN, MAX_SILENCE, Orders};
+use crate::restore::WRITERS_PER_REQUEST;
+use crate::rewound::Rewound;
 use crate::{Error, RETRY_PAUSE, Reports, Restart};
 
 /// About as long as a node takes over one parcel.
@@ -21,8 +23,11 @@ const BUSY_PAUSE: Duration = Duration::from_millis(2);
 
 /// A snapshot that can be read shard by shard.
 pub trait Backup {
-    /// The writers' positions and the rows that the shard of this map has in these tables. An error ends the load.
-    fn contents<'a>(
+    /// The writers' positions that the shard of this map has in these tables.
+    fn writers(&self, map: &ClusterMap, tables: &TableSet, shard: ShardId) -> Vec<WriterState>;
+
+    /// Likewise its rows. An error ends the load.
+    fn rows<'a>(
         &'a self,
         map: &'a ClusterMap,
         tables: &'a TableSet,
@@ -62,7 +67,7 @@ pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Repor
 
 impl Orders<'_> {
     /// Sends the shard to its node, which has taken the step `Stop`.
-    pub(crate) async fn refill(&self, restart: &Restart) -> Result<(), Error> {
+    pub(crate) async fn refill(&self, restart: &Restart, rewound: &Rewound) -> Result<(), Error> {
         let (shard, tables) = (restart.shard, restart.all_tables(self.map));
         let fail = |why| {
             Error::Invalid(format!(
@@ -70,7 +75,12 @@ impl Orders<'_> {
             ))
         };
         let backup = self.backup.ok_or_else(|| fail("no snapshot is given".into()))?;
-        let contents = backup.contents(self.map, &tables, shard).chain(stream::iter([Ok(FillContent::End)]));
+        let mut writers = backup.writers(self.map, &tables, shard);
+        rewound.stop(&mut writers);
+        let writers = writers.chunks(WRITERS_PER_REQUEST).map(|it| Ok(FillContent::Writers(it.into())));
+        let contents = stream::iter(writers)
+            .chain(backup.rows(self.map, &tables, shard))
+            .chain(stream::iter([Ok(FillContent::End)]));
         let (replica, mut parcels) = (ReplicaId(self.histories[&shard].0), stream::iter(0..).zip(contents));
         while let Some((number, content)) = parcels.next().await {
             let fill = Fill { shard, replica, number, content: content.map_err(fail)? };

@@ -24,7 +24,7 @@ pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 pub const MAKE_ROOM: &str = "drop the old tables first, add nodes or raise --memory-limit";
 
 /// Keeps a request within a few hundred KiB.
-pub const WRITERS_PER_REQUEST: usize = 512;
+pub(crate) const WRITERS_PER_REQUEST: usize = 512;
 
 /// Tables that are being loaded, and that no client sees.
 pub struct Staged<'a> {

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::{Backup, WRITERS_PER_REQUEST};
-use embedps_protocol::{ClusterMap, FillContent, ShardId};
+use embedps_admin::Backup;
+use embedps_protocol::{ClusterMap, FillContent, ShardId, WriterState};
 use embedps_table::batch::Action;
 use embedps_table::{Table, TableSet};
 use futures_util::stream::{self, LocalBoxStream};
@@ -60,6 +60,11 @@ impl SnapshotBackup {
         Ok(lacking)
     }
 
+    /// Another cluster has divided the IDs in another way.
+    fn is_of(&self, map: &ClusterMap) -> bool {
+        self.parts[0].source.starts_with(&format!("{}/", map.cluster))
+    }
+
     /// The file's rows that belong to the shard.
     async fn rows_in(
         &self,
@@ -83,30 +88,30 @@ impl SnapshotBackup {
 }
 
 impl Backup for SnapshotBackup {
-    fn contents<'a>(
+    fn writers(&self, map: &ClusterMap, tables: &TableSet, shard: ShardId) -> Vec<WriterState> {
+        let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
+        if !self.is_of(map) {
+            positions.keep_only_agreed();
+        }
+        positions.of(shard, tables.visible())
+    }
+
+    fn rows<'a>(
         &'a self,
         map: &'a ClusterMap,
         tables: &'a TableSet,
         shard: ShardId,
     ) -> LocalBoxStream<'a, Result<FillContent, String>> {
-        // Another cluster has divided the IDs in another way.
-        let is_ours = self.parts[0].source.starts_with(&format!("{}/", map.cluster));
+        let is_ours = self.is_of(map);
         let contents = async move {
             self.check(tables)?;
-            let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
-            if !is_ours {
-                positions.keep_only_agreed();
-            }
-            let writers = positions.of(shard, tables.visible());
-            let writers: Vec<_> =
-                writers.chunks(WRITERS_PER_REQUEST).map(|it| Ok(FillContent::Writers(it.into()))).collect();
             let files = tables
                 .visible()
                 .flat_map(|table| files_of(&self.parts, &table.name).map(move |file| (table, file)));
             let files = files
                 .filter(move |(_, file)| !is_ours || shard_in_name(&file.name).is_none_or(|it| it == shard));
             let rows = stream::iter(files).then(move |(table, file)| self.rows_in(file, table, map, shard));
-            anyhow::Ok(stream::iter(writers).chain(rows.try_flatten()))
+            anyhow::Ok(rows.try_flatten())
         };
         contents.try_flatten_stream().map_err(|error| format!("{error:#}")).boxed_local()
     }

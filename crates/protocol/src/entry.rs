@@ -62,8 +62,9 @@ pub enum Refusal {
     )]
     TooManyWriters,
     #[error(
-        "the table was restored from a snapshot whose shards disagreed on this writer's position, so some of its batches \
-         could count twice; call forget_writer(), connect anew, and choose the batch to go on from. If writers() lists \
+        "the table has rows of a snapshot whose shards disagreed on this writer's position, or since which the \
+         writer has gone back, so some of its batches could count twice or be skipped; \
+         call forget_writer(), connect anew, and choose the batch to go on from. If writers() lists \
          {unlisted:?}, the restore had no room for the position instead, and that name must be forgotten too",
         unlisted = WriterState::UNLISTED
     )]

@@ -1,0 +1,84 @@
+//! Finds the writers whose positions have gone back since a snapshot, for `embedps recover --from`.
+//!
+//! Such a name has been forgotten, or its table replaced, so its batch numbers may now stand for other data. A loaded shard that took
+//! the snapshot's position would skip those batches, and acknowledge them. So there the position becomes unknown, which stops the writer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WriterOp, WriterState};
+use embedps_table::{TableId, TableSet};
+
+use crate::caller::Caller;
+use crate::group::groups;
+use crate::orders::MAX_SILENCE;
+use crate::scan::writer_page;
+use crate::{Admin, Backup, Error};
+
+/// The names of those writers, each with a table.
+#[derive(Default)]
+pub(crate) struct Rewound(BTreeSet<(Arc<str>, TableId)>);
+
+impl Rewound {
+    /// Asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
+    pub(crate) async fn find(
+        admin: &Admin,
+        map: &Arc<ClusterMap>,
+        tables: &TableSet,
+        backup: &dyn Backup,
+    ) -> Result<Self, Error> {
+        let survey = admin.survey_from(map.clone()).await;
+        let groups = groups(&survey.map, &survey.reports);
+        let mut is_kept = BTreeMap::new();
+        for shard in map.shard_ids().filter(|shard| groups[shard].is_fresh()) {
+            let then = positions(backup.writers(map, tables, shard));
+            if then.keys().all(|key| is_kept.get(key) == Some(&true)) {
+                continue;
+            }
+            let now = positions(writers(admin, survey.map.clone(), shard).await?);
+            for (key, position) in then {
+                let has_kept = now.get(&key).is_some_and(|now| *now >= position);
+                *is_kept.entry(key).or_insert(false) |= has_kept;
+            }
+        }
+        Ok(Self(is_kept.into_iter().filter(|(_, is_kept)| !is_kept).map(|(key, _)| key).collect()))
+    }
+
+    /// Makes their positions unknown.
+    pub(crate) fn stop(&self, writers: &mut [WriterState]) {
+        for WriterState { name, positions, .. } in writers {
+            let rewound = positions.iter_mut().filter(|(table, _)| self.0.contains(&(name.clone(), *table)));
+            rewound.for_each(|(_, position)| *position = Batch::UNKNOWN_POSITION);
+        }
+    }
+
+    /// For the operator, if there are any.
+    pub(crate) fn text(&self) -> Option<String> {
+        let names: BTreeSet<_> = self.0.iter().map(|(name, _)| name).collect();
+        Some(format!(
+            "writers that have been forgotten or set back since the snapshot cannot push until forget_writer() is called \
+             for them: {:?}, and {} more",
+            names.first()?,
+            names.len() - 1
+        ))
+    }
+}
+
+/// The known ones of writers that have pushed.
+fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
+    let own =
+        |it: WriterState| it.positions.into_iter().map(move |(table, at)| ((it.name.clone(), table), at));
+    writers.into_iter().flat_map(own).filter(|(_, at)| (1..Batch::UNKNOWN_POSITION).contains(at)).collect()
+}
+
+async fn writers(admin: &Admin, map: Arc<ClusterMap>, shard: ShardId) -> Result<Vec<WriterState>, Error> {
+    let (mut caller, mut writers) = (Caller::new(admin, map, shard, MAX_SILENCE), Vec::<WriterState>::new());
+    loop {
+        let after = writers.last().map(|last| last.name.clone()).unwrap_or_default();
+        let page = caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;
+        writers.extend(page.writers);
+        if !page.more {
+            return Ok(writers);
+        }
+    }
+}

@@ -116,3 +116,24 @@ fn no_history_begins_while_a_stopped_replica_is_out_of_sight() {
         world.recover_without_loss();
     });
 }
+
+/// Open bug: A pull just after `recover` can show a push that later vanishes.
+#[test]
+#[should_panic(expected = "PROMISES BROKEN")]
+fn what_a_pull_has_shown_outlasts_the_first_replica_of_a_new_history() {
+    tell(one_shard, |world| {
+        let [first, others @ ..] = cast(world);
+        others.into_iter().for_each(|other| world.cut_lane(first, other, Lane::Log));
+        let since = world.now();
+        world.run_for(ms(100));
+        let (node, restart) = forced(world, SHARD);
+        world.give_order(node, &restart);
+        world.cut(&[Host::Node(first)], &others.map(Host::Node), true, None);
+        world.run_for(ms(2000));
+        assert_eq!(world.service(SHARD, since).pushes_saved, 0, "one disk has acknowledged a push");
+        world.wipe(first);
+        world.start(first);
+        assert!(world.expect_refusal_if_stuck());
+        world.recover_without_loss();
+    });
+}

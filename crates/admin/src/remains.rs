@@ -4,8 +4,9 @@
 //! that it is known to contain. Only a history that another has replaced is out of the running, as the loss of its
 //! pushes has been accepted, and that of the other's has not.
 //!
-//! A replica that retires applies its whole log, so a deposed leader then counts pushes that were never committed. Its checkpoint
-//! looks like any other. So those give way to a log of a later term, as in an election, unless the group has halted.
+//! A replica that retires applies its whole log, so a deposed leader then counts pushes that were never committed. So it and its last
+//! checkpoint give way to a log of a later term, as in an election, unless the group has halted. Committed pushes never do: a later
+//! term lacks them only if a majority has lost them.
 
 use embedps_protocol::{Address, History, Position, ShardId, Source};
 
@@ -128,7 +129,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         last: relic.position,
         applied: relic.position.index,
         updates: relic.updates,
-        is_committed: false,
+        is_committed: relic.is_committed,
     });
     replicas.chain(relics).collect()
 }

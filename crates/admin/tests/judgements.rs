@@ -36,6 +36,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         history: History::default(),
         updates,
         damaged: false,
+        is_committed: true,
     }
 }
 
@@ -224,6 +225,15 @@ fn a_checkpoint_is_preferred_to_a_replica_whose_log_does_not_reach_it() {
     let best = |relic| source_among([Some(relic), None], |_| ());
     assert_eq!(best(relic(101, 21)), ("b".into(), Source::Relic(at(101))), "the pushes are given up");
     assert_eq!(best(relic(100, 20)), ("a".into(), Source::Replica(at(100))));
+}
+
+#[test]
+fn a_later_term_beats_a_checkpoint_with_more_pushes_only_if_those_may_not_be_committed() {
+    let best = |is_committed| {
+        let relic = Relic { is_committed, ..relic(300, 200) };
+        source_among([Some(relic), None], |replica| replica.last.term = 3).0
+    };
+    assert_eq!([best(true), best(false)], ["b", "a"]);
 }
 
 #[test]

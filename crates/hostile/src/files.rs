@@ -159,6 +159,7 @@ fn head() -> CheckpointHead {
         position: entry(TRIMMED).position,
         state: "state".into(),
         cluster: None,
+        is_committed: false,
     }
 }
 

@@ -194,6 +194,10 @@ pub struct CheckpointHead {
     /// Unknown in those of release 0.2.0. The store keeps it behind the other fields.
     #[serde(skip)]
     pub cluster: Option<ClusterId>,
+    /// Whether its position was surely committed. That of a replica which retired need not be, and those of formats before 7 do not
+    /// say. The store keeps it last.
+    #[serde(skip)]
+    pub is_committed: bool,
 }
 
 /// A request about a shard's checkpoint.

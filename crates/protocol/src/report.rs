@@ -205,4 +205,6 @@ pub struct Relic {
     pub updates: u64,
     /// Whether the node has tried to read it, and could not get to its end.
     pub damaged: bool,
+    /// Whether all its pushes were surely committed.
+    pub is_committed: bool,
 }

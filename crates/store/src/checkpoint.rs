@@ -187,8 +187,8 @@ impl Checkpoints {
         let path = self.path(shard, "draft");
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         self.drafts.insert(shard, Draft { end: Place::first(shard), synced_bytes: 0 });
-        let cluster = head.cluster.map(|id| id.0.to_le_bytes());
-        self.add(shard, head, cluster.as_slice().as_flattened())
+        let cluster = head.cluster.iter().flat_map(|id| id.0.to_le_bytes());
+        self.add(shard, head, &Vec::from_iter(cluster.chain(head.is_committed.then_some(1))))
     }
 
     /// If this fails the draft is gone.
@@ -247,8 +247,11 @@ impl Checkpoints {
     }
 
     fn read_head(&mut self, shard: ShardId) -> Result<Option<CheckpointHead>> {
-        let cluster = |rest: Bytes| rest.first_chunk().map(|id| ClusterId(u64::from_le_bytes(*id)));
-        Ok(self.read(shard, 0)?.map(|(head, rest)| CheckpointHead { cluster: cluster(rest), ..head }))
+        Ok(self.read(shard, 0)?.map(|(head, rest)| {
+            let (ids, flag) = rest.as_chunks();
+            let cluster = ids.first().map(|id| ClusterId(u64::from_le_bytes(*id)));
+            CheckpointHead { cluster, is_committed: flag == [1], ..head }
+        }))
     }
 
     /// A frame's fields and rows, or `None` if it is damaged or missing.

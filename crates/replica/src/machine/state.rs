@@ -114,6 +114,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         history: members.history,
         updates,
         damaged,
+        is_committed: head.is_committed,
     })
 }
 

@@ -404,6 +404,7 @@ pub(super) mod tests {
             position: Position { index: ours.index + 5, ..Position::default() },
             state: postcard::to_stdvec(&(ours, Lineage::default(), 5u64)).unwrap().into(),
             cluster: None,
+            is_committed: true,
         };
         for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
             let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };

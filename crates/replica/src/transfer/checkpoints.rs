@@ -261,8 +261,13 @@ mod tests {
     #[test]
     fn a_checkpoint_counts_only_once_the_log_is_synced_up_to_its_newest_stamp() {
         let position = Position { term: 1, index: 5, ..Position::default() };
-        let head =
-            CheckpointHead { replica: ReplicaId(1), position, state: Default::default(), cluster: None };
+        let head = CheckpointHead {
+            replica: ReplicaId(1),
+            position,
+            state: Default::default(),
+            cluster: None,
+            is_committed: true,
+        };
         let mut checkpoints = Checkpoints::new(0, Time::default());
         checkpoints.begin(Time::default(), head, true);
         assert_eq!(checkpoints.poll(false, Some(5), || Ticket(1)), None, "it runs ahead of its pace");

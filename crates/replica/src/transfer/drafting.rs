@@ -7,7 +7,7 @@ use super::checkpoints::CheckpointStep;
 use super::{Checkpoints, Transfers};
 use crate::RowJob;
 use crate::context::Outbox;
-use crate::disk::{CheckpointHead, CheckpointOp, Ticket};
+use crate::disk::{CheckpointHead, CheckpointOp, Origin, Ticket};
 use crate::view::View;
 
 impl Checkpoints {
@@ -79,6 +79,7 @@ impl Checkpoints {
             position: view.machine.applied_position(view.log()),
             state: view.machine.state().encode(),
             cluster: view.env.map.as_ref().map(|map| map.cluster),
+            is_committed: !matches!(view.meta.origin, Origin::Retiring(_)),
         };
         out.checkpoint(view.shard(), CheckpointOp::Begin(head.clone()));
         self.begin(view.env.now, head, paced);

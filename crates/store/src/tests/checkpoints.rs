@@ -17,6 +17,7 @@ fn head(index: u64) -> CheckpointHead {
         position: Position { term: 1, index, ..Position::default() },
         state: noise(index, 300),
         cluster: index.is_multiple_of(2).then_some(embedps_protocol::ClusterId(index)),
+        is_committed: !index.is_multiple_of(3),
     }
 }
 

@@ -16,3 +16,12 @@ and then gave those up as in doubt. Waiting until none is left might never end. 
 
 **Left as they are.** `os._exit(0)` skips the last flush, a `multiprocessing` pool hides its workers' codes, and `sys.exit(256)` is 0 to the shell.
 A `close` in an exit handler sets the code even if that handler catches the error.
+
+## The next call's error went to the wrong callers
+
+- Beyond 1,024 failures, the newest was merged into the one before. So it was raised in that one's thread, and again after its handle had shown it.
+  Now the oldest two with the same audience are merged. One inexact case is left: if over 1,024 failures pile up unseen, and the program then
+  looks at every handle, its next call still raises once.
+- A push that was under way at a restore was refused, and the next call raised `PushError`, by a race with `TableRestored`. It stopped pulls too.
+  Such a refusal is now shown only once the map says that the table was dropped and not replaced. It does not set the exit code either,
+  since the restore would have undone the push.

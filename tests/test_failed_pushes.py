@@ -79,12 +79,36 @@ def test_only_the_thread_that_pushed_is_stopped_even_after_anothers_flush(client
             call()
 
 
+def push_into_a_restore(client: embedps.Client, address: str | None, folder: Path) -> embedps.Table:
+    """Returns once another client's restore has had a push refused, and a later push has said so."""
+    table = client.table("restored", dim=64)
+    with embedps.connect(address) as other:
+        other.snapshot(folder, tables=["restored"]).result(PATIENCE_S)
+        other.restore(folder)
+    eventually(table.push([7], ONE).done, "the refusal")
+    with pytest.raises(embedps.TableRestored):
+        while True:
+            assert not table.pull([7]).any()
+            table.push([7], ONE)
+    return table
+
+
+def test_a_push_that_a_restore_has_refused_stops_no_reader_and_leads_to_table_restored(
+    cluster: Cluster, client: embedps.Client, tmp_path: Path
+) -> None:
+    table = push_into_a_restore(client, cluster.address, tmp_path)
+    client.table("restored")
+    table.push([8], ONE).result(PATIENCE_S)
+    with pytest.raises(embedps.PushError, match="replaced by a restore"):
+        client.flush()
+
+
 PRELUDE = """
 import atexit, contextlib, ctypes, multiprocessing, os, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 atexit.register(print, "handler")
 import embedps
-from test_failed_pushes import refuse
+from test_failed_pushes import push_into_a_restore, refuse
 client = embedps.connect()
 
 def lose():
@@ -152,6 +176,7 @@ def run(cluster: Cluster, folder: Path, *lines: str) -> subprocess.CompletedProc
         ("in_a_pool(lose, train, client.flush)", 0),
         ("lose(); train_on()", 0),
         ("threading.Thread(target=train_on, daemon=True).start(); time.sleep(0.5)", 0),
+        ("push_into_a_restore(client, None, 'snapshot')", 0),
         ("lose_and_exit()", 3),
         ("refuse(client).exception()", 0),
         ("refuse(embedps.connect()); sys.exit(3 + child('fork', train))", 3),

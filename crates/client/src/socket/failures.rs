@@ -5,13 +5,13 @@
 //!
 //! A program may never flush, so the maker's next pull or push tells it too, once, unless it has seen the push's handle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use embedps_protocol::ShardId;
-use embedps_table::{Table, TableId};
+use embedps_protocol::{Refusal, ShardId};
+use embedps_table::{Table, TableId, TableSet};
 
 use crate::{CallId, Outcome, PushReport};
 
@@ -92,6 +92,23 @@ impl Failure {
         is_orphan || self.untold.0.iter().any(|it| callers.has(it))
     }
 
+    /// All that decides who is told of it, and by which call.
+    fn audience(&self) -> impl Ord + use<> {
+        let living = |callers: &Callers| -> BTreeSet<_> {
+            callers.0.iter().filter(|it| it.strong_count() > 0).map(Weak::as_ptr).collect()
+        };
+        let cause = (self.report.batch.is_some(), self.report.is_turned_down(), self.is_of_dropped(|_| true));
+        (self.is_reported, self.is_seen(), living(&self.untold), self.shown_to.as_ref().map(living), cause)
+    }
+
+    /// Whether it failed only because such tables were gone.
+    fn is_of_dropped(&self, is_meant: impl Fn(TableId) -> bool) -> bool {
+        self.report.shards.iter().all(|(_, outcome)| match outcome {
+            Outcome::Refused(Refusal::TableDropped(table)) => is_meant(*table),
+            other => matches!(other, Outcome::Saved { .. }),
+        })
+    }
+
     fn absorb(&mut self, other: Self) {
         self.seen = match [self.is_seen(), other.is_seen()] {
             [Some(true), Some(true)] => other.seen,
@@ -145,27 +162,38 @@ impl Failures {
         if self.kept.len() <= MAX_FAILURES {
             return;
         }
-        // Those that have been reported go together first, so that no flush reports them again with a new one.
-        let mut reported = (0..self.kept.len()).filter(|at| self.kept[*at].is_reported);
-        let mut fresh = (0..self.kept.len()).rev().filter(|at| !self.kept[*at].is_reported);
-        let (earlier, later) = reported
-            .next()
-            .zip(reported.next())
-            .or_else(|| fresh.next().zip(fresh.next()).map(|(last, before)| (before, last)))
+        // Merging two that are alike changes nothing for anybody. With too many callers for that, at least no flush may
+        // report a failure again with a new one.
+        let (earlier, later) = self
+            .oldest_pair(Failure::audience)
+            .or_else(|| self.oldest_pair(|it| it.is_reported))
             .expect("of three, two are of one kind");
         let later = self.kept.remove(later);
         self.kept[earlier].absorb(later);
     }
 
+    fn oldest_pair<K: Ord>(&self, kind: impl Fn(&Failure) -> K) -> Option<(usize, usize)> {
+        let mut firsts = BTreeMap::new();
+        self.kept.iter().enumerate().find_map(|(at, it)| Some((firsts.insert(kind(it), at)?, at)))
+    }
+
     /// Returns those of their failures that they have not learnt of in any way. A flush still reports them.
+    ///
+    /// It leaves out what a restore may have refused: pulls go on through one, and the next push has its own error.
     pub(super) fn show(
         &mut self,
         callers: &Callers,
+        known: &TableSet,
         is_meant: impl Fn(&PushReport) -> bool,
     ) -> Vec<PushReport> {
         let mut shown = Vec::new();
+        let may_be_restored = |table| !known.has_dropped(table) || is_restored(table, &self.origins, known);
         for failure in &mut self.kept {
-            if failure.is_seen() == Some(false) && failure.is_for(callers) && is_meant(&failure.report) {
+            if failure.is_seen() == Some(false)
+                && failure.is_for(callers)
+                && is_meant(&failure.report)
+                && !failure.is_of_dropped(may_be_restored)
+            {
                 failure.seen.iter().for_each(Seen::mark);
                 failure.shown_to = Some(callers.clone());
                 shown.push(failure.report.clone());
@@ -174,7 +202,10 @@ impl Failures {
         shown
     }
 
-    pub(super) fn dismiss_seen(&mut self, callers: &Callers) {
+    /// Also those that a restore has refused, since it would have undone them anyway.
+    pub(super) fn dismiss_seen(&mut self, callers: &Callers, known: &TableSet) {
+        let origins = self.origins.clone();
+        self.tell(callers, |it| it.is_of_dropped(|table| is_restored(table, &origins, known)));
         let is_theirs = |shown_to: &Callers| shown_to.0.iter().all(|it| callers.has(it));
         self.tell(callers, |it| it.is_seen() == Some(true) && it.shown_to.as_ref().is_none_or(is_theirs));
     }
@@ -227,98 +258,10 @@ impl Failures {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use embedps_protocol::{Batch, Refusal};
-    use embedps_table::{Init, Optimizer, TableSpec};
-
-    use super::*;
-
-    fn fail(failures: &mut Failures, shard: u32, maker: &Caller) {
-        let shards = vec![(ShardId(shard), Outcome::Refused(Refusal::Halted))];
-        failures.keep(
-            CallId(0),
-            PushReport { shards, ..PushReport::default() },
-            only(maker),
-            Some(Seen::default()),
-        );
-    }
-
-    fn only(caller: &Caller) -> Callers {
-        Callers::new(std::slice::from_ref(caller))
-    }
-
-    /// The shards that it names.
-    fn flush(failures: &mut Failures, caller: &Caller) -> Vec<u32> {
-        failures.begin_flush(&only(caller));
-        let reports = failures.end_flush(&only(caller));
-        reports.iter().flat_map(|report| &report.shards).map(|(shard, _)| shard.0).collect()
-    }
-
-    #[test]
-    fn a_failure_is_told_once_to_its_maker_to_the_first_flush_and_to_those_that_waited() {
-        let (failures, [maker, first, waiting, late]) = (&mut Failures::default(), <[Caller; 4]>::default());
-        failures.begin_flush(&only(&waiting));
-        fail(failures, 7, &maker);
-        assert_eq!((flush(failures, &first), flush(failures, &late)), (vec![7], vec![]));
-        assert_eq!(flush(failures, &maker), [7], "another's flush hides a failure");
-        assert_eq!(flush(failures, &waiting), [7]);
-        assert!(failures.kept.is_empty() && failures.flushing.0.is_empty());
-    }
-
-    #[test]
-    fn a_failure_is_shown_once_to_its_maker_or_to_anybody_when_that_is_gone() {
-        let (failures, [maker, other]) = (&mut Failures::default(), <[Caller; 2]>::default());
-        let show = |failures: &mut Failures, caller| {
-            failures.show(&only(caller), |_| true).iter().map(|it| it.shards.len()).sum::<usize>()
-        };
-        (0..2 * MAX_FAILURES as u32).for_each(|shard| fail(failures, shard, &maker));
-        assert_eq!(failures.show(&only(&maker), PushReport::is_turned_down), [], "a halt is an outage");
-        assert_eq!([&other, &maker, &maker].map(|it| show(failures, it)), [0, 2 * MAX_FAILURES, 0]);
-        assert_eq!(flush(failures, &maker).len(), 2 * MAX_FAILURES);
-
-        fail(failures, 7, &Caller::default());
-        assert_eq!([&other, &maker].map(|it| show(failures, it)), [1, 0]);
-    }
-
-    #[test]
-    fn a_resume_answers_for_the_tables_that_its_own_have_replaced_and_for_no_other() {
-        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-        let tables = [(1, 1), (2, 2), (3, 1), (4, 2), (5, 1), (6, 1)].map(|(id, origin)| Table {
-            origin: TableId(origin),
-            ..Table::new(TableId(id), "t".into(), spec)
-        });
-        let (failures, maker) = (&mut Failures::default(), Caller::default());
-        for table in &tables {
-            let shards = vec![(ShardId(table.id.0 as u32), Outcome::InDoubt)];
-            let batch = Some(Batch { number: 0, tables: vec![(table.id, 0)] });
-            failures.note_origin(table);
-            failures.keep(
-                CallId(0),
-                PushReport { shards, batch, ..PushReport::default() },
-                only(&maker),
-                None,
-            );
-        }
-        failures.dismiss_batches(&only(&maker), &tables[4..5]);
-        assert_eq!(flush(failures, &maker), [2, 4, 6]);
-    }
-
-    #[test]
-    fn a_maker_that_never_flushes_takes_bounded_room_and_troubles_no_other() {
-        let (failures, [maker, other]) = (&mut Failures::default(), <[Caller; 2]>::default());
-        for shard in 0..2 * MAX_FAILURES as u32 {
-            fail(failures, shard, &maker);
-            assert_eq!(flush(failures, &other), [shard]);
-        }
-        (0..2 * MAX_FAILURES).for_each(|_| fail(failures, 7, &Caller::default()));
-        assert_eq!(failures.kept.len(), MAX_FAILURES);
-        assert!(failures.kept.iter().all(|failure| failure.untold.0.len() <= 2));
-        assert!(flush(failures, &other).iter().all(|shard| *shard == 7));
-        assert_eq!(flush(failures, &maker).len(), 2 * MAX_FAILURES);
-
-        fail(failures, 7, &maker);
-        drop(maker);
-        assert!(flush(failures, &other) == [7] && failures.kept.is_empty());
-    }
+fn is_restored(table: TableId, origins: &BTreeMap<TableId, TableId>, known: &TableSet) -> bool {
+    let origin = *origins.get(&table).unwrap_or(&table);
+    known.tables.iter().any(|it| it.id > table && it.origin == origin && it.staged.is_none())
 }
+
+#[cfg(test)]
+mod tests;

@@ -238,18 +238,20 @@ impl Client {
     ///
     /// A caller that may `skip` shards has chosen to go on through outages, and hears only of refusals by shards that serve.
     pub fn check_pushes(&self, skip: Skip) -> Result<(), Error> {
+        let map = self.map();
         let mut state = self.driver().lock();
         if let Some(error) = &state.panic {
             return Err(error.clone());
         }
         let is_meant = |report: &PushReport| skip == Skip::Nothing || report.is_turned_down();
-        let reports = state.failures.show(&Callers::new(&self.callers), is_meant);
+        let reports = state.failures.show(&Callers::new(&self.callers), &map.tables, is_meant);
         if reports.is_empty() { Ok(()) } else { Err(Error::EarlierPush(reports)) }
     }
 
     /// The callers' next flush leaves out the failures that a handle has shown, or that [`Client::check_pushes`] has shown to them.
     pub fn dismiss_seen(&self) {
-        self.driver().lock().failures.dismiss_seen(&Callers::new(&self.callers));
+        let map = self.map();
+        self.driver().lock().failures.dismiss_seen(&Callers::new(&self.callers), &map.tables);
     }
 
     /// Flushes, and ends the sessions and connections. The client is closed even if that fails.

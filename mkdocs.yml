@@ -51,8 +51,6 @@ nav:
       - reference/ray.md
       - reference/commands.md
       - reference/errors.md
-      - reference/bench.md
-      - reference/glossary.md
       - Security model: repository/SECURITY.md
       - repository/CHANGELOG.md
       - repository/CONTRIBUTING.md

@@ -3,7 +3,7 @@
 **Problem.** The benchmark filled its table first, and its load was even. Replays with bursts, or with floods of new rows, had missed the
 wait target at a third of the standard capacity, and nothing in the repository could show that.
 
-**Built.** Four workloads, which [the reference](../docs/reference/bench.md#the-job) defines. They share the standard job's worker, oracle rows and verdict.
+**Built.** Four workloads, which [the reference](../crates/bench/README.md#the-job) defines. They share the standard job's worker, oracle rows and verdict.
 
 **Measured** at 5357def, before [turns](056-link.md), at half of b37f62a's capacity in memory (10 workers) and at all of it on disk (3). `bursts` had
 8 and 4 workers, whose bursts come to about that load in memory, and to more on disk. Three runs of 6 s each on an idle virtual EPYC, with 2 million rows; `empty` drew from 16 million, with no warm-up.

@@ -5,7 +5,7 @@ shared disk, and the cost of small steps.
 
 The job is online training. Ten times a second each worker pulls about 10,700 distinct rows, computes for 50 ms, and pushes
 their gradients. The table has 16 million rows of 64 floats. Four nodes have one core each and share one disk, on a virtual
-AMD EPYC of 32 cores that ran nothing else. [The benchmark](../docs/reference/bench.md) defines the job and its terms.
+AMD EPYC of 32 cores that ran nothing else. [The benchmark](../crates/bench/README.md) defines the job and its terms.
 
 A range covers three runs, and no run is left out. Every run checked the promises while it ran, and kept them. The figures are of 0.2.0
 unless they say otherwise, and the [raw results](../benchmarks/results/present.txt) name the code that ran.

@@ -1,6 +1,6 @@
 //! The benchmark: workers that pull, compute and push on a schedule, while the promises are checked.
 //!
-//! docs/reference/bench.md defines the job and its terms. A run goes from `job` through `run` and `worker` to a
+//! crates/bench/README.md defines the job and its terms. A run goes from `job` through `run` and `worker` to a
 //! `record` of every step, which `report` judges and sums up, alone or merged with those of other machines.
 
 mod batches;

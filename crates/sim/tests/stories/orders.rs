@@ -239,7 +239,7 @@ fn tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints() {
     });
 }
 
-/// Open bug: In memory mode, tables with a few rows that are then filled in turn faster than the disk writes them put checkpoints off.
+/// Open bug: In memory mode, filling and dropping tables in quick succession can postpone checkpoints.
 #[test]
 #[should_panic(expected = "no checkpoint in over two periods")]
 fn tables_that_have_a_row_ahead_of_their_turns_do_not_put_off_checkpoints() {

@@ -19,8 +19,8 @@ Every operator's command did what its page said. The text and the examples did l
 
 ## Length
 
-By `wc -w`, docs/ went from 28,514 words to 22,608. Of the difference, 3,342 moved beside the code (`crates/GLOSSARY.md` and `crates/bench/README.md`),
-and 2,564 were cut: repeats, internal constants, and errors whose own text says what to do.
+By `wc -w`, docs/ went from 28,514 words to 22,635. Of the difference, 3,342 moved beside the code (`crates/GLOSSARY.md` and `crates/bench/README.md`),
+and 2,537 were cut: repeats, internal constants, and errors whose own text says what to do.
 
 The aim of 17,500 was missed. Two ways towards it were rejected. Moving the architecture and the benchmarks out of docs/ would remove 3,600 words from
 the count, and help no reader. Compressing the guarantees, limits and recovery steps would bring the riddles back.

@@ -20,6 +20,9 @@ The prototype had the leader work out each voter's reach from the bits of `hears
 two leaders then get different numbers, and pass the lead back and forth. It also acted at once, though voters notice a dead node at different times.
 `the_lead_stays_beside_a_voter_that_is_dead_or_deaf` holds both cases.
 
+**Counting only voters was not enough.** With `--lasting` seeds 72004062 and 61041401, a group was already a voter short, and its leader could not reach the node that should fill the seat.
+So it stayed short. The members of such a group now ping that node, and count it as they do a voter.
+
 **What is left.** The catalog's leader still gives up a node that it alone cannot hear, if that node is no voter of the catalog. Its replicas are then rebuilt elsewhere.
 
 **Tests.** `cut_links.rs`, and the story of 1144.

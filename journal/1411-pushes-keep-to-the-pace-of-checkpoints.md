@@ -46,6 +46,7 @@ On three real processes with six shards and six workers, 656121a and this change
 | 8 MiB, 2,000, and a pause of 4 s | 19, 7 | 31%, 97% | 25,700, 13,200 |
 
 **The cost.** A log that is too small now saves a quarter to a half fewer pushes. About a third is the price of three replicas taking each push where two did.
+In the scenario `memory-pressure` it is a little more: 22,000 rows a second for 47,000.
 A follower that is up to four times slower sets the pace. One that is slower still is left behind, and does copy again and again.
 
 **A wrong guess.** [1042](bugs/1042-open-a-push-waits-behind-its-workers-backlog.md) is not mended by either. Its slowest push takes 98 s without the throttle, 97 s with it, and 72 s with a log that grows.

@@ -19,3 +19,6 @@ The simulator now does so, but only where the faulty node is cut off from a work
 **A story with little margin.** `pushes_that_outlast_the_patience_of_any_leader_are_saved_after_a_few_elections` failed when statuses grew by a few bytes. It needs a push saved in 4 seconds of 200,
 while three equally choked nodes vote each other out for slowness. The fix of 61044158 was expected to end that, and does not: over twelve seeds the range was 3 to 13 without it, and 4 to 14 with it.
 So the story passes by little. The cause is that of [1195](bugs/1195-open-two-choked-nodes-pass-a-shard-between-them.md): a node that leads nothing looks quick again after 30 s.
+
+**New seeds.** With these fixes, 3,000 passed in each of the six modes. Of 5,000 more with `--lasting`, seed 72004062 failed, as it does on 656121a. [1410](1410-a-link-that-is-cut-between-two-voters.md) has its cause and fix.
+After that fix, 2,000 more of `--lasting` passed, and 1,000 each of `--removals` and the default mode.

@@ -189,6 +189,10 @@ pub enum Note {
         #[serde(skip)]
         note: Bytes,
     },
+    /// Tries whether a node can be reached.
+    Ping,
+    /// Answers `Ping`, by the echo in its frame.
+    Pong,
 }
 
 /// A part of an encoded note that holds a [`Tail`], for a link that loses large packets.
@@ -516,7 +520,7 @@ pub struct Prospects {
     pub doublings: u8,
     /// A bit for each voter that it has lately heard, in the order of the members.
     pub hears: u8,
-    /// With how many voters it has lately made no round trip.
+    /// With how many voters, and nodes that should fill an empty seat, it has lately made no round trip.
     pub unreached: u8,
 }
 

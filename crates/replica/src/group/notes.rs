@@ -227,6 +227,10 @@ impl Replica {
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
             self.meta.members.voters.iter().for_each(|voter| cx.links.probe(&voter.node));
         }
+        if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64 / 2) && self.engine.is_in_group() {
+            let missing: Vec<_> = self.view(cx).missing_voters().cloned().collect();
+            missing.iter().for_each(|node| cx.send(node, Note::Ping));
+        }
     }
 
     /// A leader does not wait for the idle link's pace to find out what has become of its appends.

@@ -281,6 +281,11 @@ impl Links {
         })
     }
 
+    /// The newest of this node's rounds that the other has echoed.
+    pub(crate) fn echoed_by(&self, node: &Address) -> Option<u64> {
+        self.links.get(node)?.echoed
+    }
+
     /// Whether the lane for entries and relayed pushes has got nothing through for seconds.
     pub(crate) fn is_blocked(&self, to: &Address) -> bool {
         self.links.get(to).is_some_and(|link| link.batches.is_blocked(&self.rounds))

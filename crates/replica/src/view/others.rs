@@ -88,11 +88,21 @@ impl<'a> View<'a> {
             .reconnect_time
             .max(self.env.election_timeout())
             .div_duration_f64(self.env.limits.tick) as u64;
-        let is_reached = |id| {
-            let echoed = self.peers.get(id).and_then(|peer| peer.echoed_round);
-            id == self.meta.id || echoed.is_some_and(|round| links.rounds.ticks_since(round) <= ticks)
-        };
-        self.members().voters.iter().filter(|voter| !is_reached(voter.id)).count() as u8
+        let is_late =
+            |echoed: &Option<u64>| echoed.is_none_or(|round| links.rounds.ticks_since(round) > ticks);
+        let others = self.members().voters.iter().filter(|voter| voter.id != self.meta.id);
+        let echoes = others.map(|voter| self.peers.get(voter.id)?.echoed_round);
+        echoes.chain(self.missing_voters().map(|node| links.echoed_by(node))).filter(is_late).count() as u8
+    }
+
+    /// While the group has too few voters, the other nodes that should get one. Only a leader that reaches them can add them.
+    pub(crate) fn missing_voters(&self) -> impl Iterator<Item = &Address> {
+        let (target, voters) = (self.target(), &self.members().voters);
+        target.iter().filter(move |node| {
+            voters.len() < target.len()
+                && **node != self.env.address
+                && voters.iter().all(|voter| voter.node != **node)
+        })
     }
 
     pub(crate) fn hears(&self, id: ReplicaId) -> bool {

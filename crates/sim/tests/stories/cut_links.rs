@@ -96,3 +96,23 @@ fn the_lead_stays_beside_a_voter_that_is_dead_or_deaf() {
         });
     }
 }
+
+#[test]
+fn a_group_that_is_a_voter_short_regrows_though_its_leader_cannot_reach_the_third_node() {
+    let stage = |plan: &mut Plan| (plan.settings.shards, plan.settings.grace) = (1, ms(3000));
+    for cut in CUTS {
+        tell(stage, |world| {
+            let [leader, far, _] = cast(world);
+            let have_voters = |world: &World, count| {
+                [SHARD, ShardId::CATALOG].iter().all(|it| world.voters(*it).len() == count)
+            };
+            world.pause(far);
+            assert!(world.run_until(ms(10_000), |world| have_voters(world, 2)));
+            cut(world, leader, far);
+            world.crash(far);
+            world.start(far);
+            world.run_for(ms(20_000));
+            assert!(have_voters(world, 3), "a group goes on with no voter to spare");
+        });
+    }
+}

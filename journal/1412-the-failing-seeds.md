@@ -14,7 +14,7 @@ They are those of [1224](bugs/1224-open-five-seeds-that-were-not-studied.md), an
 | 61040624 | A sound voter had been given up. Of the other four, one lost its disk and one its power. That is the known limit of a group that is a voter short. | The simulator runs `recover` for that group, which must lose nothing, as it did for one voter of two. |
 
 [1027](bugs/1027-open-a-relay-that-loses-answers.md) needs one connection for small notes to stay dead, and real nodes replace such a one within 12 s.
-The simulator now does so, but only where the faulty node is cut off from a worker too. Doing it for every such cut would have hidden 1223.
+Its story now does so. `--lasting` did too for a while, but passes without that, so there such a connection stays dead.
 
 **A story with little margin.** `pushes_that_outlast_the_patience_of_any_leader_are_saved_after_a_few_elections` failed when statuses grew by a few bytes. It needs a push saved in 4 seconds of 200,
 while three equally choked nodes vote each other out for slowness. The fix of 61044158 was expected to end that, and does not: over twelve seeds the range was 3 to 13 without it, and 4 to 14 with it.

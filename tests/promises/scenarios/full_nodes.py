@@ -1,5 +1,6 @@
 """Nodes at their memory limit: training of the rows that exist goes on, and no refusal passes unseen."""
 
+import contextlib
 import itertools
 
 import numpy as np
@@ -45,7 +46,7 @@ def refusal_raises(run):
     """Four threads share a client, and ask no handle for its result, while nodes fill up, empty and fail. A
     thread's next call must raise if its push was refused, and only then, and only once, and do nothing."""
     cluster = run.begin(shards=3, memory=128, trainers=1, readers=False)
-    table = embedps.connect(cluster.address).table("shared", dim=4)
+    table = (client := embedps.connect(cluster.address)).table("shared", dim=4)
     deadline, ones, raised_by = now() + 45, np.ones((60, 4), np.float32), set()
 
     def train(thread: int) -> None:
@@ -94,5 +95,7 @@ def refusal_raises(run):
 
     table.assign(np.arange(400), np.zeros((400, 4), np.float32)).result(SERVE_S)
     side_by_side([disturb, *(lambda thread=thread: train(thread) for thread in range(4))])
+    with contextlib.suppress(embedps.PushError):  # it reports them all once more
+        client.close()
     run.finish()
     assert len(raised_by) == 4, f"only {raised_by} have met a refusal"

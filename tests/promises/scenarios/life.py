@@ -88,6 +88,12 @@ def restores(run):
     for column, only in (0, None), (None, None), *((None, [node]) for node in cluster.nodes):
         run.worker(role="restored", column=column, only=only, pause=0.01)
     run.sleep(3)
+    # A pusher that first opened its table after a restore could rightly push to it.
+    for _ in rounds(SERVE_S):
+        if is_open := len({e["who"] for e in run.reader.read() if e["kind"] == "restored"}) == 5:
+            break
+        run.sleep(0.1)
+    run.fact([12], is_open, "the workers could not read the first generation")
     for generation in range(2, 15):
         run.record.note("restore", began=(began := now()), generation=generation, result="unknown")
         restore = subprocess.Popen(

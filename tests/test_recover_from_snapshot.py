@@ -220,12 +220,31 @@ def test_a_snapshot_that_cannot_stand_for_the_rows_leaves_the_shard_closed(
     assert values(cluster) == {3}
 
 
+def test_a_table_that_was_trained_anew_gets_no_rows_of_the_old_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(6, shards=2)
+    lost = shard_apart_from_the_catalog(cluster)
+    add(cluster, 3)
+    with cluster.connect() as client:
+        counts(client, "steady")
+        path = snapshot(cluster)
+        client.drop_table("counts")
+        add(cluster, 1)
+        table = counts(client)
+        destroy(cluster.replicas(lost))
+        for options in ([], ["--empty"], ["--same-table", "steady"]):
+            done = cluster.run("recover", "--yes", "--from", path, *options, check=False)
+            assert done.returncode and "nothing was changed" in done.stderr, done
+            assert '["counts"]' in done.stderr
+        assert_closed(cluster, table, lost)
+
+
 def test_a_snapshot_of_a_cluster_with_other_shards_serves_too(start_cluster: StartCluster) -> None:
     source, cluster = start_cluster(1, shards=3, replicas=1), start_cluster(6, shards=8)
     add(source, 3)
     cluster.run("restore", path := snapshot(source))
     destroy(cluster.replicas(shard_apart_from_the_catalog(cluster)))
-    cluster.run("recover", "--yes", "--from", path)
+    assert "--same-table" in cluster.run("recover", "--yes", "--from", path, check=False).stderr
+    cluster.run("recover", "--yes", "--from", path, "--same-table", "counts")
     assert values(cluster) == {3}
     assert sum(LOADING in it.log.read_text() for it in cluster.nodes) > 1, "one node takes all the shards"
 
@@ -239,7 +258,7 @@ def test_rows_that_do_not_fit_leave_the_shard_closed_and_the_node_running(
         add(source, 1, MANY + first, WIDE)
     add(cluster, 1, dim=WIDE)
     destroy(cluster.replicas(shard_apart_from_the_catalog(cluster)))
-    done = cluster.run("recover", "--yes", "--from", snapshot(source), check=False)
+    done = cluster.run("recover", "--yes", "--from", snapshot(source), "--same-table", "counts", check=False)
     assert done.returncode and "memory" in done.stderr, done
     with cluster.connect() as client:
         assert_closed(cluster, client.table("counts"), 0)

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, ClusterMap, History, HistoryId, NodeState, Op, Order, OrderStep, Phase, ReplicaId, ShardId,
-    Source,
+    Address, ClusterId, ClusterMap, History, HistoryId, NodeState, Op, Order, OrderStep, Phase, ReplicaId,
+    ShardId, Source,
 };
 use embedps_table::{Table, TableSet};
 
@@ -31,6 +31,8 @@ pub struct RecoveryPlan {
     pub kept_tables: Vec<String>,
     /// Those that the shards which come from a snapshot will have.
     pub refilled_tables: TableSet,
+    /// Their cluster, if any shard comes from a snapshot.
+    pub refilled_cluster: Option<ClusterId>,
     /// The tables on whose learning rate contradicting maps disagree.
     pub rates: Vec<RateDispute>,
     /// The nodes whose disks gave an error for what they hold of those groups. That may be better than any source.
@@ -145,6 +147,7 @@ impl RecoveryPlan {
             match restart(map, group, reports).filter(|_| is_due) {
                 Some(restart) if options.from_snapshot && lacks_rows(group.id, &restart.remains) => {
                     plan.refilled_tables.clone_from(&map.tables);
+                    plan.refilled_cluster = Some(map.cluster);
                     plan.restarts.push(Restart { forced, source: Source::Snapshot, ..restart })
                 }
                 Some(restart) if !options.empty && lacks_rows(group.id, &restart.remains) => {

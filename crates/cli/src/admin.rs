@@ -93,17 +93,19 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
     };
     let unchanged = |error| format!("nothing was changed: {error:#}");
     let snapshot = match &args.from {
-        Some(location) => {
-            Some(SnapshotBackup::open(location, args.empty, args.timeout).await.map_err(unchanged)?)
-        }
+        Some(location) => Some(
+            SnapshotBackup::open(location, args.empty, args.same_table, args.timeout)
+                .await
+                .map_err(unchanged)?,
+        ),
         None => None,
     };
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
     plan.check_rates(&options)?;
-    if let Some(snapshot) = &snapshot {
-        for name in snapshot.check(&plan.refilled_tables).map_err(unchanged)? {
+    if let Some((snapshot, cluster)) = snapshot.as_ref().zip(plan.refilled_cluster) {
+        for name in snapshot.check(cluster, &plan.refilled_tables).map_err(unchanged)? {
             show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;
         }
     }

@@ -1,13 +1,14 @@
 //! Reads a snapshot shard by shard, for `embedps recover --from`.
 //!
 //! A table gets the rows of the snapshot's table with its name and definition. One that has none there would show initial values,
-//! so that is an error unless the operator allows it.
+//! so that is an error unless the operator allows it. A name may since have gone to a table that was trained anew, so the cluster and
+//! the table's ID must match too, unless the operator vouches for that table.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
-use embedps_protocol::{ClusterMap, FillContent, ShardId, WriterState};
+use embedps_protocol::{ClusterId, ClusterMap, FillContent, ShardId, WriterState};
 use embedps_table::batch::Action;
 use embedps_table::{Table, TableSet};
 use futures_util::stream::{self, LocalBoxStream};
@@ -16,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::columns::{Columns, Widths};
+use crate::cut::Ticket;
 use crate::folder::Folder;
 use crate::load::{Source, open};
 use crate::manifest::{Listed, Manifest};
@@ -32,24 +34,33 @@ pub struct SnapshotBackup {
     folder: Folder,
     parts: Vec<Manifest<Snapshot>>,
     may_lack_tables: bool,
+    /// The names of the tables that the operator says have gone on from the snapshot's.
+    same_tables: Vec<String>,
 }
 
 impl SnapshotBackup {
     /// Reads its manifests.
-    pub async fn open(location: &str, may_lack_tables: bool, patience: Duration) -> Result<Self> {
+    pub async fn open(
+        location: &str,
+        may_lack_tables: bool,
+        same_tables: Vec<String>,
+        patience: Duration,
+    ) -> Result<Self> {
         let folder = Folder::open(location, patience)?;
-        Ok(Self { parts: read_parts(&folder).await?, folder, may_lack_tables })
+        Ok(Self { parts: read_parts(&folder).await?, folder, may_lack_tables, same_tables })
     }
 
     /// Fails unless it can stand for these tables. Returns the names of those that it lacks, if it may.
-    pub fn check<'a>(&self, tables: &'a TableSet) -> Result<Vec<&'a str>> {
-        let mut lacking = Vec::new();
-        for Table { name, spec, .. } in tables.visible() {
+    pub fn check<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Result<Vec<&'a str>> {
+        let (mut lacking, mut unproven) = (Vec::new(), Vec::new());
+        let ids: Vec<_> = Ticket::tables_in(&self.parts[0].source).filter(|_| self.is_of(cluster)).collect();
+        for Table { id, name, spec, .. } in tables.visible() {
             match self.parts[0].about.tables.iter().find(|it| it.table == *name) {
-                Some(held) => ensure!(
-                    held.definition == *spec,
+                Some(held) if held.definition != *spec => bail!(
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
                 ),
+                Some(_) if ids.contains(id) || self.same_tables.contains(name) => {}
+                Some(_) => unproven.push(name),
                 None if self.may_lack_tables => lacking.push(&**name),
                 None => bail!(
                     "the snapshot has no table {name:?}. Name another snapshot, drop that table, or add --empty to put \
@@ -57,12 +68,18 @@ impl SnapshotBackup {
                 ),
             }
         }
+        ensure!(
+            unproven.is_empty(),
+            "the snapshot may hold other tables under the names {unproven:?}: they were restored or created again since, \
+             or it is from another cluster or an earlier release. Add --same-table NAME for each that has gone on from \
+             the snapshot's rows. If one was trained anew, name another snapshot, or drop that table"
+        );
         Ok(lacking)
     }
 
     /// Another cluster has divided the IDs in another way.
-    fn is_of(&self, map: &ClusterMap) -> bool {
-        self.parts[0].source.starts_with(&format!("{}/", map.cluster))
+    fn is_of(&self, cluster: ClusterId) -> bool {
+        self.parts[0].source.starts_with(&format!("{cluster}/"))
     }
 
     /// The file's rows that belong to the shard.
@@ -90,7 +107,7 @@ impl SnapshotBackup {
 impl Backup for SnapshotBackup {
     fn writers(&self, map: &ClusterMap, tables: &TableSet, shard: ShardId) -> Vec<WriterState> {
         let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
-        if !self.is_of(map) {
+        if !self.is_of(map.cluster) {
             positions.keep_only_agreed();
         }
         positions.of(shard, tables.visible())
@@ -102,9 +119,9 @@ impl Backup for SnapshotBackup {
         tables: &'a TableSet,
         shard: ShardId,
     ) -> LocalBoxStream<'a, Result<FillContent, String>> {
-        let is_ours = self.is_of(map);
+        let is_ours = self.is_of(map.cluster);
         let contents = async move {
-            self.check(tables)?;
+            self.check(map.cluster, tables)?;
             let files = tables
                 .visible()
                 .flat_map(|table| files_of(&self.parts, &table.name).map(move |file| (table, file)));

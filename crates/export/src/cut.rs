@@ -33,9 +33,15 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// The [source](crate::manifest::Manifest::source) of its parts, which no other ticket has.
+    /// The [source](crate::manifest::Manifest::source) of its parts, which no other ticket has: `CLUSTER/CHECKSUM/TABLE_ID/...`.
     pub(crate) fn source(&self) -> Result<String> {
-        Ok(format!("{}/{}", self.cluster, sha256(self.to_string().as_bytes())?))
+        let ids: String = self.tables.iter().map(|(id, _)| format!("/{}", id.0)).collect();
+        Ok(format!("{}/{}{ids}", self.cluster, sha256(self.to_string().as_bytes())?))
+    }
+
+    /// The tables that a [source](Self::source) names. Those of earlier releases name none.
+    pub(crate) fn tables_in(source: &str) -> impl Iterator<Item = TableId> {
+        source.split('/').skip(2).filter_map(|id| id.parse().ok().map(TableId))
     }
 
     pub(crate) fn check_cluster(&self, map: &ClusterMap) -> Result<()> {

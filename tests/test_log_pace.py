@@ -114,3 +114,21 @@ def test_one_small_disk_of_three_has_no_row_refused(start_cluster: StartCluster,
         for ids in np.arange(60_000).reshape(-1, 1000):
             add_one(table, ids).result(PATIENCE_S)
     eventually(lambda: "too small for more rows" in cluster.run("status", check=False).stdout, "the reason")
+
+
+@pytest.mark.open_bug("Nodes that share a disk refuse new rows too late", always=False)
+@pytest.mark.isolated
+def test_nodes_that_share_a_disk_refuse_new_rows_while_their_checkpoints_fit(
+    start_cluster: StartCluster, mounts: list[Path], tmp_path: Path
+) -> None:
+    (disk := tmp_path / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", disk], check=True)
+    mounts.append(disk)
+    cluster = start_cluster(prepare=lambda node: setattr(node, "data", disk / node.address))
+    table = counts(client := cluster.connect())
+    try:
+        with pytest.raises(embedps.Error, match="disks are too small for new rows"):
+            for ids in np.arange(80_000).reshape(-1, 1000):
+                add_one(table, ids).result(PATIENCE_S)
+    finally:
+        close_quietly(client)

@@ -177,6 +177,10 @@ fn explain(error: anyhow::Error) -> anyhow::Error {
     };
     if refusals.contains(&&Outcome::Refused(Refusal::OutOfMemory)) {
         anyhow!("a node has no room for the snapshot's rows beside its own; {MAKE_ROOM}")
+    } else if refusals.contains(&&Outcome::Refused(Refusal::OutOfDisk)) {
+        anyhow!(
+            "the disks have no room for the snapshot's rows; drop the old tables first, free some space or add nodes"
+        )
     } else if refusals.iter().any(|it| matches!(it, Outcome::Refused(Refusal::TableDropped(_)))) {
         error.context(given_up())
     } else {

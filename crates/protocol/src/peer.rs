@@ -468,8 +468,17 @@ pub struct Status {
     pub backlog_bytes: u32,
     /// `None` while its disk does not work.
     pub log_rate: Option<LogRate>,
-    /// Whether its disk is too small for more rows.
-    pub disk_is_outgrown: bool,
+    /// A majority of these has new rows refused.
+    pub disk_shortage: DiskShortage,
+}
+
+/// Whose new rows a node's disk is too small for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskShortage {
+    /// It lacks the room for the log that the rows in use need.
+    pub for_pushes: bool,
+    /// It could hardly take the checkpoints of more rows, so imports and restores must stop.
+    pub for_loads: bool,
 }
 
 /// How fast a node's checkpoints free its log. `None` is no limit.

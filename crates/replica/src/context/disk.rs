@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 use embedps_protocol::codec::encoded_bytes;
+use embedps_protocol::peer::DiskShortage;
 
 use super::{Env, Outbox};
 use crate::Output;
@@ -18,8 +19,7 @@ pub(crate) struct Disk {
     /// The offset at which it would be well past that. A follower that catches up can get there before the next tick.
     pub(crate) log_overrun_at: u64,
     pub(crate) log_pace: LogPace,
-    /// Whether it lacks the room for the log that the rows need.
-    pub(crate) is_outgrown: bool,
+    pub(crate) shortage: DiskShortage,
     pub(crate) directories: Directories,
     /// Records that will go to the disk in one write when the next turn begins.
     batch: Option<(Ticket, Vec<Record>)>,
@@ -40,7 +40,7 @@ impl Disk {
             log_full: false,
             log_overrun_at: u64::MAX,
             log_pace: LogPace::default(),
-            is_outgrown: false,
+            shortage: DiskShortage::default(),
             directories: Directories::new(found),
             batch: None,
             is_batch_urgent: false,

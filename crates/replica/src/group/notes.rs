@@ -137,7 +137,7 @@ impl Replica {
             prospects: self.elections.prospects(view!(self, cx), &cx.links, &self.trust, &self.detours),
             room: self.machine.room(),
             log_rate: self.log_rate(cx),
-            disk_is_outgrown: cx.disk.is_outgrown,
+            disk_shortage: cx.disk.shortage,
             want: self.leader.as_ref().and_then(|leader| leader.account().want_of(&self.view(cx), to)),
             backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }

@@ -100,7 +100,9 @@ impl Account {
     ) -> Option<Fit> {
         let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let most_bytes = batch::most_growth_bytes(batch, tables);
-        if most_bytes > 0 && memory.unfit_restore.is_some_and(|key| is_of_restore(tables, batch, key)) {
+        if most_bytes > 0
+            && memory.unfit_restore.is_some_and(|key| restores(tables, batch).any(|it| it == key))
+        {
             return Some(Fit::TooMuch);
         }
         let is_full = has_full_voter(view, memory) && !batch::is_import(batch);
@@ -126,11 +128,12 @@ impl Account {
         let crowding = *next
             .crowding
             .get_or_insert_with(|| most_crowding(batch, tables, seed, view.env.limits.row_bytes));
+        let lacks_disk = lacks_disk(view, tables, batch);
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(view, crowding) => None,
-            Weight::Known(growth) if growth.bytes > 0 && has_outgrown_disks(view) => Some(Fit::OutOfDisk),
-            Weight::Unknown | Weight::Asked(_) if has_outgrown_disks(view) => None,
+            Weight::Known(growth) if growth.bytes > 0 && lacks_disk => Some(Fit::OutOfDisk),
+            Weight::Unknown | Weight::Asked(_) if lacks_disk => None,
             _ => self.ask_voters(view, next, bytes),
         };
         if fit.is_some() && next.is_overdue(view.env) {
@@ -247,15 +250,19 @@ fn has_full_voter(view: &View, memory: &Memory) -> bool {
         })
 }
 
-fn is_of_restore(tables: &TableSet, batch: &[u8], key: u64) -> bool {
-    let is_staged = |id| tables.get(id).is_some_and(|table| table.staged == Some(key));
-    batch::sections(batch).flatten().any(|section| is_staged(section.table))
+/// The keys of the restores whose tables the batch names.
+fn restores(tables: &TableSet, batch: &[u8]) -> impl Iterator<Item = u64> {
+    batch::sections(batch).flatten().filter_map(|section| tables.get(section.table)?.staged)
 }
 
 /// A minority's disks have no push refused.
-pub(crate) fn has_outgrown_disks(view: &View) -> bool {
-    view.meta.members.is_majority(|id| match id == view.meta.id {
-        true => view.disk.is_outgrown,
-        false => view.peers.get(id).is_some_and(|peer| peer.disk_is_outgrown),
+fn lacks_disk(view: &View, tables: &TableSet, batch: &[u8]) -> bool {
+    let is_load = batch::is_import(batch) || restores(tables, batch).next().is_some();
+    view.meta.members.is_majority(|id| {
+        let shortage = match id == view.meta.id {
+            true => view.disk.shortage,
+            false => view.peers.get(id).map(|peer| peer.disk_shortage).unwrap_or_default(),
+        };
+        if is_load { shortage.for_loads } else { shortage.for_pushes }
     })
 }

@@ -2,8 +2,15 @@
 //!
 //! A log that is smaller than the rows caps the pushes, since checkpoints must write all rows to free it once. So unless the
 //! operator has set a limit, the log may always grow to twice the rows, and a disk that lacks the room for that takes no new rows.
+//!
+//! What a restore has staged does not count for that, since it soon replaces other rows or goes. Imports and restores go on until
+//! the checkpoints would hardly fit. So a backup fits where it came from, even beside the tables that it replaces.
 
+use std::time::Duration;
+
+use embedps_protocol::Time;
 use embedps_protocol::disk::DiskRoom;
+use embedps_protocol::peer::DiskShortage;
 
 use crate::Limits;
 
@@ -12,41 +19,110 @@ const DISK_SLACK_BYTES: u64 = 256 << 20;
 /// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
 const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
+/// Within this, the store has usually removed the files that the node no longer counts.
+const FREEING_TIME: Duration = Duration::from_secs(2);
+
+/// The rows of the replicas that keep a log.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RowSizes {
+    pub(super) bytes: u64,
+    largest_bytes: u64,
+}
+
+impl RowSizes {
+    pub(super) fn add(&mut self, replica_bytes: u64) {
+        self.bytes += replica_bytes;
+        self.largest_bytes = self.largest_bytes.max(replica_bytes);
+    }
+
+    /// For the checkpoints that are written beside the finished ones.
+    fn draft_room_bytes(self) -> u64 {
+        self.least_draft_room_bytes().max(self.bytes / 2)
+    }
+
+    /// What an import or a restore leaves for the log and the writes under way.
+    fn loading_log_bytes(self) -> u64 {
+        self.bytes / 4 + DISK_SLACK_BYTES.min(self.bytes / 2)
+    }
+
+    /// Without this, nothing would ever free the log. The log's files take a little more than its bound.
+    fn least_draft_room_bytes(self) -> u64 {
+        self.largest_bytes + self.largest_bytes / 6
+    }
+}
 
 /// What a node's replicas take.
 #[derive(Default)]
 pub(super) struct Usage {
-    /// Of the replicas that keep a log, and of the largest of them.
-    pub(super) row_bytes: u64,
-    pub(super) largest_bytes: u64,
+    pub(super) all: RowSizes,
+    /// Without what a restore has staged.
+    pub(super) in_use: RowSizes,
     /// On the disk.
     pub(super) checkpoint_bytes: u64,
+    pub(super) draft_bytes: u64,
     pub(super) log_bytes: u64,
 }
 
-#[derive(Debug, PartialEq)]
-pub(super) struct LogBound {
-    pub(super) bytes: u64,
-    /// Whether the disk is too small for more rows.
-    pub(super) is_outgrown: bool,
+impl Usage {
+    /// For the log and the drafts.
+    fn room_bytes(&self, disk: DiskRoom) -> u64 {
+        disk.free_bytes.saturating_add(self.log_bytes + self.draft_bytes)
+    }
+}
+
+/// The most that the node's files could lately have taken together.
+///
+/// A refusal is final, so it must not rest on one look. What a checkpoint frees shows as free space only a moment later.
+#[derive(Default)]
+pub(super) struct Capacity {
+    since: Time,
+    bytes: u64,
+    earlier_bytes: u64,
+}
+
+impl Capacity {
+    /// At each tick.
+    pub(super) fn judge(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        disk: DiskRoom,
+        usage: &Usage,
+    ) -> DiskShortage {
+        if !limits.log_grows_with_rows || disk.free_bytes == u64::MAX {
+            return DiskShortage::default();
+        }
+        if now - self.since >= FREEING_TIME {
+            *self = Self { since: now, bytes: 0, earlier_bytes: self.bytes };
+        }
+        self.bytes = self.bytes.max(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
+        let lacks = |rows: RowSizes, log_bytes: u64| {
+            rows.bytes * LEAST_LOG_PER_ROW_BYTE > MIN_LOG_BOUND_BYTES
+                && self.bytes.max(self.earlier_bytes) < rows.bytes + rows.draft_room_bytes() + log_bytes
+        };
+        DiskShortage {
+            for_pushes: lacks(usage.in_use, usage.in_use.bytes * LEAST_LOG_PER_ROW_BYTE),
+            for_loads: lacks(usage.all, usage.all.loading_log_bytes()),
+        }
+    }
 }
 
 /// The limit, or less if the log would take the room of the checkpoints that free it.
-pub(super) fn log_bound(limits: &Limits, disk: DiskRoom, usage: &Usage) -> LogBound {
-    let Usage { row_bytes, largest_bytes, checkpoint_bytes, log_bytes } = *usage;
-    let least_bytes = if limits.log_grows_with_rows { row_bytes * LEAST_LOG_PER_ROW_BYTE } else { 0 };
-    let room_bytes = disk.free_bytes.saturating_add(log_bytes);
+pub(super) fn log_bound(limits: &Limits, disk: DiskRoom, usage: &Usage) -> u64 {
+    let Usage { all, checkpoint_bytes, .. } = *usage;
+    let least_bytes = if limits.log_grows_with_rows { all.bytes * LEAST_LOG_PER_ROW_BYTE } else { 0 };
+    let room_bytes = usage.room_bytes(disk);
     // As a rule it leaves room for all rows anew and one shard twice, which costs it at most half of its own.
-    let ample_bytes = (row_bytes + largest_bytes + DISK_SLACK_BYTES).min(room_bytes / 2);
-    let needed_bytes = row_bytes.saturating_sub(checkpoint_bytes) + largest_bytes.max(row_bytes / 2);
+    let ample_bytes = (all.bytes + all.largest_bytes + DISK_SLACK_BYTES).min(room_bytes / 2);
+    let unsaved_bytes = all.bytes.saturating_sub(checkpoint_bytes);
+    // New rows that are under way will be in the next draft as well as in the log.
+    let spare_bytes = room_bytes.saturating_sub(all.least_draft_room_bytes());
     let on_disk_bytes = (room_bytes - ample_bytes)
-        .max(least_bytes.min(room_bytes.saturating_sub(needed_bytes)))
+        .min(spare_bytes - DISK_SLACK_BYTES.min(spare_bytes / 2))
+        .max(least_bytes.min(room_bytes.saturating_sub(unsaved_bytes + all.draft_room_bytes())))
         .max(MIN_LOG_BOUND_BYTES);
     let limit_bytes = limits.log_bytes - disk.summary_bytes.min(limits.log_bytes / 2);
-    LogBound {
-        bytes: on_disk_bytes.min(limit_bytes.max(least_bytes)),
-        is_outgrown: on_disk_bytes < least_bytes,
-    }
+    on_disk_bytes.min(limit_bytes.max(least_bytes))
 }
 
 #[cfg(test)]
@@ -56,26 +132,47 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     /// With 100 GiB of rows in ten shards, and a limit of 60 GiB.
-    fn bound(log_grows_with_rows: bool, disk: u64, checkpoints: u64) -> (u64, bool) {
+    fn bound(log_grows_with_rows: bool, disk: u64, checkpoints: u64, drafts: u64) -> (u64, bool) {
         let limits = Limits { log_bytes: 60 * GIB, log_grows_with_rows, ..Limits::default() };
+        let rows = RowSizes { bytes: 100 * GIB, largest_bytes: 10 * GIB };
         let usage = Usage {
-            row_bytes: 100 * GIB,
-            largest_bytes: 10 * GIB,
+            all: rows,
+            in_use: rows,
             checkpoint_bytes: checkpoints * GIB,
+            draft_bytes: drafts * GIB,
             log_bytes: 20 * GIB,
         };
-        let disk = DiskRoom { free_bytes: (disk - checkpoints - 20) * GIB, summary_bytes: 0 };
-        let bound = log_bound(&limits, disk, &usage);
-        (bound.bytes / GIB, bound.is_outgrown)
+        let disk = DiskRoom { free_bytes: (disk - checkpoints - drafts - 20) * GIB, summary_bytes: 0 };
+        let shortage = Capacity::default().judge(Time::default(), &limits, disk, &usage);
+        (log_bound(&limits, disk, &usage) / GIB, shortage.for_pushes)
+    }
+
+    #[test]
+    fn rows_are_refused_only_if_the_lack_of_space_lasts() {
+        let limits = Limits { log_grows_with_rows: true, ..Limits::default() };
+        let rows = RowSizes { bytes: GIB, largest_bytes: GIB };
+        let (mut capacity, usage) =
+            (Capacity::default(), Usage { all: rows, in_use: rows, ..Usage::default() });
+        let refusals = [(0, 5), (2, 3), (3, 5), (4, 3), (6, 3), (7, 5)].map(|(seconds, free)| {
+            let disk = DiskRoom { free_bytes: free * GIB, summary_bytes: 0 };
+            capacity.judge(Time::default() + Duration::from_secs(seconds), &limits, disk, &usage).for_pushes
+        });
+        assert_eq!(refusals, [false, false, false, false, true, false]);
     }
 
     #[test]
     fn the_log_may_take_twice_the_rows_unless_the_operator_or_the_disk_says_otherwise() {
         for checkpoints in [0, 100] {
-            assert_eq!(bound(true, 1000, checkpoints), (200, false));
-            assert_eq!(bound(true, 350, checkpoints), (200, false));
-            assert_eq!(bound(true, 300, checkpoints), (if checkpoints == 0 { 189 } else { 150 }, true));
-            assert_eq!(bound(false, 300, checkpoints), (60, false));
+            assert_eq!(bound(true, 1000, checkpoints, 0), (200, false));
+            assert_eq!(bound(true, 350, checkpoints, 0), (200, false));
+            assert_eq!(bound(true, 300, checkpoints, 0), (if checkpoints == 0 { 189 } else { 150 }, true));
+            assert_eq!(bound(false, 300, checkpoints, 0), (60, false));
         }
+    }
+
+    #[test]
+    fn no_row_is_refused_for_a_draft_or_for_the_checkpoint_of_a_dropped_table() {
+        assert_eq!(bound(true, 350, 100, 10), (200, false));
+        assert_eq!(bound(true, 350, 200, 0), (100, false));
     }
 }

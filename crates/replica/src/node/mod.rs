@@ -61,6 +61,7 @@ pub struct Node {
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
     disk_room: DiskRoom,
+    disk_capacity: log_bound::Capacity,
     /// Whether the log is at its bound, or has been and checkpoints still fail. It may dip below for a moment.
     has_filled_log: bool,
     small_entries: Option<upkeep::SmallEntries>,
@@ -122,6 +123,7 @@ impl Node {
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
+            disk_capacity: Default::default(),
             disk_room: DiskRoom::default(),
             has_filled_log: false,
             small_entries: None,
@@ -622,7 +624,7 @@ impl Node {
             out_of_memory: cx.memory.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
-            disk_is_outgrown: cx.disk.is_outgrown,
+            disk_is_outgrown: cx.disk.shortage.for_pushes,
             copy_lacks_room: self.replicas.values().any(Replica::lacks_room_for_copy),
             unreadable: cx
                 .given_up

@@ -162,20 +162,23 @@ impl Node {
     fn measure_disk(&mut self) -> u64 {
         let mut usage = Usage { log_bytes: self.log_bytes(), ..Usage::default() };
         for replica in self.replicas.values().filter(|replica| replica.is_durable()) {
-            usage.row_bytes += replica.row_bytes();
-            usage.largest_bytes = usage.largest_bytes.max(replica.row_bytes());
+            let (bytes, checkpoints) = (replica.row_bytes(), replica.checkpoints());
+            usage.all.add(bytes);
+            usage.in_use.add(bytes.saturating_sub(replica.machine().rows().staged_bytes()));
+            usage.draft_bytes += bytes - checkpoints.unwritten_row_bytes(&replica.view(&self.cx));
             usage.checkpoint_bytes += replica.checkpoint_bytes();
         }
-        let bound = log_bound(&self.cx.limits, self.disk_room, &usage);
-        match (std::mem::replace(&mut self.cx.disk.is_outgrown, bound.is_outgrown), bound.is_outgrown) {
+        let shortage = self.disk_capacity.judge(self.cx.now, &self.cx.limits, self.disk_room, &usage);
+        let earlier = std::mem::replace(&mut self.cx.disk.shortage, shortage);
+        match (earlier.for_pushes, shortage.for_pushes) {
             (false, true) => tracing::error!(
-                row_bytes = usage.row_bytes,
+                row_bytes = usage.in_use.bytes,
                 "the disk is too small for more rows, since it needs about four times their size; free some space or add nodes"
             ),
             (true, false) => tracing::info!("the disk has room for more rows again"),
             _ => {}
         }
-        bound.bytes
+        log_bound(&self.cx.limits, self.disk_room, &usage)
     }
 
     /// See [`crate::grants::LogPace`].

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Headway, LogRate, Prospects, Room, Status};
+use embedps_protocol::peer::{Body, DiskShortage, Headway, LogRate, Prospects, Room, Status};
 use embedps_protocol::{Address, Membership, Position, ReplicaId, Time};
 
 use super::bids::Bids;
@@ -34,7 +34,7 @@ pub(crate) struct Peer {
     pub(crate) prospects: Prospects,
     pub(crate) room: Room,
     pub(crate) log_rate: Option<LogRate>,
-    pub(crate) disk_is_outgrown: bool,
+    pub(crate) disk_shortage: DiskShortage,
     /// When a push last waited in vain for its word on room.
     pub(crate) ignored_want: Option<Time>,
     /// Of entries, as it last said.
@@ -135,7 +135,7 @@ impl Peer {
         self.proofless_since = is_proofless.then(|| self.proofless_since.unwrap_or(now));
         (self.prospects, self.room) = (status.prospects, status.room);
         self.backlog_bytes = Some(status.backlog_bytes as usize);
-        (self.log_rate, self.disk_is_outgrown) = (status.log_rate, status.disk_is_outgrown);
+        (self.log_rate, self.disk_shortage) = (status.log_rate, status.disk_shortage);
         if status.trusted {
             self.note_progress(committed.index, now);
         }
@@ -170,7 +170,7 @@ impl Peers {
             prospects: Prospects::default(),
             room: Room::default(),
             log_rate: None,
-            disk_is_outgrown: false,
+            disk_shortage: DiskShortage::default(),
             ignored_want: None,
             backlog_bytes: None,
             awaits_status: false,

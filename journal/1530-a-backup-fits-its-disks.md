@@ -5,7 +5,7 @@ On disks of 200 MiB, a snapshot of 40,000 rows of a KiB could not replace its ow
 By reading, a restore could also have training's new rows refused, and so could a checkpoint's draft, or the checkpoint of a table that was already gone.
 
 **Choice.**
-- A node compares its rows with all that its files could take: free space, log, checkpoints and drafts. It takes the most of the last 2 to 4 s, since freed files show as free space only later.
+- A node compares its rows with all that its files could take: free space, log, checkpoints and drafts. It takes the median of the last 4 s, since the free space lags behind the files.
 - Staged rows have no push refused.
 - Imports and restores have a higher limit, which leaves the log a quarter of the rows' size and some slack.
 - The log always leaves room for the largest shard's next checkpoint. Before, it could take half of what was free.
@@ -17,6 +17,9 @@ By reading, a restore could also have training's new rows refused, and so could 
 
 **What failed.** Without the slack, a restore of 200 MiB into one shard on disks of 256 MiB stopped that shard: the rows under way took the room of the checkpoint, and the full log took no refusal.
 With the slack, replacing a small model of one shard needs six to seven times its rows, where five was the aim.
+The maximum was tried before the median. It overrated the disk, so pushes went on for too long, and 3 backups of 12 did not fit back in.
+
+**Found on the way.** A pull right after `embedps import` lacked 5,296 of 50,000 rows, and none 200 ms later. An import now waits out that bound, as a restore does.
 
 **Still open.** Nodes on one disk each count all its free space. Three on 600 MiB took 98,000 rows, twice what they should. With twelve shards updates went on, with 3 MB free. With one shard no checkpoint fitted, and a push waited until the test gave up after 30 s.
 Dividing the free space by the number of nodes would refuse rows whenever the others' logs are long. They would have to tell each other which disk they are on, and what they take of it.

@@ -80,6 +80,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1440: A small node uses the system's allocator](1440-the-allocator-of-a-small-node.md)
 - [1441: A full node takes every small push that adds no row](1441-what-a-full-node-takes.md)
 - [1442: The backup of a full cluster fits back in](1442-the-backup-of-a-full-cluster.md)
+- [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
 
 ## The log, checkpoints and copies
 

@@ -6,9 +6,8 @@
 //! What a restore has staged does not count for that, since it soon replaces other rows or goes. Imports and restores go on until
 //! the checkpoints would hardly fit. So a backup fits where it came from, even beside the tables that it replaces.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use embedps_protocol::Time;
 use embedps_protocol::disk::DiskRoom;
 use embedps_protocol::peer::DiskShortage;
 
@@ -19,8 +18,8 @@ const DISK_SLACK_BYTES: u64 = 256 << 20;
 /// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
 const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
-/// Within this, the store has usually removed the files that the node no longer counts.
-const FREEING_TIME: Duration = Duration::from_secs(2);
+/// Within half as many ticks, the store has usually removed the files that the node no longer counts.
+const MAX_LOOKS: usize = 160;
 
 /// The rows of the replicas that keep a log.
 #[derive(Clone, Copy, Default)]
@@ -70,35 +69,26 @@ impl Usage {
     }
 }
 
-/// The most that the node's files could lately have taken together.
+/// What the node's files could take together, at each of the last ticks.
 ///
-/// A refusal is final, so it must not rest on one look. What a checkpoint frees shows as free space only a moment later.
+/// A refusal is final, so it rests on their median. Files that are written or freed show in the free space only a moment later.
 #[derive(Default)]
 pub(super) struct Capacity {
-    since: Time,
-    bytes: u64,
-    earlier_bytes: u64,
+    looks: VecDeque<u64>,
 }
 
 impl Capacity {
     /// At each tick.
-    pub(super) fn judge(
-        &mut self,
-        now: Time,
-        limits: &Limits,
-        disk: DiskRoom,
-        usage: &Usage,
-    ) -> DiskShortage {
+    pub(super) fn judge(&mut self, limits: &Limits, disk: DiskRoom, usage: &Usage) -> DiskShortage {
         if !limits.log_grows_with_rows || disk.free_bytes == u64::MAX {
             return DiskShortage::default();
         }
-        if now - self.since >= FREEING_TIME {
-            *self = Self { since: now, bytes: 0, earlier_bytes: self.bytes };
-        }
-        self.bytes = self.bytes.max(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
+        self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
+        self.looks.truncate(MAX_LOOKS);
+        let bytes = *Vec::from(self.looks.clone()).select_nth_unstable(self.looks.len() / 2).1;
         let lacks = |rows: RowSizes, log_bytes: u64| {
             rows.bytes * LEAST_LOG_PER_ROW_BYTE > MIN_LOG_BOUND_BYTES
-                && self.bytes.max(self.earlier_bytes) < rows.bytes + rows.draft_room_bytes() + log_bytes
+                && bytes < rows.bytes + rows.draft_room_bytes() + log_bytes
         };
         DiskShortage {
             for_pushes: lacks(usage.in_use, usage.in_use.bytes * LEAST_LOG_PER_ROW_BYTE),
@@ -143,7 +133,7 @@ mod tests {
             log_bytes: 20 * GIB,
         };
         let disk = DiskRoom { free_bytes: (disk - checkpoints - drafts - 20) * GIB, summary_bytes: 0 };
-        let shortage = Capacity::default().judge(Time::default(), &limits, disk, &usage);
+        let shortage = Capacity::default().judge(&limits, disk, &usage);
         (log_bound(&limits, disk, &usage) / GIB, shortage.for_pushes)
     }
 
@@ -153,11 +143,11 @@ mod tests {
         let rows = RowSizes { bytes: GIB, largest_bytes: GIB };
         let (mut capacity, usage) =
             (Capacity::default(), Usage { all: rows, in_use: rows, ..Usage::default() });
-        let refusals = [(0, 5), (2, 3), (3, 5), (4, 3), (6, 3), (7, 5)].map(|(seconds, free)| {
+        let refusals = [(200, 5), (40, 3), (200, 5), (100, 3), (10, 5), (100, 5)].map(|(ticks, free)| {
             let disk = DiskRoom { free_bytes: free * GIB, summary_bytes: 0 };
-            capacity.judge(Time::default() + Duration::from_secs(seconds), &limits, disk, &usage).for_pushes
+            (0..ticks).fold(false, |_, _| capacity.judge(&limits, disk, &usage).for_pushes)
         });
-        assert_eq!(refusals, [false, false, false, false, true, false]);
+        assert_eq!(refusals, [false, false, false, true, true, false]);
     }
 
     #[test]

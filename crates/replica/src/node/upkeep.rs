@@ -168,7 +168,7 @@ impl Node {
             usage.draft_bytes += bytes - checkpoints.unwritten_row_bytes(&replica.view(&self.cx));
             usage.checkpoint_bytes += replica.checkpoint_bytes();
         }
-        let shortage = self.disk_capacity.judge(self.cx.now, &self.cx.limits, self.disk_room, &usage);
+        let shortage = self.disk_capacity.judge(&self.cx.limits, self.disk_room, &usage);
         let earlier = std::mem::replace(&mut self.cx.disk.shortage, shortage);
         match (earlier.for_pushes, shortage.for_pushes) {
             (false, true) => tracing::error!(

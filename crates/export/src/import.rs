@@ -8,9 +8,11 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_client::Error;
+use embedps_protocol::MAX_STALENESS;
 use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
@@ -94,6 +96,8 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         Ok(())
     };
     loading.await.context("the import is incomplete, and can be run again")?;
+    // Only then does every other client's pull show the last rows.
+    sleep(MAX_STALENESS).await;
     let state = if keeps_state { "" } else { ", without optimizer state" };
     let rate = exported_rate.map(|rate| rate.lr).filter(|lr| *lr != table.rate.lr).map(|lr| {
         format!(

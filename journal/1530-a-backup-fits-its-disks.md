@@ -18,6 +18,9 @@ By reading, a restore could also have training's new rows refused, and so could 
 **What failed.** Without the slack, a restore of 200 MiB into one shard on disks of 256 MiB stopped that shard: the rows under way took the room of the checkpoint, and the full log took no refusal.
 With the slack, replacing a small model of one shard needs six to seven times its rows, where five was the aim.
 The maximum was tried before the median. It overrated the disk, so pushes went on for too long, and 3 backups of 12 did not fit back in.
+With the median 2 of 9 did not. The guess was that an idle store measured its disk too rarely, but with ten looks a second 4 of 9 failed.
+The store counted each spare log file at its nominal size, though large pushes make it up to twice that. With that mended, 6 of 9 failed.
+What was missing from the sum was a draft that still held the dropped table.
 
 **Found on the way.** A pull right after `embedps import` lacked 5,296 of 50,000 rows, and none 200 ms later. An import now waits out that bound, as a restore does.
 

@@ -85,7 +85,9 @@ impl Capacity {
         }
         self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
         self.looks.truncate(MAX_LOOKS);
-        let bytes = *Vec::from(self.looks.clone()).select_nth_unstable(self.looks.len() / 2).1;
+        let median_bytes = *Vec::from(self.looks.clone()).select_nth_unstable(self.looks.len() / 2).1;
+        // One look does not err by so much, so a disk that has been enlarged counts at once.
+        let bytes = median_bytes.max(self.looks[0] / 2);
         let lacks = |rows: RowSizes, log_bytes: u64| {
             rows.bytes * LEAST_LOG_PER_ROW_BYTE > MIN_LOG_BOUND_BYTES
                 && bytes < rows.bytes + rows.draft_room_bytes() + log_bytes

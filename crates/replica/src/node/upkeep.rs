@@ -162,11 +162,12 @@ impl Node {
     fn measure_disk(&mut self) -> u64 {
         let mut usage = Usage { log_bytes: self.log_bytes(), ..Usage::default() };
         for replica in self.replicas.values().filter(|replica| replica.is_durable()) {
-            let (bytes, checkpoints) = (replica.row_bytes(), replica.checkpoints());
+            let (bytes, draft_bytes) = (replica.row_bytes(), replica.checkpoints().cut_bytes());
             usage.all.add(bytes);
             usage.in_use.add(bytes.saturating_sub(replica.machine().rows().staged_bytes()));
-            usage.draft_bytes += bytes - checkpoints.unwritten_row_bytes(&replica.view(&self.cx));
-            usage.checkpoint_bytes += replica.checkpoint_bytes();
+            usage.draft_bytes += draft_bytes.min(bytes);
+            // A draft may hold a table that has since been dropped, for which no room is set aside.
+            usage.checkpoint_bytes += replica.checkpoint_bytes() + draft_bytes.saturating_sub(bytes);
         }
         let shortage = self.disk_capacity.judge(&self.cx.limits, self.disk_room, &usage);
         let earlier = std::mem::replace(&mut self.cx.disk.shortage, shortage);

@@ -20,8 +20,8 @@ use crate::outbox::Outbox;
 
 /// A batch takes no further write once it has this much. More would gain nothing and delay the first.
 const BATCH_BYTES: usize = MAX_PACKED_BYTES;
-/// How often an idle log looks for files to give back.
-const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// How often an idle log looks for files to give back, and measures the disk's room. Rows may be refused by that measure.
+const IDLE_PERIOD: Duration = Duration::from_millis(100);
 /// How often a write is tried on a full disk.
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often a busy log measures the disk's room.

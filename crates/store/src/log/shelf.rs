@@ -46,6 +46,8 @@ pub(super) struct Shelf {
     /// Files before those, which hold [parked](super::parking) entries.
     parked: BTreeMap<u64, Arc<Path>>,
     spares: u64,
+    /// By how much each recycled spare passes `file_bytes`, as its last write may have made it.
+    excess_bytes: BTreeMap<u64, u64>,
     /// The fewest spares there have been since `counted_since`: that many were not needed.
     unused_spares: u64,
     counted_since: Instant,
@@ -84,6 +86,7 @@ impl Shelf {
             unused_spares: 0,
             counted_since: Instant::now(),
             surplus: 0,
+            excess_bytes: BTreeMap::new(),
         })
     }
 
@@ -95,8 +98,11 @@ impl Shelf {
     /// If each live file begins with so many bytes.
     pub(super) fn room(&self, summary_bytes: u64) -> DiskRoom {
         let free_bytes = crate::available_bytes(&self.folder).unwrap_or(u64::MAX);
+        let spare_bytes = self.spares.saturating_mul(self.file_bytes);
         DiskRoom {
-            free_bytes: free_bytes.saturating_add(self.spares.saturating_mul(self.file_bytes)),
+            free_bytes: free_bytes
+                .saturating_add(spare_bytes)
+                .saturating_add(self.excess_bytes.values().sum()),
             summary_bytes: summary_bytes * self.live.len() as u64,
         }
     }
@@ -129,6 +135,7 @@ impl Shelf {
     }
 
     pub(super) fn advance(&mut self) {
+        self.excess_bytes.remove(&self.next());
         self.live.push_back(file_path(&self.folder, self.next()).into());
         self.spares -= 1;
         self.unused_spares = self.unused_spares.min(self.spares);
@@ -146,11 +153,16 @@ impl Shelf {
         while self.first < number && Arc::strong_count(&self.live[0]) == 1 {
             let path = &self.live[0];
             // One huge entry should not leave a huge spare behind.
-            let huge = path.metadata().is_ok_and(|file| file.len() > 2 * self.file_bytes);
+            let bytes = path.metadata().map_or(0, |file| file.len());
+            let huge = bytes > 2 * self.file_bytes;
             let spare = file_path(&self.folder, self.next() + self.spares);
             match (!huge && !is_parked(self.first)).then(|| self.disk.rename(path, &spare)) {
                 None if is_parked(self.first) => drop(self.parked.insert(self.first, Arc::clone(path))),
-                Some(Ok(())) => self.spares += 1,
+                Some(Ok(())) => {
+                    self.excess_bytes
+                        .insert(self.next() + self.spares, bytes.saturating_sub(self.file_bytes));
+                    self.spares += 1;
+                }
                 Some(Err(error)) if !error.wants_room() && !error.is_missing() => return Err(error),
                 _ => drop(self.disk.remove(path)?),
             }
@@ -183,6 +195,7 @@ impl Shelf {
 
     fn delete_spare(&mut self) -> Result<()> {
         self.spares -= 1;
+        self.excess_bytes.remove(&(self.next() + self.spares));
         self.surplus = self.surplus.saturating_sub(1);
         self.unused_spares = self.unused_spares.min(self.spares);
         self.disk.remove(&file_path(&self.folder, self.next() + self.spares)).map(drop)

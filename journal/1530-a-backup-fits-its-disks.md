@@ -20,7 +20,7 @@ With the slack, replacing a small model of one shard needs six to seven times it
 The maximum was tried before the median. It overrated the disk, so pushes went on for too long, and 3 backups of 12 did not fit back in.
 With the median 2 of 9 did not. The guess was that an idle store measured its disk too rarely, but with ten looks a second 4 of 9 failed.
 The store counted each spare log file at its nominal size, though large pushes make it up to twice that. With that mended, 6 of 9 failed.
-What was missing from the sum was a draft that still held the dropped table.
+The sum also lacked a draft that still held the dropped table. With that counted, 1 import of 9 still fails with one shard. Its cause is not known, and it is an open bug.
 
 **Found on the way.** A pull right after `embedps import` lacked 5,296 of 50,000 rows, and none 200 ms later. An import now waits out that bound, as a restore does.
 

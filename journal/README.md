@@ -80,7 +80,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1440: A small node uses the system's allocator](1440-the-allocator-of-a-small-node.md)
 - [1441: A full node takes every small push that adds no row](1441-what-a-full-node-takes.md)
 - [1442: The backup of a full cluster fits back in](1442-the-backup-of-a-full-cluster.md)
-- [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
 
 ## The log, checkpoints and copies
 
@@ -179,6 +178,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
 - [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
+- [1300: A replica is made of parts that own their state](1300-parts-that-own-their-state.md)
+- [1460: One build for the tests, and stages side by side](1460-one-build-for-the-tests.md)
+- [1461: The catalog's work leaves `Node`](1461-the-catalog-leaves-the-node.md)
 
 ## Checks and reviews
 
@@ -195,3 +197,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1090: All planted bugs are run, and six were missed](1090-all-planted-bugs-are-run.md)
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
+- [1510: Training loops as people write them, against plain PyTorch](1510-loops-against-plain-pytorch.md)
+- [1511: The exit code, in programs with threads](1511-exit-codes-and-threads.md)
+- [1520: A checkpoint says whether it is committed](1520-a-checkpoint-says-whether-it-is-committed.md)
+- [1521: What a review of the commands found](1521-what-a-review-of-the-commands-found.md)
+- [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
+- [1540: What a new reader stumbled over](1540-a-new-reader.md)
+- [1550: A snapshot names its tables by their IDs](1550-a-snapshot-names-its-tables.md)

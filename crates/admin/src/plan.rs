@@ -204,8 +204,11 @@ impl Restart {
         let history = History::after(id, self.above, self.replaces.iter().copied());
         let (shard, source, force) = (self.shard, self.source, self.forced);
         let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
+        let others = self.remains.iter().filter(|it| it.node != self.node);
+        let survivors = others.filter_map(|it| it.source.whole_through()).collect();
         Op::Recover(
-            Order { shard, step, replica, history, source, map, tables, voters, given_up, force }.into(),
+            Order { shard, step, replica, history, source, map, tables, voters, given_up, force, survivors }
+                .into(),
         )
     }
 

@@ -229,7 +229,11 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             (_, [_, ..]) => format!("Bring back {}, or add a node", listed(&missing)),
             _ => "If that lasts, add a node with free memory".into(),
         };
-        format!("{present} of {wanted} replicas, and nothing is saved until there are {needed}. {remedy}")
+        let is_held = group.members.history.began_in_doubt() && group.is_a_minority();
+        let pulls = if is_held { " Pulls wait too." } else { "" };
+        format!(
+            "{present} of {wanted} replicas, and nothing is saved until there are {needed}.{pulls} {remedy}"
+        )
     } else if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if let Some((node, unreached)) = group.unreached().filter(|_| group.unheard().is_none()) {

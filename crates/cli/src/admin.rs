@@ -116,7 +116,7 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         admin.recover(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell).await?;
         show(
             "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
-             `embedps status` shows how far that is.\n",
+             `embedps status` shows how far that is. Pulls wait too where a majority survived without the last pushes.\n",
         )?;
     } else if !plan.waiting.is_empty() {
         return Err("some shards do not serve; try again soon".into());

@@ -208,6 +208,7 @@ impl<'a> Attack<'a> {
             voters: Vec::new(),
             given_up: Vec::new(),
             force: !self.dice.one_in(4),
+            survivors: Vec::new(),
         }));
         let request = Request { cluster: None, relay: false, id: 0, op };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)

@@ -27,6 +27,7 @@ pub struct History {
     /// Which one it is.
     pub id: HistoryId,
     /// Where `recover` started its log: far beyond every index of the histories that it replaces.
+    /// It is odd if the history [began in doubt](Self::began_in_doubt).
     pub first_index: u64,
     /// The histories whose losses the operator has accepted, oldest first.
     pub replaced: Vec<HistoryId>,
@@ -40,9 +41,22 @@ impl History {
 
     /// The history that follows all of `earlier`, of which nothing beyond the index `above` is known.
     pub fn after(id: HistoryId, above: u64, earlier: impl IntoIterator<Item = HistoryId>) -> Self {
-        let mut history = Self { id, first_index: above.saturating_add(Self::LEAD), replaced: Vec::new() };
+        let mut history =
+            Self { id, first_index: above.saturating_add(Self::LEAD) & !1, replaced: Vec::new() };
         history.replace(earlier);
         history
+    }
+
+    /// Whether it began with pushes that only a minority were known to hold, though a majority of the replicas had survived.
+    ///
+    /// As a part of the first index, that reaches every member's disk. Earlier releases chose any index, which can only delay pulls.
+    pub fn began_in_doubt(&self) -> bool {
+        self.first_index & 1 == 1
+    }
+
+    /// Sets [that](Self::began_in_doubt), before the history begins.
+    pub fn begin_in_doubt(&mut self) {
+        self.first_index |= 1;
     }
 
     /// Adds to those that it replaces.

@@ -32,6 +32,8 @@ pub struct Order {
     pub given_up: Vec<Address>,
     /// Without this it is refused if the group still serves, or if a node that is given up runs and holds a part of it.
     pub force: bool,
+    /// The last entries of the whole replicas and checkpoints that other nodes have.
+    pub survivors: Vec<Position>,
 }
 
 /// How far an order goes. Each step includes those before it.

@@ -361,7 +361,7 @@ impl Replica {
         };
         tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
         cx.cover("group recovered by the operator");
-        let (id, (members, map)) = (takeover.replica(), takeover.first_state(cx, &self.machine));
+        let (id, (members, map)) = (takeover.replica(), takeover.first_state(&self.view(cx)));
         let position = members.position();
         self.found(cx, id, members, position, map);
     }

@@ -139,7 +139,7 @@ impl Node {
             return (order.source == Source::Nothing).then_some(()).ok_or(CHANGED);
         };
         // This very order has written it, in the place of its source, and the node has crashed then.
-        let is_own = relic.history.id == order.history.id && relic.position == order.history.first_position();
+        let is_own = relic.history.id == order.history.id && relic.position == relic.history.first_position();
         match order.source {
             Source::DamagedRelic(position) if is_own || relic.position == position => Ok(()),
             _ if relic.damaged => Err("has found its checkpoint damaged"),

@@ -173,7 +173,7 @@ impl Reads {
         }
     }
 
-    /// The answer to the oldest pull whose rows have waited for the third voter, once that is decided.
+    /// The answer to the oldest pull whose rows have waited for a majority, once that is decided.
     pub(crate) fn release_next(&mut self, view: &View, out: &mut Outbox) -> Option<Reply> {
         let (index, since) = self.pulls.oldest_withheld()?;
         let may_show = view.may_show(index);

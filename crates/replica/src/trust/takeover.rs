@@ -5,8 +5,8 @@ use std::sync::Arc;
 use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, ReplicaId, ShardId, Source};
 use embedps_table::Table;
 
-use crate::context::Env;
-use crate::machine::{Machine, State};
+use crate::machine::State;
+use crate::view::View;
 
 /// After `recover`, the tables' version is this many times the index at least. Each new table takes a long step.
 const TABLE_VERSIONS_PER_INDEX: u64 = 1 << 12;
@@ -72,10 +72,29 @@ impl Takeover {
         }
     }
 
+    /// Whether the loss of a minority could take back a push that has been applied here. If no majority has survived, there may be
+    /// nobody to wait for. The catalog cannot wait either, since no group regrows without its map.
+    fn is_in_doubt(&self, view: &View) -> bool {
+        let (history, survivors) = (&view.machine.members().history, &self.order.survivors);
+        if history.id == self.order.history.id {
+            // This order has begun it once already, and the node has crashed then.
+            return history.began_in_doubt();
+        }
+        let has_all = |last: &&Position| last.index >= view.machine.last_visible() && view.has_entry(**last);
+        let needed = view.env.majority() - 1;
+        view.shard() != ShardId::CATALOG
+            && survivors.len() >= needed
+            && survivors.iter().filter(has_all).count() < needed
+    }
+
     /// The members of the new history, and its map if it is the catalog's.
-    pub(crate) fn first_state(&self, env: &Env, machine: &Machine) -> (Membership, Option<Arc<ClusterMap>>) {
+    pub(crate) fn first_state(&self, view: &View) -> (Membership, Option<Arc<ClusterMap>>) {
+        let (env, machine) = (view.env, view.machine);
         let (id, mut history) = (self.order.replica, self.order.history.clone());
         history.replace(machine.members().history.ids());
+        if self.is_in_doubt(view) {
+            history.begin_in_doubt();
+        }
         let position @ Position { term, index, reign } = history.first_position();
         let members = Membership {
             history,
@@ -122,6 +141,7 @@ mod tests {
             voters: Vec::new(),
             given_up: Vec::new(),
             force: false,
+            survivors: Vec::new(),
         }
     }
 

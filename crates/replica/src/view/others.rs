@@ -162,7 +162,11 @@ impl<'a> View<'a> {
     /// Two of those commit and apply an entry, and they must, or the changes of members behind it would never let the group regrow.
     /// So there an answer waits until all three have the last change that it may reflect. The promotion of a fourth voter takes
     /// three as well, and so settles all before it. Fewer than three voters let no change in.
+    /// But their history may have begun with pushes that no majority held, and then they show nothing until they are one.
     pub(crate) fn may_show(&self, index: u64) -> bool {
+        if self.members().voters.len() < self.env.majority() {
+            return !self.members().history.began_in_doubt();
+        }
         !self.is_bare_majority() || self.voters_that_know(index) >= self.env.majority()
     }
 }

@@ -8,7 +8,7 @@ use embedps_table::{Init, Optimizer, TableSpec};
 
 use crate::orders::forced;
 use crate::snapshots::insist;
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, assert_serves_only_pulls, cast, tell};
 
 fn one_shard(plan: &mut Plan) {
     plan.settings.shards = 1;
@@ -117,9 +117,7 @@ fn no_history_begins_while_a_stopped_replica_is_out_of_sight() {
     });
 }
 
-/// Open bug: A pull just after `recover` can show a push that later vanishes.
 #[test]
-#[should_panic(expected = "PROMISES BROKEN")]
 fn what_a_pull_has_shown_outlasts_the_first_replica_of_a_new_history() {
     tell(one_shard, |world| {
         let [first, others @ ..] = cast(world);
@@ -136,4 +134,61 @@ fn what_a_pull_has_shown_outlasts_the_first_replica_of_a_new_history() {
         assert!(world.expect_refusal_if_stuck());
         world.recover_without_loss();
     });
+}
+
+/// Forces the shard onto its leader, which alone has the last pushes, and lets no second replica be built. Returns the [`cast`].
+fn begin_in_doubt(world: &mut World) -> [usize; 3] {
+    let nodes @ [first, others @ ..] = cast(world);
+    others.into_iter().for_each(|other| world.cut_lane(first, other, Lane::Log));
+    world.run_for(ms(100));
+    let (node, restart) = forced(world, SHARD);
+    world.give_order(node, &restart);
+    world.cut(&[Host::Node(first)], &others.map(Host::Node), true, None);
+    assert!(world.replica(first, SHARD).unwrap().members.history.began_in_doubt());
+    nodes
+}
+
+#[test]
+fn a_sole_voter_with_pushes_in_doubt_shows_nothing_after_a_crash_either() {
+    tell(one_shard, |world| {
+        let [first, ..] = begin_in_doubt(world);
+        let since = world.now();
+        world.crash(first);
+        world.start(first);
+        world.run_for(ms(10_000));
+        assert!(world.replica(first, SHARD).unwrap().fresh, "the story misses its point");
+        assert_eq!(world.service(SHARD, since).pulls_served, 0);
+    });
+}
+
+#[test]
+fn a_sole_voter_with_pushes_in_doubt_can_be_forced_to_show_them_once_the_others_are_lost() {
+    tell(one_shard, |world| {
+        let [_, others @ ..] = begin_in_doubt(world);
+        others.into_iter().for_each(|node| world.wipe(node));
+        for group in [ShardId::CATALOG, SHARD] {
+            let (node, restart) = forced(world, group);
+            world.give_order(node, &restart);
+        }
+        assert_serves_only_pulls(world);
+        others.into_iter().for_each(|node| world.start(node));
+    });
+}
+
+/// The first replica serves pulls at once if another has its whole log. That one must keep it while it is rebuilt.
+#[test]
+fn the_first_replica_of_a_forced_history_can_be_lost_at_any_moment() {
+    for delay_ms in [0, 10, 30, 60, 120, 250, 500] {
+        tell(one_shard, |world| {
+            let (node, restart) = forced(world, SHARD);
+            world.give_order(node, &restart);
+            let first = world.leader(SHARD).unwrap();
+            world.run_for(ms(delay_ms));
+            world.wipe(first);
+            world.start(first);
+            if world.expect_refusal_if_stuck() {
+                world.recover_without_loss();
+            }
+        });
+    }
 }

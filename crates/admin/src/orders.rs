@@ -79,7 +79,8 @@ impl Orders<'_> {
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
             let mut rewound = Rewound::default();
             if let (Wave::Refilled, Some(first), Some(backup)) = (wave, restarts.first(), self.backup) {
-                rewound = Rewound::find(self.admin, self.map, &first.all_tables(self.map), backup).await?;
+                rewound = Rewound::find(self.admin, self.map, &first.all_tables(self.map), backup, &restarts)
+                    .await?;
                 rewound.text().iter().for_each(|text| progress(text));
                 progress("loading the snapshot");
             }

@@ -13,7 +13,7 @@ use crate::caller::Caller;
 use crate::group::groups;
 use crate::orders::MAX_SILENCE;
 use crate::scan::writer_page;
-use crate::{Admin, Backup, Error};
+use crate::{Admin, Backup, Error, Restart};
 
 /// The names of those writers, each with a table.
 #[derive(Default)]
@@ -21,18 +21,22 @@ pub(crate) struct Rewound(BTreeSet<(Arc<str>, TableId)>);
 
 impl Rewound {
     /// Asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
+    /// If they cannot tell, it waits for the others that are not `lost`, which may only be electing.
     pub(crate) async fn find(
         admin: &Admin,
         map: &Arc<ClusterMap>,
         tables: &TableSet,
         backup: &dyn Backup,
+        lost: &[Restart],
     ) -> Result<Self, Error> {
         let survey = admin.survey_from(map.clone()).await;
         let groups = groups(&survey.map, &survey.reports);
         let mut is_kept = BTreeMap::new();
-        for shard in map.shard_ids().filter(|shard| groups[shard].is_fresh()) {
+        let sound = map.shard_ids().filter(|shard| lost.iter().all(|it| it.shard != *shard));
+        let by_turn: BTreeSet<_> = sound.map(|shard| (!groups[&shard].is_fresh(), shard)).collect();
+        for (is_down, shard) in by_turn {
             let then = positions(backup.writers(map, tables, shard));
-            if then.keys().all(|key| is_kept.get(key) == Some(&true)) {
+            if then.keys().all(|key| is_kept.get(key).is_some_and(|is_kept| *is_kept || is_down)) {
                 continue;
             }
             let now = positions(writers(admin, survey.map.clone(), shard).await?);

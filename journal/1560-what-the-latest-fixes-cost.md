@@ -44,6 +44,10 @@ Seven of nine pairs are worse, and the median is +8%, so the cost is probably re
 `perf` shows no new hot function, and the replica crate's own functions have 8.5% of the samples before and 7.7% after.
 That says little, because the machine was busy and only the old program was built with link-time optimization.
 
+The second half of the division of `Replica` (the leader, reads, trust, storage and elections) lies between 7748afe and dca2b7f, with three other fixes. On a fourth machine, with `--seconds 3 --rows 500000`,
+a row cost 5029, 4794, 4911, 5156 and 4869 ns before it, and 5192, 4495, 5121, 5324 and 4971 after. The median pair is +3%, which is within the spread.
+The changes up to 7748afe were not timed by themselves.
+
 ## In memory
 
 With `--seconds 8 --durability memory` on A, a row cost 1038, 965 and 1174 ns before, and 1032, 993 and 1074 after. The longest wait through a kill stayed at 12 to 14 ms.

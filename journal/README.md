@@ -34,6 +34,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1370: `recover` stops a shard first, and chooses afterwards](1370-recover-stops-first.md)
 - [1371: `recover` asks where it used to guess](1371-recover-asks-instead-of-guessing.md)
 - [1372: Loading only the lost shards from a snapshot](1372-recover-from-a-snapshot.md)
+- [1520: A checkpoint says whether it is committed](1520-a-checkpoint-says-whether-it-is-committed.md)
+- [1550: A snapshot names its tables by their IDs](1550-a-snapshot-names-its-tables.md)
+- [1551: A history that begins in doubt shows nothing until it has a majority](1551-a-history-that-begins-in-doubt.md)
 
 ## The link, flow control and overload
 
@@ -125,6 +128,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1391: Failed pushes that nobody flushes](1391-failed-pushes-that-nobody-flushes.md)
 - [1392: A panic ends the client](1392-a-panic-ends-the-client.md)
 - [1393: The Ray launcher creates a cluster only when asked](1393-ray-creates-only-when-asked.md)
+- [1510: Training loops as people write them, against plain PyTorch](1510-loops-against-plain-pytorch.md)
+- [1511: The exit code, in programs with threads](1511-exit-codes-and-threads.md)
 
 ## Snapshots, exports and following
 
@@ -161,6 +166,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [104: What a small part costs](104-the-cost-of-a-part.md)
 - [109: The final timing](109-the-final-timing.md)
 - [118: All the figures of 0.2.0, beside 0.1.0 and our targets](118-the-figures-of-0.2.0.md)
+- [1560: What the latest fixes cost](1560-what-the-latest-fixes-cost.md)
 
 ## Runs on many machines
 
@@ -181,6 +187,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1300: A replica is made of parts that own their state](1300-parts-that-own-their-state.md)
 - [1460: One build for the tests, and stages side by side](1460-one-build-for-the-tests.md)
 - [1461: The catalog's work leaves `Node`](1461-the-catalog-leaves-the-node.md)
+- [1540: What a new reader stumbled over](1540-a-new-reader.md)
 
 ## Checks and reviews
 
@@ -197,10 +204,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1090: All planted bugs are run, and six were missed](1090-all-planted-bugs-are-run.md)
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
-- [1510: Training loops as people write them, against plain PyTorch](1510-loops-against-plain-pytorch.md)
-- [1511: The exit code, in programs with threads](1511-exit-codes-and-threads.md)
-- [1520: A checkpoint says whether it is committed](1520-a-checkpoint-says-whether-it-is-committed.md)
 - [1521: What a review of the commands found](1521-what-a-review-of-the-commands-found.md)
 - [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
-- [1540: What a new reader stumbled over](1540-a-new-reader.md)
-- [1550: A snapshot names its tables by their IDs](1550-a-snapshot-names-its-tables.md)

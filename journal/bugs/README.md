@@ -51,6 +51,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1133: `recover` was refused for ever, for nodes that its plan did not know to give up](1133-recover-was-refused-for-ever.md)
 - [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
 - [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)
+- [1462: A table that `recover` had brought back passed for dropped](1462-a-recovered-table-passed-for-dropped.md)
+- [1552: An election could hide a forgotten writer from `recover --from`](1552-an-election-hid-a-forgotten-writer.md)
 
 ## Old disks and former members
 

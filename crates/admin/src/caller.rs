@@ -15,6 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use crate::ask::{Pulse, QUICK, SLOW, excuse};
+use crate::scan::saved;
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
 
 /// Only a leader takes such a request up, so asking the others costs next to nothing.
@@ -60,6 +61,11 @@ impl<'a> Caller<'a> {
     /// Goes on with the next voter.
     pub(crate) fn pass_on(&mut self) {
         self.turn += 1;
+    }
+
+    /// Returns once the shard has saved this version of the tables, or a later one.
+    pub(crate) async fn await_tables(mut self, tables_version: u64) -> Result<(), Error> {
+        self.insist(Op::AwaitTables { shard: self.shard, tables_version }, saved).await.map(drop)
     }
 
     pub(crate) async fn insist<T>(

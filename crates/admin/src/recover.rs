@@ -6,17 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, ClusterMap, HistoryId, NodeState, Op, ShardId, Source};
+use embedps_protocol::{Address, ClusterMap, HistoryId, MAX_STALENESS, NodeState, Op, ShardId, Source};
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::SLOW;
+use crate::caller::Caller;
 use crate::group::groups;
 use crate::orders::{AGAIN, Orders, announce_choice};
 use crate::plan::has_failed_since;
 use crate::text::group_names;
 use crate::{
-    Admin, Backup, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryOptions, RecoveryPlan, Restart, Silences,
-    Status, Survey, rival_maps, without_repeats,
+    Admin, Backup, Error, Force, GroupStatus, PARALLEL_REQUESTS, RETRY_PAUSE, RecoveryOptions, RecoveryPlan,
+    Restart, Silences, Status, Survey, rival_maps, without_repeats,
 };
 
 /// Together, several times the longest election.
@@ -203,6 +205,9 @@ impl Admin {
                 last_busy = Instant::now();
                 progress(&format!("waiting for {}", group_names(&idle)));
             } else if others.is_empty() && dead.is_empty() {
+                if begun.contains_key(&ShardId::CATALOG) {
+                    self.spread_tables(&survey.map, &status).await;
+                }
                 return Ok(status);
             } else if last_busy.elapsed() >= MAX_STANDSTILL && !(others.is_empty() && works(&status.catalog))
             {
@@ -217,6 +222,19 @@ impl Admin {
             map = survey.map.clone();
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Until a shard has saved the recovered tables, it takes those that have come back for dropped.
+    /// One that can save nothing now is no reason to fail: it takes them before its next push.
+    async fn spread_tables(&self, map: &Arc<ClusterMap>, status: &Status) {
+        let shards = status.shards.iter().filter(|it| it.takes_pushes || it.healthy);
+        let ask = async |shard: &GroupStatus| {
+            _ = Caller::new(self, map.clone(), shard.id, MAX_STANDSTILL)
+                .await_tables(map.tables.version)
+                .await;
+        };
+        stream::iter(shards).for_each_concurrent(PARALLEL_REQUESTS, ask).await;
+        sleep(MAX_STALENESS).await;
     }
 
     /// Leaves those in the list that the catalog does not answer for.

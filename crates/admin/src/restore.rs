@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::SLOW;
 use crate::caller::Caller;
-use crate::scan::{saved, writer_page};
+use crate::scan::writer_page;
 use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
@@ -165,8 +165,7 @@ impl Staged<'_> {
 
     async fn await_version(&self, tables_version: u64) -> Result<(), Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
-            let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
-            caller.insist(Op::AwaitTables { shard, tables_version }, saved).await.map(drop)
+            Caller::new(self.admin, self.map.clone(), shard, self.patience).await_tables(tables_version).await
         });
         asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
     }

@@ -14,7 +14,7 @@ The memory limit refuses as soon as one voter is full. That was not copied, sinc
 
 Each node measures how fast its checkpoints go, and works out the rate of log at which none misses its deadline. It divides that among its shards, mostly by what each has lately logged.
 A leader keeps to the lowest rate of its members. No node asks for less than a quarter of its usual rate, and one whose usual rate is under a quarter of the majority's is not heeded.
-Nothing is slowed until a quarter of the log waits for checkpoints, which an ample disk never reaches.
+Nothing is slowed until a quarter of the log waits for checkpoints. We thought that an ample disk never gets there, but [it does](1560-what-the-latest-fixes-cost.md).
 
 | option | why not |
 |---|---|

@@ -1,9 +1,10 @@
 # 1560: What the latest fixes cost
 
-**Result.** Small steps cost the servers about 8% more CPU than in 656121a, and the cause was not found. Large steps seemed a quarter slower, but that did not repeat. No code was changed.
+**Result.** Small steps cost the servers about 8% more CPU than in 656121a, and the cause was not found. Large steps on disk were a quarter slower on one machine, and no slower on another.
+[A later throttle](1560-a-later-throttle.patch) may win that back. No code was changed.
 
-All runs are `embedps bench --warmup 1s --no-pause`, with the versions taking turns on a quiet virtual EPYC of 32 cores. A, B and C are three such machines.
-"New" is dca2b7f on A. On B and C it is dd090af, with the trial's switches set to behave as that commit does.
+All runs are `embedps bench --warmup 1s --no-pause`, with the versions taking turns on a quiet virtual EPYC of 32 cores. A to D are four such machines.
+"New" is dca2b7f on A. On B, C and D it is dd090af, with the trial's switches set to behave as that commit does.
 
 ## Large steps on disk
 
@@ -18,15 +19,18 @@ With `--seconds 6 --rows 4000000`.
 | B | new, with a later throttle | 2.11, 1.91, 2.02 | 194, 275, 372 | 1771, 1598, 1142 |
 | C, `--data /dev/shm` | 656121a | 1.16, 1.93, 2.10 | 301, 220, 97 | 3435, 2036, 1816 |
 | C, `--data /dev/shm` | new | 1.49, 2.29, 1.84 | 255, 84, 105 | 2623, 1703, 2106 |
+| D | new | 1.79, 1.94, 1.70 | 229, 124, 313 | 1944, 1990, 1789 |
+| D | new, with a later throttle | 2.18, 2.31, 1.85 | 106, 244, 320 | 1762, 1456, 1474 |
 
-**A wrong guess.** After A we suspected the [throttle of pushes](1411-pushes-keep-to-the-pace-of-checkpoints.md), which starts once a quarter of the log's bound is used.
+**A guess.** After A we suspected the [throttle of pushes](1411-pushes-keep-to-the-pace-of-checkpoints.md), which starts once a quarter of the log's bound is used.
 A trace of one node on B shows that it does start, at 3.2 GiB of 12.8. But it then allowed 2,400 to 4,000 MB a second, and a node logs under 500.
 So it held no push back, and hurried no checkpoint.
 
 **What was tried.** The later throttle waits until the log has passed the size that checkpoints plan for, or has room for less than twice the rows.
-It passed the stories, `tests/test_log_pace.py`, and 300 seeds each of the default and `--lasting` modes. Its runs overlap the others, so it was left out.
+It passed the stories, `tests/test_log_pace.py`, and 300 seeds each of the default and `--lasting` modes. It was ahead in five pairs of six, and by 22% in the median on D.
+The trace does not explain that gain, and D was measured after the last check of the promises had begun. So it is kept as a patch, to be timed in longer runs first.
 
-**The disk is the likely cause.** On C, four `dd` with `oflag=direct` wrote each of the first 12 GiB in 0.5 to 0.6 s. The 14th to 19th took 2.0 to 2.3 s each, and the 20th 0.6 s.
+**The disk may be the cause too.** On C, four `dd` with `oflag=direct` wrote each of the first 12 GiB in 0.5 to 0.6 s. The 14th to 19th took 2.0 to 2.3 s each, and the 20th 0.6 s.
 This benchmark logs 13 to 16 GB, so its last seconds fall on that edge. On B the p99 acknowledgement was 2.8 to 4.1 s in seven of nine runs, two of them with 656121a.
 Why 656121a escaped three times on A is not known, and the disk of A was not measured. A comparison of versions should write well under 12 GiB, or far more.
 

@@ -198,6 +198,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
 - [370: The checks of the first fixes, and what the fixes cost](370-checks-and-costs.md)
 - [620: The checks of the second round of fixes](620-the-second-checks.md)
+- [1500: The check of release 0.3.0](1500-the-check-of-release-0-3.md)
 - [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
 - [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)

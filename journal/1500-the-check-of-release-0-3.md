@@ -38,7 +38,9 @@ P51 to P56 are new. `closed-emptied`, `full-updates`, `refusal-raises`, `small-l
 - **`small-log` was too mild at first.** With four pushes under way for each worker, it held with 656121a too. With 16 it does not, but on a busy machine this release then keeps a new push waiting for up to 59 s.
   That demand stays, as P12 alone, and `known.py` lists it under the limit of 1042. P55 has no excuse: the light workers are served, every backlog moves, and the copies end.
 - **The worker of P41** awaits its old push after it has made the new table, and then requires zeros.
-- **The limit of 999 is excused** in `moves*` only if every stuck group lacked a voter and had the harmed node for another. Pushes may then be in doubt, and optimizers' rows differ, on those shards alone. No loss is excused.
+- **The limit of 999 is excused** in `moves*` only if every stuck group lacked a voter and had the harmed node for another. Pushes may then be in doubt, and optimizers' rows differ, on those shards alone.
+- **Both of those excuses were then withdrawn.** A second reader found that they also waived the final read, and so could hide a loss. The final run had needed neither.
+  So `small-log` and `moves*` fail when they meet those limits. An excuse would have to name the one window in which nobody was served.
 - **`restores` had a race of its own.** In a side run (dd090afd, seed 11) it broke P35: its stale pusher first opened the table 0.2 s after a restore had returned. It now waits until every worker has read the first generation.
 - **`memory-pressure` has lost its excuse** for P15, since that bug is fixed.
 

@@ -27,7 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import doctored
-from known import KNOWN, PROMISES, VOTER_SHORT
+from known import KNOWN, PROMISES
 from oracle import Oracle
 from record import Reader
 from run import Run
@@ -160,8 +160,6 @@ def conclude(results) -> int:
         runs = [(verdict, trouble) for other, verdict, trouble in results if other == name]
         broken = {promise for verdict, _ in runs for promise in verdict.broken}
         excused, title = KNOWN.get(name, ((), ""))
-        if title == VOTER_SHORT and {v.figures["voter_short"] for v, _ in runs if v.broken} != {1}:
-            excused, title = (), ""
         if new := broken - set(excused):
             code = 1
             print(f"NEW BREAK    {name}: {', '.join(f'P{promise}' for promise in sorted(new))}")

@@ -1,7 +1,5 @@
 """The short names of the promises, and the scenarios that are known to break some."""
 
-# This one is excused only in a run whose scenario has found the stuck shards in that very state.
-VOTER_SHORT = "A disk that is lost while a given-up node is rebuilt makes their shards refuse"
 # Each limit: its title in docs/limits.md, the promises that it breaks, and the scenarios that can show it.
 BUGS = [
     (
@@ -10,12 +8,6 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
-    (
-        "A shard that saves far less than it is offered can keep a push waiting for over 40 s",
-        [12],
-        ["small-log"],
-    ),
-    (VOTER_SHORT, [12, 21], ["moves", "moves-five", "moves-wide", "moves-memory"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

@@ -89,7 +89,6 @@ class Oracle:
         self.verdict.figures.update(
             reads=len(self.of["read"]), pushes=len(self.outcomes), faults=len(self.of["fault"])
         )
-        self.verdict.figures.update(e["kind"] for e in self.of["voter_short"])
         return self.verdict
 
     def at(self, t: float) -> str:
@@ -316,9 +315,8 @@ class Oracle:
         )
 
     def optimizers(self) -> None:
-        in_doubt = {shard for e in self.of["voter_short"] for shard in e["shards"]}
         for e in self.of["differ"]:
-            self.verdict.judge([42, 2], 1, e["shards"] - in_doubt and [f"{self.at(e['t'])}: {e['text']}"])
+            self.verdict.judge([42, 2], 1, e["shards"] and [f"{self.at(e['t'])}: {e['text']}"])
 
     def behind_a_gap(self, outcome: dict) -> bool:
         """Whether a batch was rightly refused so as not to overtake (P29): each shard that refused it lacked

@@ -81,16 +81,25 @@ class Lifetime:
         expire_after: Whole seconds without a push or an assignment, after which a row is deleted.
         candidates: How many IDs without a row each shard counts at once, in four bytes each: a power of two
             from 2**14 to 2**26. Beyond that, those pushed longest ago are forgotten.
+        max_rows: The table never has more rows. Its memory is reserved, and new rows replace cold ones.
+        evict: Which rows are cold: those pushed least recently (`"lru"`), or least often of late (`"lfu"`).
     """
 
     admit_after: int = 1
     expire_after: int | None = None
     candidates: int = 2**20
+    max_rows: int | None = None
+    evict: Literal["lru", "lfu"] = "lru"
 
     def __post_init__(self) -> None:
-        for name, limit in ("admit_after", 255), ("expire_after", 2**32 - 1), ("candidates", 2**26):
+        limits = {"admit_after": 255, "expire_after": 2**32 - 1, "candidates": 2**26, "max_rows": 2**48}
+        for name, limit in limits.items():
             if (value := getattr(self, name)) is not None and not 1 <= operator.index(value) <= limit:
                 raise ValueError(f"{name} must be from 1 to {limit}, not {value}")
+        if self.evict not in ("lru", "lfu"):
+            raise ValueError(f'evict must be "lru" or "lfu", not {self.evict!r}')
+        if self.evict != "lru" and self.max_rows is None:
+            raise ValueError("evict needs max_rows, since a table without it evicts nothing")
 
 
 @dataclass(frozen=True)

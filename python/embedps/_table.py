@@ -67,10 +67,9 @@ class Table:
 
     @property
     def lifetime(self) -> Lifetime:
-        pushes, candidates, seconds = self._native.lifetime
-        return Lifetime(
-            admit_after=pushes, expire_after=seconds, candidates=candidates or Lifetime.candidates
-        )
+        fields = self._native.lifetime
+        fields["candidates"] = fields["candidates"] or Lifetime.candidates
+        return Lifetime(**fields)
 
     @property
     def init(self) -> Initializer:

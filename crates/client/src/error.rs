@@ -181,6 +181,8 @@ fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
             ("admit_after", spec.admission.map_or(1, |rule| rule.pushes).to_string()),
             ("candidates", or_unset(spec.admission.map(|rule| rule.candidates.to_string()))),
             ("expire_after", or_unset(spec.expire_after_s.map(|seconds| seconds.to_string()))),
+            ("max_rows", or_unset(spec.capacity.map(|it| it.max_rows.to_string()))),
+            ("evict", or_unset(spec.capacity.map(|it| it.evict.to_string()))),
             ("wire", spec.wire.to_string()),
             ("storage", spec.storage.to_string()),
         ]

@@ -178,6 +178,8 @@ impl Ends {
             "has another init or seed, so that IDs without a row would read differently"
         } else if copy.spec.expire_after_s.is_some() {
             "lets rows expire by itself"
+        } else if copy.spec.capacity.is_some() {
+            "evicts rows by itself"
         } else if self.options.storage.is_some_and(|storage| storage != copy.spec.storage) {
             "has another storage than --storage"
         } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_table::{Admission, Init, Optimizer, TableSpec};
+use embedps_table::{Admission, Capacity, Eviction, Init, Optimizer, TableSpec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -21,11 +21,14 @@ pub(crate) struct Definition<'py> {
     storage: String,
 }
 
-#[derive(FromPyObject)]
+/// It goes to Python as a dict.
+#[derive(FromPyObject, IntoPyObject)]
 struct Lifetime {
     admit_after: u8,
     candidates: u32,
     expire_after: Option<u32>,
+    max_rows: Option<u64>,
+    evict: String,
 }
 
 #[pyclass(frozen, module = "embedps._native")]
@@ -87,12 +90,17 @@ impl Table {
         self.0.spec.whole_row_floats() - self.0.spec.dim
     }
 
-    /// `admit_after`, `candidates` and `expire_after`. There are no candidates without admission.
+    /// There are no candidates without admission.
     #[getter]
-    fn lifetime(&self) -> (u8, u32, Option<u32>) {
-        let (pushes, candidates) =
-            self.0.spec.admission.map_or((1, 0), |rule| (rule.pushes, rule.candidates));
-        (pushes, candidates, self.0.spec.expire_after_s)
+    fn lifetime(&self) -> Lifetime {
+        let TableSpec { admission, expire_after_s, capacity, .. } = self.0.spec;
+        Lifetime {
+            admit_after: admission.map_or(1, |rule| rule.pushes),
+            candidates: admission.map_or(0, |rule| rule.candidates),
+            expire_after: expire_after_s,
+            max_rows: capacity.map(|it| it.max_rows),
+            evict: capacity.map_or(Eviction::Lru, |it| it.evict).to_string(),
+        }
     }
 
     #[getter]
@@ -128,7 +136,8 @@ impl Table {
 
 impl Definition<'_> {
     pub(crate) fn spec(&self) -> PyResult<TableSpec> {
-        let Lifetime { admit_after, candidates, expire_after } = self.lifetime;
+        let Lifetime { admit_after, candidates, expire_after, max_rows, ref evict } = self.lifetime;
+        let evict = evict.parse().map_err(PyValueError::new_err)?;
         Ok(TableSpec {
             dim: self.dim,
             optimizer: optimizer(&self.optimizer)?,
@@ -138,6 +147,9 @@ impl Definition<'_> {
             weight_decay: float(&self.optimizer, "weight_decay")?,
             admission: (admit_after != 1).then_some(Admission { pushes: admit_after, candidates }),
             expire_after_s: expire_after,
+            capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
+            decoupled_weight_decay: 0.0,
+            initial_accumulator: 0.0,
             wire: self.wire.parse().map_err(PyValueError::new_err)?,
             storage: self.storage.parse().map_err(PyValueError::new_err)?,
         })

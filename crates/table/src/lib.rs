@@ -12,6 +12,7 @@ compile_error!("rows are sent and saved as they lie in memory, which must be lit
 
 mod admission;
 pub mod batch;
+mod capacity;
 mod changes;
 pub mod cpu;
 mod crowds;
@@ -28,11 +29,13 @@ mod rate;
 mod rows;
 mod slab;
 mod spec;
+mod spec_encoding;
 mod storage;
 mod store;
 mod stripes;
 mod wire;
 
+pub use capacity::{Capacity, Eviction};
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use cut::CutRoom;

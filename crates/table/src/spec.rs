@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Rate, Storage, Wire};
+use crate::spec_encoding::is_zero;
+use crate::{Capacity, Rate, Storage, Wire};
 
 /// The most floats a row may have.
 pub const MAX_DIM: u32 = 1024;
@@ -101,8 +102,9 @@ pub enum Init {
     Normal { mean: f32, std: f32 },
 }
 
-/// The definition of a table.
+/// The definition of a table. A new field needs a place in `spec_encoding.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TableSpec {
     /// Floats in a row, from 1 to [`MAX_DIM`].
     pub dim: u32,
@@ -125,6 +127,15 @@ pub struct TableSpec {
     /// The form of the weights on the servers. Exports that do not name it are of float32.
     #[serde(default)]
     pub storage: Storage,
+    /// Without it, no row is ever evicted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<Capacity>,
+    /// This times the learning rate is the part of a weight that each update takes off it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub decoupled_weight_decay: f32,
+    /// Where Adagrad's sums of squares start.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub initial_accumulator: f32,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -154,6 +165,9 @@ impl TableSpec {
             expire_after_s: None,
             wire: Wire::Float32,
             storage: Storage::Float32,
+            capacity: None,
+            decoupled_weight_decay: 0.0,
+            initial_accumulator: 0.0,
         }
     }
 
@@ -217,6 +231,7 @@ impl TableSpec {
             "max_gradient must be positive",
         )?;
         require(self.expire_after_s != Some(0), "rows must live for at least a second")?;
+        require(self.capacity.is_none_or(|it| it.max_rows > 0), "max_rows must be positive")?;
         if let Some(Admission { pushes, candidates }) = self.admission {
             require(pushes >= 2, "admission must take at least 2 pushes")?;
             let fits = candidates.is_power_of_two() && Admission::CANDIDATES.contains(&candidates);

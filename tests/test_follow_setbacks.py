@@ -400,6 +400,7 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         count(trainer.table("t"), [1 << 40]).result(PATIENCE_S)
     expected, (survivor, *lost) = contents(source), source.nodes
     eventually(lambda: is_full(destination) and "memory limit" in follower.log.read_text(), "a full copy")
+    records = contents(destination, "_follow")
     network.cut([survivor])
     disks = [node.save_disk() for node in lost]
     for node in lost:
@@ -408,6 +409,10 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         trainer.table("t").delete(np.arange(100)).result(PATIENCE_S)
     eventually(lambda: len(contents(destination)) == len(expected) - 101, "the deletion to arrive")
     follower.kill()
+    # Meanwhile the follower may have saved a record, which would show the rollback or drop the bookmark.
+    # Put back the one that it leaves if it dies before that. Then only the missing seal tells of the deletion.
+    (record,) = contents(destination, "_follow")
+    server.table("_follow").assign([record], np.float32([records[record]])).result(PATIENCE_S)
     for node, disk in zip(lost, disks, strict=True):
         node.restore_disk(disk)
         node.power_off()

@@ -14,7 +14,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::job::Job;
 use crate::options::Workload;
 use crate::tables::DIM;
-use crate::zipf::{Zipf, bisect, fit_exponent};
+use crate::zipf::{Zipf, bisect, fit_distinct, fit_exponent};
 
 /// Rows at which a step's window into the gradients may begin.
 const GRADIENT_OFFSETS: usize = 4096;
@@ -39,6 +39,10 @@ pub(crate) fn id_of(rank: u64) -> u64 {
 pub(crate) fn exponent(job: &Job) -> f64 {
     match job.workload {
         Workload::Steep => fit_exponent(job.rows, 0.0005, 0.86),
+        Workload::RealStep => {
+            let tables = job.model.tables.unwrap_or(1);
+            fit_distinct(job.rows.div_ceil(tables.into()), job.ids_per_step.div_ceil(tables), 0.79)
+        }
         _ => fit_exponent(job.rows, 0.0001, 0.40),
     }
 }

@@ -81,13 +81,17 @@ impl Cluster {
         workload: Workload,
         fault: Option<FaultKind>,
     ) -> Result<(Cluster, Processes)> {
-        let (nodes, shards) = if workload == Workload::HotShard { (12, 96) } else { (4, 8) };
+        let (nodes, shards) = match workload {
+            Workload::HotShard => (12, 96),
+            Workload::RealStep => (3, 512),
+            _ => (4, 8),
+        };
         let (nodes, threads) = (options.nodes.unwrap_or(nodes), options.threads.unwrap_or(1) as usize);
         let settings = Settings {
             shards: options.shards.unwrap_or(shards),
             replicas: options.replicas.unwrap_or(3),
-            durability: match (options.durability, workload) {
-                (Some(options::Durability::Memory), _) | (None, Workload::FullStep) => Durability::Memory,
+            durability: match (options.durability, workload.has_full_steps()) {
+                (Some(options::Durability::Memory), _) | (None, true) => Durability::Memory,
                 _ => Durability::Disk,
             },
             grace: Settings::DEFAULT_GRACE,

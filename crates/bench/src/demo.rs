@@ -27,7 +27,7 @@ pub fn demo(this: &[OsString]) -> Result<bool> {
     );
     let options = ClusterOptions { no_pin: true, ..ClusterOptions::default() };
     let (cluster, processes) = Cluster::start(this, &options, job.workload, Some(FAULT.kind))?;
-    preload(&cluster, job.workload, job.rows, job.wire, Part::WHOLE)?;
+    preload(&cluster, job.workload, job.model, job.rows, job.wire, Part::WHOLE)?;
     let mut rig = Rig {
         cluster,
         processes: Some(processes),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use embedps_table::Wire;
 use serde::{Deserialize, Serialize};
 
-use crate::options::{RunOptions, Workload};
+use crate::options::{Model, RunOptions, Workload};
 use crate::tables::{self, Definition};
 
 /// Of every fault but a pause, and of a surge.
@@ -18,6 +18,7 @@ pub(crate) struct Job {
     pub(crate) workload: Workload,
     pub(crate) workers: u32,
     pub(crate) rows: u64,
+    pub(crate) model: Model,
     pub(crate) wire: Wire,
     pub(crate) ids_per_step: u32,
     /// How many times its share of the distinct IDs the hot shard gets, if the workload has one.
@@ -60,7 +61,12 @@ impl Surge {
 impl Job {
     pub(crate) fn new(options: &RunOptions) -> Result<Job> {
         ensure!(options.period >= Duration::from_millis(1), "--period must be at least 1ms; see --no-pause");
-        let full_step = options.workload == Workload::FullStep;
+        ensure!(
+            options.model.tables.is_none()
+                || !matches!(options.workload, Workload::Empty | Workload::HotShard),
+            "this workload has one table; leave out --tables"
+        );
+        let full_step = options.workload.has_full_steps();
         let default_workers = match (options.no_pause, full_step) {
             (true, _) => 12,
             (false, true) => 1,
@@ -76,6 +82,7 @@ impl Job {
             workload: options.workload,
             workers,
             rows: options.rows,
+            model: options.model,
             wire: options.wire,
             ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
             hot_factor: options.hot_factor,
@@ -107,6 +114,7 @@ impl Job {
             workload: Workload::Standard,
             workers: 4,
             rows: 200_000,
+            model: Model::default(),
             ids_per_step: 4096,
             hot_factor: 10,
             period_ms: 100.0,
@@ -124,7 +132,7 @@ impl Job {
     }
 
     pub(crate) fn tables(&self) -> Vec<Definition> {
-        tables::definitions(self.workload, self.rows, self.wire)
+        tables::definitions(self.workload, self.model, self.rows, self.wire)
     }
 
     pub(crate) fn period(&self) -> Duration {

@@ -61,8 +61,8 @@ pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
     match &options.action {
         None => measure(&options.run, this),
         Some(Action::Merge { files, histories, json }) => merge(files, histories.as_deref(), *json),
-        Some(Action::Preload { address, rows, wire, workload, part }) => {
-            preload(&Cluster::given(address)?, *workload, *rows, *wire, *part).map(|()| true)
+        Some(Action::Preload { address, rows, wire, workload, model, part }) => {
+            preload(&Cluster::given(address)?, *workload, *model, *rows, *wire, *part).map(|()| true)
         }
         Some(Action::Floor { data, seconds, json }) => {
             print(&Floor::measure(data.as_deref(), *seconds)?, *json).map(|()| true)
@@ -137,7 +137,7 @@ fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
         let (clock_error, clock_ahead_ms) = (options.clock_error, options.clock_ahead);
         return Ok(Rig { cluster, processes, part, clock_error, clock_ahead_ms });
     }
-    preload(&cluster, job.workload, job.rows, job.wire, Part::WHOLE)?;
+    preload(&cluster, job.workload, job.model, job.rows, job.wire, Part::WHOLE)?;
     Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO, clock_ahead_ms: 0.0 })
 }
 

@@ -38,6 +38,8 @@ pub(crate) enum Action {
         /// As in the runs
         #[arg(long, value_enum, default_value = "standard")]
         workload: Workload,
+        #[command(flatten)]
+        model: Model,
         /// Load only this share of the rows; I counts from 0
         #[arg(long, value_name = "I/N", default_value = "0/1")]
         part: Part,
@@ -76,7 +78,7 @@ pub(crate) struct RunOptions {
     #[arg(long, value_enum, default_value = "standard", help_heading = "The job")]
     pub(crate) workload: Workload,
     /// Workers, over all parts; with --capacity, where the search starts [default: 4; 12 with --no-pause;
-    /// full-step: 1]
+    /// full-step, real-step: 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) workers: Option<u32>,
     /// The length of the timed window [default: 60; with --capacity 200, which holds a round of checkpoints]
@@ -89,10 +91,12 @@ pub(crate) struct RunOptions {
     /// Rows in the table; the skew is fitted to it
     #[arg(long, default_value_t = STANDARD_ROWS, value_parser = value_parser!(u64).range(1..), help_heading = "The job")]
     pub(crate) rows: u64,
+    #[command(flatten)]
+    pub(crate) model: Model,
     /// How the table's rows and gradients travel: float32, bfloat16 or int8
     #[arg(long, default_value_t, help_heading = "The job")]
     pub(crate) wire: Wire,
-    /// IDs that a step draws, repeats included [default: 16384; full-step: 600000]
+    /// IDs that a step draws, repeats included [default: 16384; full-step, real-step: 600000]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) ids_per_step: Option<u32>,
     /// How often a step is due on each worker; it computes for half of this
@@ -104,7 +108,7 @@ pub(crate) struct RunOptions {
     /// With --no-pause, let a worker run so many pushes ahead, in place of the client's 16; the report says so
     #[arg(long, value_name = "PUSHES", requires = "no_pause", value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) max_unacknowledged: Option<u32>,
-    /// Pull each step's rows while the step before it computes; full-step always does
+    /// Pull each step's rows while the step before it computes; full-step and real-step always do
     #[arg(long, help_heading = "The job")]
     pub(crate) prefetch: bool,
     /// Skip and count a step once the next one is due too
@@ -179,6 +183,17 @@ pub(crate) struct RunOptions {
     pub(crate) json: bool,
 }
 
+/// The tables that share the rows, and each step's IDs.
+#[derive(Args, Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Model {
+    /// Tables that share each step's IDs equally [default: 1; many-tables: 36]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1000), help_heading = "The job")]
+    pub(crate) tables: Option<u32>,
+    /// Give them 4 to 256 floats instead of 64; many-tables always does
+    #[arg(long, help_heading = "The job")]
+    pub(crate) mixed_widths: bool,
+}
+
 #[derive(Args, Debug, Default)]
 #[command(next_help_heading = "The cluster")]
 pub(crate) struct ClusterOptions {
@@ -186,16 +201,16 @@ pub(crate) struct ClusterOptions {
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     #[arg(conflicts_with_all = ["nodes", "shards", "replicas", "durability", "threads", "data", "no_pin"])]
     pub(crate) address: Vec<String>,
-    /// [default: 4; hot-shard: 12]
+    /// [default: 4; hot-shard: 12; real-step: 3]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub(crate) nodes: Option<u32>,
-    /// [default: 8; hot-shard: 96]
+    /// [default: 8; hot-shard: 96; real-step: 512]
     #[arg(long)]
     pub(crate) shards: Option<u32>,
     /// [default: 3]
     #[arg(long)]
     pub(crate) replicas: Option<u32>,
-    /// [default: disk; full-step: memory]
+    /// [default: disk; full-step, real-step: memory]
     #[arg(long, value_enum)]
     pub(crate) durability: Option<Durability>,
     /// Cores of each node [default: 1]
@@ -230,6 +245,14 @@ pub(crate) enum Workload {
     Bursts,
     /// 36 tables of 4 to 256 floats and of unequal sizes share the rows, and each step's IDs
     ManyTables,
+    /// As full-step, on 512 shards, and 79% of the IDs are distinct; give it --tables
+    RealStep,
+}
+
+impl Workload {
+    pub(crate) fn has_full_steps(self) -> bool {
+        matches!(self, Self::FullStep | Self::RealStep)
+    }
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 
 use crate::batches::{Random, id_of, random_gradients};
 use crate::cluster::Cluster;
-use crate::options::{Part, Workload};
+use crate::options::{Model, Part, Workload};
 use crate::tables::{DIM, Definition, definitions};
 
 const MAX_LOADERS: usize = 4;
@@ -27,6 +27,7 @@ const STRIDE: u128 = (1 << 61) - 1;
 pub(crate) fn preload(
     cluster: &Cluster,
     workload: Workload,
+    model: Model,
     rows: u64,
     wire: Wire,
     part: Part,
@@ -37,7 +38,7 @@ pub(crate) fn preload(
     let loaders = std::thread::available_parallelism()?.get().min(MAX_LOADERS);
     let (clients, began) = (cluster.connect(loaders, TIMEOUT)?, Instant::now());
     let mut unfilled = vec![];
-    for Definition { name, spec, rows } in definitions(workload, rows, wire) {
+    for Definition { name, spec, rows } in definitions(workload, model, rows, wire) {
         let table = cluster.runtime.block_on(clients[0].create_table(&name, spec, TIMEOUT))?;
         if rows_held(cluster, &table)? < rows {
             unfilled.push((table, rows));

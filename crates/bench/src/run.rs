@@ -139,8 +139,9 @@ fn open_tables(
             return Ok(cluster.runtime.block_on(client.create_table(&name, spec, job.patience()))?);
         }
         let table = cluster.runtime.block_on(client.open_table(&name, job.patience()));
-        let table =
-            table.context("run `embedps bench preload` with the same --rows, --wire and --workload first")?;
+        let table = table.context(
+            "run `embedps bench preload` with the same --rows, --tables, --wire and --workload first",
+        )?;
         if part.index == 0 && part.count > 1 && !job.soak {
             let held = preload::rows_held(cluster, &table)?;
             ensure!(held >= rows, "{name} has only {held} rows; finish `embedps bench preload` first");

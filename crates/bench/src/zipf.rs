@@ -23,6 +23,22 @@ pub(crate) fn fit_exponent(rows: u64, fraction: f64, share: f64) -> f64 {
     })
 }
 
+/// The exponent at which this `share` of so many draws is distinct, or 0 if the rows are too few for that.
+pub(crate) fn fit_distinct(rows: u64, draws: u32, share: f64) -> f64 {
+    let (rows, draws) = (rows as f64, f64::from(draws));
+    bisect(0.0, 4.0, |exponent| {
+        let (weights, mut from, mut distinct) = (Weights::new(exponent), 0.0, 0.0);
+        // Ranks within a tenth of each other count as equally likely.
+        while from < rows {
+            let to = (1.1 * from + 1.0).floor().min(rows);
+            let hits = draws * (weights.below(to) - weights.below(from)) / weights.below(rows);
+            distinct -= (to - from) * (-hits / (to - from)).exp_m1();
+            from = to;
+        }
+        distinct <= share * draws
+    })
+}
+
 impl Zipf {
     pub(crate) fn new(rows: u64, exponent: f64) -> Zipf {
         let weights = Weights::new(exponent);
@@ -88,6 +104,16 @@ mod tests {
     fn draws(rows: u64, fraction: f64, share: f64, count: u64) -> Vec<u64> {
         let zipf = Zipf::new(rows, fit_exponent(rows, fraction, share));
         (0..count).map(|n| zipf.rank(mix(n))).collect()
+    }
+
+    #[test]
+    fn the_fitted_share_of_draws_is_distinct() {
+        for (rows, draws) in [(16_000_000, 600_000), (80_000, 3000)] {
+            let zipf = Zipf::new(rows, fit_distinct(rows, draws, 0.79));
+            let ranks = (0..draws).map(|nth| zipf.rank(embedps_table::mix(nth.into())));
+            let share = ranks.collect::<std::collections::HashSet<_>>().len() as f64 / f64::from(draws);
+            assert!((0.77..0.81).contains(&share), "{share}");
+        }
     }
 
     #[test]

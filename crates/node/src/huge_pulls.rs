@@ -38,8 +38,8 @@ struct Spacing {
 pub(crate) fn huge_time(op: &Op, tables: &TableSet) -> Option<Duration> {
     let Op::Pull { keys, .. } = op else { return None };
     let section_ns = |section: batch::Section| {
-        let words = tables.get(section.table).map_or(0, |table| table.spec.wire_words());
-        section.ids.len() as u64 * (ID_NS + u64::from(words) * size_of::<f32>() as u64)
+        let bytes = tables.get(section.table).map_or(0, |table| section.answer_bytes(&table.spec));
+        section.ids.len() as u64 * ID_NS + bytes as u64
     };
     let time = Duration::from_nanos(batch::sections(keys).map_while(Result::ok).map(section_ns).sum());
     (time > HUGE).then_some(time.min(LONGEST))

@@ -11,7 +11,8 @@
 //! [go on from the weights](Section::refits_state).
 //!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
-//! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
+//! Those rows and gradients are in a [`Wire`] form, in which `dim` counts words instead of floats. Two more bits of the
+//! action [name that form](Section::wire), so that a table's can be altered while requests are under way.
 
 use crate::{Optimizer, Table, TableId, TableSet, TableSpec, Wire};
 
@@ -24,6 +25,17 @@ const SCHEDULED_UPDATE: u32 = 4;
 const IMPORT: u32 = 5;
 /// Added to the action of an update that [refits the state](Section::refits_state).
 const REFITS_STATE: u32 = 8;
+/// The bits of an action that are not flags.
+const CODE_MASK: u32 = 7;
+/// Where an action has two bits that pick one of [`WIRES`].
+const WIRE_SHIFT: u32 = 4;
+const WIRES: [Option<Wire>; 4] = [None, Some(Wire::Float32), Some(Wire::Bfloat16), Some(Wire::Int8)];
+/// Added to the action of keys that are [looked up](Section::is_lookup).
+const LOOKUP: u32 = 64;
+
+/// The first word of a [lookup's](Section::is_lookup) answer for an ID without a row. It is NaN in every wire form, and
+/// so begins no row.
+pub const ABSENT: [u8; 4] = [0xff; 4];
 
 /// The bytes are not a run of whole sections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +73,10 @@ pub struct Section<'a> {
     /// Whether FTRL's state is first made to fit the row's weights. The pushes in logs of formats 5 and 6 did not ask for that,
     /// and must give the same bits at every replay.
     pub refits_state: bool,
+    /// The pushes in logs of formats 5 and 6 name none.
+    pub named_wire: Option<Wire>,
+    /// Whether these keys ask for [`ABSENT`] in place of initial values.
+    pub is_lookup: bool,
 }
 
 /// Whether a learning rate may be multiplied by this.
@@ -75,6 +91,23 @@ impl<'a> Section<'a> {
         HEADER_BYTES + size_of_val(self.ids) + size_of_val(self.values) + factor_bytes
     }
 
+    /// The form of its gradients, or of the rows that its keys ask for.
+    #[inline(always)]
+    pub fn wire(&self, spec: &TableSpec) -> Wire {
+        self.named_wire.unwrap_or(spec.wire)
+    }
+
+    /// What the rows that its keys ask for take.
+    pub fn answer_bytes(&self, spec: &TableSpec) -> usize {
+        self.ids.len() * self.wire(spec).words(spec.dim) as usize * size_of::<f32>()
+    }
+
+    /// The bytes that open other keys, which ask for their rows as these do.
+    pub fn like_keys_header(&self, table: TableId, count: u32) -> [u8; HEADER_BYTES] {
+        let flags = self.named_wire.map_or(0, wire_flags) | if self.is_lookup { LOOKUP } else { 0 };
+        header(table, flags << 16, count)
+    }
+
     /// The values of the ID at this position.
     #[inline(always)]
     pub(crate) fn row(&self, position: u32) -> &'a [[u8; 4]] {
@@ -83,14 +116,14 @@ impl<'a> Section<'a> {
 
     /// Whether no value is NaN or infinite, if it [fits](Self::fits) such a table.
     pub fn is_finite(&self, spec: &TableSpec) -> bool {
-        let wire = if self.action == Action::Update { spec.wire } else { Wire::Float32 };
+        let wire = if self.action == Action::Update { self.wire(spec) } else { Wire::Float32 };
         wire.is_finite(self.values, self.dim as usize)
     }
 
     /// Whether it has as many values for each ID as its action needs in such a table.
     pub fn fits(&self, spec: &TableSpec) -> bool {
         match self.action {
-            Action::Update => self.dim == spec.wire_words(),
+            Action::Update => self.dim == self.wire(spec).words(spec.dim),
             Action::Assign => self.dim == spec.dim || self.dim == spec.whole_row_floats(),
             Action::Delete | Action::Keep => self.dim == 0,
         }
@@ -147,7 +180,16 @@ pub fn scheduled_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYT
 pub fn gradient_header(table: &Table, count: u32, has_factor: bool) -> [u8; HEADER_BYTES] {
     let flags = if matches!(table.spec.optimizer, Optimizer::Ftrl { .. }) { REFITS_STATE } else { 0 };
     let header = if has_factor { scheduled_header } else { header };
-    header(table.id, table.spec.wire_words() | flags << 16, count)
+    header(table.id, table.spec.wire_words() | (flags | wire_flags(table.spec.wire)) << 16, count)
+}
+
+/// The bytes that open a worker's keys for this table, for a pull or a [lookup](Section::is_lookup).
+pub fn keys_header(table: &Table, count: u32, is_lookup: bool) -> [u8; HEADER_BYTES] {
+    header(table.id, (wire_flags(table.spec.wire) | if is_lookup { LOOKUP } else { 0 }) << 16, count)
+}
+
+fn wire_flags(wire: Wire) -> u32 {
+    (wire as u32 + 1) << WIRE_SHIFT
 }
 
 /// The bytes that open the assignment of an [import](is_import).
@@ -255,7 +297,7 @@ impl Keeper {
         self.is_full = room_ids < Some(count);
         if let Some(kept_ids) = room_ids.map(|room_ids| room_ids.min(count)) {
             self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
-            let has_factor = u32::from((header >> 80) as u16) & !REFITS_STATE == SCHEDULED_UPDATE;
+            let has_factor = u32::from((header >> 80) as u16) & CODE_MASK == SCHEDULED_UPDATE;
             let words = count as u64 * u64::from(dim) + u64::from(has_factor);
             (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, words * 4);
         }
@@ -275,7 +317,9 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
-    let (dim, code, refits_state) = (dim & 0xffff, dim >> 16 & !REFITS_STATE, dim >> 16 & REFITS_STATE != 0);
+    let (dim, flags) = (dim & 0xffff, dim >> 16);
+    let (code, refits_state, is_lookup) = (flags & CODE_MASK, flags & REFITS_STATE != 0, flags & LOOKUP != 0);
+    let named_wire = *WIRES.get((flags & !LOOKUP) as usize >> WIRE_SHIFT)?;
     let action = match code {
         SCHEDULED_UPDATE => Action::Update,
         IMPORT => Action::Assign,
@@ -290,8 +334,9 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
         _ => (None, rest),
     };
     let (ids, values) = (ids.as_chunks().0, values.as_chunks().0);
-    let section = Section { table, action, dim, ids, values, rate_factor, refits_state };
-    (action == Action::Update || !refits_state).then_some((section, rest))
+    let section =
+        Section { table, action, dim, ids, values, rate_factor, refits_state, named_wire, is_lookup };
+    (action == Action::Update || flags == code).then_some((section, rest))
 }
 
 #[cfg(test)]

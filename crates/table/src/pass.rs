@@ -200,7 +200,7 @@ fn act(
     (at, cuts): (Option<Moment>, &[Unread]),
     rows: &mut [u8],
 ) {
-    let Some(at) = at else { return store.gather(section.ids, positions, rows) };
+    let Some(at) = at else { return store.gather(section, positions, rows) };
     let id = |position: &u32| u64::from_le_bytes(section.ids[*position as usize]);
     if section.action != Action::Keep {
         store.preserve(positions.iter().map(id), cuts);

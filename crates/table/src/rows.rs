@@ -291,7 +291,7 @@ impl Rows {
         self.changes.memory_bytes() as u64
     }
 
-    /// The weights of the rows that `keys` names, in order, in their tables' wire form. It creates no row.
+    /// The weights of the rows that `keys` names, in order, in the wire forms that it asks for. It creates no row.
     ///
     /// A section that is malformed or of an unknown table adds nothing.
     pub fn gather(&self, keys: &[u8]) -> Bytes {
@@ -303,11 +303,7 @@ impl Rows {
         let known = || {
             located_sections(keys.as_ref()).filter_map(|(batch_bytes, section)| {
                 let table = self.tables.get(&section.table)?;
-                Some((
-                    table,
-                    batch_bytes,
-                    section.ids.len() * table.spec().wire_words() as usize * size_of::<f32>(),
-                ))
+                Some((table, batch_bytes, section.answer_bytes(table.spec())))
             })
         };
         let (mut pass, mut row_bytes) = (Pass::pull(keys.clone(), known().map(|(.., bytes)| bytes).sum()), 0);

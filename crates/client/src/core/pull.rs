@@ -310,7 +310,7 @@ impl Pulls {
             return self.remove(cx, serial);
         }
         if let Some(Ok(first)) = batch::sections(&part.keys.clone()).next() {
-            part.keys = [&batch::header(first.table, 0, 1)[..], &first.ids[0]].concat().into();
+            part.keys = [&first.like_keys_header(first.table, 1)[..], &first.ids[0]].concat().into();
         }
         (part.call, part.answer_bytes, part.skip, part.deadline) =
             (None, 0, Skip::Nothing, cx.now + Duration::MAX);

@@ -35,7 +35,7 @@ impl Slices {
                     continue;
                 }
                 let taken = ids.split_off(..fitting.min(ids.len())).expect("no more than there are");
-                keys.extend(batch::header(table.id, 0, taken.len() as u32));
+                keys.extend(section.like_keys_header(table.id, taken.len() as u32));
                 keys.extend_from_slice(taken.as_flattened());
                 *answer_bytes += taken.len() * row_bytes(table);
             }

@@ -55,6 +55,8 @@ impl PushPlan {
                 values: cast_slice(values),
                 rate_factor: None,
                 refits_state: false,
+                named_wire: None,
+                is_lookup: false,
             },
         );
         if values.len() != ids.len() * width {

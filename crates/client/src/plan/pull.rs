@@ -100,18 +100,18 @@ impl PullPlan {
         }
         for (_, keys, _) in &mut self.parts {
             let mut renamed = Vec::with_capacity(keys.len());
-            for batch::Section { table, ids, .. } in batch::sections(keys).flatten() {
-                renamed.extend(batch::header(
-                    successor(table).map_or(table, |it| it.id),
-                    0,
-                    ids.len() as u32,
-                ));
+            for section @ batch::Section { table, ids, .. } in batch::sections(keys).flatten() {
+                let table = successor(table).map_or(table, |it| it.id);
+                renamed.extend(section.like_keys_header(table, ids.len() as u32));
                 renamed.extend_from_slice(ids.as_flattened());
             }
             *keys = renamed.into();
         }
-        self.tables =
-            self.tables.iter().map(|table| known.successor(table).unwrap_or(table).clone()).collect();
+        for table in &mut self.tables {
+            // The keys still ask for the old table's wire form.
+            let new = known.successor(table).unwrap_or(table);
+            *table = Table { spec: TableSpec { wire: table.spec.wire, ..new.spec }, ..new.clone() };
+        }
         true
     }
 
@@ -133,7 +133,7 @@ fn request(tables: &[Table], deals: &[Deal], shard: usize) -> (Vec<u8>, Vec<Sect
     let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
     let mut keys = Vec::with_capacity(distinct.iter().map(|it| section_bytes(it.ids.len(), 0)).sum());
     for (table, it) in tables.iter().zip(&distinct).filter(|(_, it)| !it.ids.is_empty()) {
-        keys.extend(batch::header(table.id, 0, it.ids.len() as u32));
+        keys.extend(batch::keys_header(table, it.ids.len() as u32, false));
         keys.extend_from_slice(bytemuck::cast_slice(&it.ids));
     }
     (

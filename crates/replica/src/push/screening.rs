@@ -69,7 +69,8 @@ pub(crate) fn check(
         } else if let Err(rule) = spec.validate() {
             return invalid(format!("the definition of table {name:?} is damaged ({rule}); drop it"));
         } else if !section.fits(spec) {
-            return invalid(format!("table {name:?} has {} columns, not {}", spec.wire_words(), section.dim));
+            let columns = section.wire(spec).words(spec.dim);
+            return invalid(format!("table {name:?} has {columns} columns, not {}", section.dim));
         } else if !section.is_finite(spec) {
             return invalid(format!("a value for table {name:?} is NaN or infinite"));
         } else if !section.rate_factor.is_none_or(batch::is_rate_factor) {

@@ -176,7 +176,7 @@ fn measure_keys(keys: &[u8], tables: &TableSet, max_bytes: usize) -> Result<(usi
             return Err(Refusal::Invalid("a pull carries IDs and no values".into()));
         }
         rows += section.ids.len();
-        bytes += section.ids.len() * table.spec.wire_words() as usize * size_of::<f32>();
+        bytes += section.answer_bytes(&table.spec);
     }
     if keys.len() + bytes > max_bytes {
         return Err(Refusal::TooLarge { max_bytes: max_bytes as u64 });

@@ -19,7 +19,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 
 pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
-use crate::batch::Section;
+use crate::batch::{ABSENT, Section};
 use crate::cpu::{Spot, prefetch, prefetch_near, prefetch_unaligned, unrolled};
 use crate::crowds::Crowds;
 use crate::hash::Order;
@@ -107,31 +107,32 @@ impl Store {
     }
 
     /// Writes the weights of the IDs at these positions to the same positions among the rows in `out`, which are zeros.
-    pub(crate) fn gather(&self, ids: &[[u8; 8]], positions: &[u32], out: &mut [u8]) {
+    pub(crate) fn gather(&self, keys: &Section, positions: &[u32], out: &mut [u8]) {
         match positions.len() {
-            ..=FEW_IDS => self.gather_in_blocks::<FEW_IDS>(ids, positions, out),
-            _ => self.gather_in_blocks::<BLOCK_IDS>(ids, positions, out),
+            ..=FEW_IDS => self.gather_in_blocks::<FEW_IDS>(keys, positions, out),
+            _ => self.gather_in_blocks::<BLOCK_IDS>(keys, positions, out),
         }
     }
 
     #[inline(never)]
-    fn gather_in_blocks<const IDS: usize>(&self, ids: &[[u8; 8]], positions: &[u32], out: &mut [u8]) {
+    fn gather_in_blocks<const IDS: usize>(&self, keys: &Section, positions: &[u32], out: &mut [u8]) {
         let (dim, mut block) = (self.spec.dim as usize, Block::<IDS>::new());
         for positions in positions.chunks(IDS) {
-            self.find(ids, positions, self.spec.weight_words(), &mut block);
-            unrolled!(dim, |dim| self.gather_found(positions, &block, dim, out));
+            self.find(keys.ids, positions, self.spec.weight_words(), &mut block);
+            unrolled!(dim, |dim| self.gather_found((keys, positions), &block, dim, out));
         }
     }
 
     #[inline(always)]
     fn gather_found<const IDS: usize>(
         &self,
-        positions: &[u32],
+        (keys, positions): (&Section, &[u32]),
         block: &Block<IDS>,
         dim: usize,
         out: &mut [u8],
     ) {
-        let (row_bytes, mut buffer) = (4 * self.spec.wire.words(dim as u32) as usize, Vec::new());
+        let wire = keys.wire(&self.spec);
+        let (row_bytes, mut buffer) = (4 * wire.words(dim as u32) as usize, Vec::new());
         for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
             if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
                 prefetch_near(Spot::of(out, *ahead as usize * row_bytes), row_bytes);
@@ -139,13 +140,17 @@ impl Store {
             }
             let weights = match found {
                 Some((_, row)) => self.spec.storage.read(self.records.get(*row as usize), dim, &mut buffer),
+                None if keys.is_lookup => {
+                    out[*position as usize * row_bytes..][..ABSENT.len()].copy_from_slice(&ABSENT);
+                    continue;
+                }
                 None => {
                     buffer.resize(dim, 0.0);
                     initial_row(&self.spec, block.ids[nth], &mut buffer);
                     &buffer
                 }
             };
-            self.spec.wire.pack_over_zeros(&weights[..dim], &mut out[*position as usize * row_bytes..]);
+            wire.pack_over_zeros(&weights[..dim], &mut out[*position as usize * row_bytes..]);
         }
     }
 
@@ -289,11 +294,12 @@ impl Store {
         scratch: &mut Scratch,
     ) {
         let (gradient, factor) = (section.row(position), section.rate_factor.unwrap_or(1.0));
-        let gradient = if self.spec.wire == Wire::Float32 {
+        let wire = section.wire(&self.spec);
+        let gradient = if wire == Wire::Float32 {
             gradient
         } else {
             scratch.unpacked.resize(dim, [0; 4]);
-            self.spec.wire.unpack(gradient, &mut scratch.unpacked[..dim], f32::to_le_bytes);
+            wire.unpack(gradient, &mut scratch.unpacked[..dim], f32::to_le_bytes);
             &scratch.unpacked
         };
         let (slot, record) = (self.index.slot_mut(place), self.records.get_mut(row as usize));
@@ -369,11 +375,13 @@ mod tests {
             values,
             rate_factor: None,
             refits_state: false,
+            named_wire: None,
+            is_lookup: false,
         };
         table.store(0).update(&section, &positions, Moment { index: 1, age_s: 0 });
 
         let mut weights = vec![0; 4 * ids.len()];
-        table.store(0).gather(&ids, &positions, &mut weights);
+        table.store(0).gather(&section, &positions, &mut weights);
         assert_eq!(weights, 1f32.to_le_bytes().repeat(ids.len()));
         assert!(table.memory_bytes() < 2 << 20);
         let ranges = [0, 5, u32::MAX]

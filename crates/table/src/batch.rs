@@ -313,6 +313,7 @@ impl Keeper {
     }
 }
 
+#[inline(always)]
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);

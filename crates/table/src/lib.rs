@@ -26,6 +26,8 @@ mod optimizer;
 mod pass;
 mod piece;
 mod rate;
+#[cfg(test)]
+mod replay;
 mod rows;
 mod slab;
 mod spec;
@@ -33,7 +35,9 @@ mod spec_encoding;
 mod storage;
 mod store;
 mod stripes;
+mod table_map;
 mod wire;
+mod work;
 
 pub use capacity::{Capacity, Eviction};
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};

@@ -1,5 +1,9 @@
 //! Applies one gradient to one row, with the same bits on every CPU, and never leaves a value that is not finite.
+//!
+//! Each optimizer's rule is a type, so that a loop over rows is compiled for it. Logs are replayed by later releases, so
+//! no rule's rounding can ever change.
 
+use crate::cpu::add_lanes;
 use crate::floats::at_most;
 use crate::{Optimizer, TableSpec};
 
@@ -7,130 +11,259 @@ use crate::{Optimizer, TableSpec};
 /// on it, so it can never change.
 const LANES: usize = 16;
 
+/// Evaluates `work` with the optimizer's [`Rule`], for a section with this factor, that does or does not refit the state.
+macro_rules! with_rule {
+    ($optimizer:expr, $factor:expr, $refits_state:expr, |$rule:ident| $work:expr) => {{
+        use $crate::Optimizer;
+        use $crate::optimizer::{Adagrad, Adam, Ftrl, RowwiseAdagrad, Sgd, scheduled};
+        let (factor, refits_state) = ($factor, $refits_state);
+        match $optimizer {
+            Optimizer::Sgd { lr } => {
+                let $rule = Sgd { lr: scheduled(lr, factor) };
+                $work
+            }
+            Optimizer::RowwiseAdagrad { lr, eps } => {
+                let $rule = RowwiseAdagrad { lr: scheduled(lr, factor), eps };
+                $work
+            }
+            Optimizer::Adagrad { lr, eps, decay } => {
+                let $rule = Adagrad { lr: scheduled(lr, factor), eps, decay };
+                $work
+            }
+            Optimizer::Adam { lr, beta1, beta2, eps } => {
+                let $rule = Adam { lr: scheduled(lr, factor), beta1, beta2, eps };
+                $work
+            }
+            Optimizer::Ftrl { lr, beta, l1, l2 } => {
+                let $rule = Ftrl { lr, factor, beta, l1, l2, refits_state };
+                $work
+            }
+        }
+    }};
+}
+pub(crate) use with_rule;
+
 impl Optimizer {
     /// How many floats of state it keeps for each weight. The last of them is a sum of squares.
     pub(crate) fn state_per_weight(&self) -> usize {
-        match self {
-            Self::Sgd { .. } | Self::RowwiseAdagrad { .. } => 0,
-            Self::Adagrad { .. } => 1,
-            Self::Adam { .. } | Self::Ftrl { .. } => 2,
-        }
+        with_rule!(*self, 1.0, false, |rule| rule.state_per_weight())
     }
 
     /// How many it keeps for the row as a whole.
     pub(crate) fn state_per_row(&self) -> usize {
         matches!(self, Self::RowwiseAdagrad { .. } | Self::Adam { .. }).into()
     }
+}
 
+/// An optimizer, with all that is the same for the rows of one section.
+pub(crate) trait Rule: Copy {
+    /// What is the same for the weights of one row.
+    type Step: Copy + Default;
+    /// See [`Optimizer::state_per_weight`].
+    const STATE_PER_WEIGHT: usize = 0;
+
+    fn state_per_weight(self) -> usize {
+        Self::STATE_PER_WEIGHT
+    }
+
+    /// Advances the row's own state. That needs no weights.
+    #[inline(always)]
+    fn advance(self, _state: &mut f32, _gradient: &[[u8; 4]]) {}
+
+    /// From the state that has been advanced.
+    #[inline(always)]
+    fn step(self, _state: f32) -> Self::Step {
+        Self::Step::default()
+    }
+
+    /// `columns` has a run like the weights for each float of their state. The gradient is as long as the weights.
+    fn take(self, step: Self::Step, weights: &mut [f32], columns: &mut [f32], gradient: &[[u8; 4]]);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Sgd {
+    pub(crate) lr: f32,
+}
+
+impl Rule for Sgd {
+    type Step = ();
+
+    #[inline(always)]
+    fn take(self, (): (), weights: &mut [f32], _: &mut [f32], gradient: &[[u8; 4]]) {
+        for at in 0..weights.len() {
+            weights[at] = saturate(weights[at] - self.lr * f32::from_le_bytes(gradient[at]));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RowwiseAdagrad {
+    pub(crate) lr: f32,
+    pub(crate) eps: f32,
+}
+
+impl Rule for RowwiseAdagrad {
+    type Step = f32;
+
+    #[inline(always)]
+    fn advance(self, state: &mut f32, gradient: &[[u8; 4]]) {
+        *state = saturate(*state + sum_of_squares(gradient) / gradient.len() as f32);
+    }
+
+    #[inline(always)]
+    fn step(self, state: f32) -> f32 {
+        // An infinite rate would turn a gradient of 0 into NaN.
+        saturate(self.lr / (state.sqrt() + self.eps))
+    }
+
+    #[inline(always)]
+    fn take(self, lr: f32, weights: &mut [f32], columns: &mut [f32], gradient: &[[u8; 4]]) {
+        Sgd { lr }.take((), weights, columns, gradient);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Adagrad {
+    pub(crate) lr: f32,
+    pub(crate) eps: f32,
+    pub(crate) decay: f32,
+}
+
+impl Rule for Adagrad {
+    type Step = ();
+    const STATE_PER_WEIGHT: usize = 1;
+
+    #[inline(always)]
+    fn take(self, (): (), weights: &mut [f32], columns: &mut [f32], gradient: &[[u8; 4]]) {
+        let (Self { lr, eps, decay }, squares) = (self, &mut columns[..weights.len()]);
+        for at in 0..weights.len() {
+            let (w, g, s) = (&mut weights[at], f32::from_le_bytes(gradient[at]), &mut squares[at]);
+            *s = saturate(decay * *s + g * g);
+            *w = saturate(*w - lr * saturate(g / (s.sqrt() + eps)));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Adam {
+    pub(crate) lr: f32,
+    pub(crate) beta1: f32,
+    pub(crate) beta2: f32,
+    pub(crate) eps: f32,
+}
+
+impl Rule for Adam {
+    type Step = (f32, f32);
+    const STATE_PER_WEIGHT: usize = 2;
+
+    #[inline(always)]
+    fn advance(self, state: &mut f32, _: &[[u8; 4]]) {
+        // The count stops at 2^24, long after the corrections have faded.
+        *state += 1.0;
+    }
+
+    #[inline(always)]
+    fn step(self, state: f32) -> (f32, f32) {
+        let Self { lr, beta1, beta2, .. } = self;
+        let rate = saturate(lr / one_minus_power(beta1, state as u32));
+        (rate, 1.0 / one_minus_power(beta2, state as u32).sqrt())
+    }
+
+    #[inline(always)]
+    fn take(self, (rate, scale): (f32, f32), weights: &mut [f32], columns: &mut [f32], gradient: &[[u8; 4]]) {
+        let (Self { beta1, beta2, eps, .. }, dim) = (self, weights.len());
+        let (means, squares) = columns[..2 * dim].split_at_mut(dim);
+        for at in 0..dim {
+            let (w, m, v) = (&mut weights[at], &mut means[at], &mut squares[at]);
+            let g = f32::from_le_bytes(gradient[at]);
+            *m = saturate(beta1 * *m + (1.0 - beta1) * g);
+            *v = saturate(beta2 * *v + (1.0 - beta2) * g * g);
+            *w = saturate(*w - rate * saturate(*m / (v.sqrt() * scale + eps)));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Ftrl {
+    /// Its weights are proportional to its rate. So the factor scales what this step adds, and not all steps so far.
+    pub(crate) lr: f32,
+    pub(crate) factor: f32,
+    pub(crate) beta: f32,
+    pub(crate) l1: f32,
+    pub(crate) l2: f32,
+    pub(crate) refits_state: bool,
+}
+
+impl Ftrl {
     /// FTRL solves each weight anew from `z` and `n`, and so would forget one that was assigned, is initial, or was reached at another
     /// rate. This gives such a weight the `z` of which it is the solution. A state that fits already keeps its bits.
-    pub(crate) fn refit_state(&self, weights: &[f32], columns: &mut [f32]) {
-        let Self::Ftrl { lr, beta, l1, l2 } = *self else { return };
-        let (sums, squares) = columns.split_at_mut(weights.len());
-        for ((w, z), n) in weights.iter().zip(sums).zip(squares) {
-            let curvature = (beta + n.sqrt()) / lr + l2;
-            // Zero is the solution of every `z` up to `l1`, so it gets the nearest.
-            let fitting =
-                if *w == 0.0 { l1.copysign(*z) } else { -saturate(w * curvature + l1.copysign(*w)) };
-            *z = if *w == ftrl_weight(*z, curvature, l1) { *z } else { fitting };
-        }
-    }
-
-    /// `columns` has a run like the weights for each float of their state. The learning rate is multiplied by `factor`.
     #[inline(always)]
-    pub(crate) fn update(
-        &self,
-        weights: &mut [f32],
-        columns: &mut [f32],
-        state: &mut f32,
-        gradient: &[[u8; 4]],
-        factor: f32,
-    ) {
-        update(self, weights, columns, state, gradient, factor);
+    fn refit(self, weights: &[f32], sums: &mut [f32], squares: &[f32]) {
+        let Self { lr, beta, l1, l2, .. } = self;
+        for at in 0..weights.len() {
+            let (w, z, curvature) = (weights[at], &mut sums[at], (beta + squares[at].sqrt()) / lr + l2);
+            // Zero is the solution of every `z` up to `l1`, so it gets the nearest.
+            let fitting = if w == 0.0 { l1.copysign(*z) } else { -saturate(w * curvature + l1.copysign(w)) };
+            *z = if w == ftrl_weight(*z, curvature, l1) { *z } else { fitting };
+        }
     }
 }
 
-/// The gradient after clipping and then weight decay, in `buffer` if the table has either.
-#[inline(always)]
-pub(crate) fn regularize<'a>(
-    spec: &TableSpec,
-    weights: &[f32],
-    gradient: &'a [[u8; 4]],
-    buffer: &'a mut Vec<[u8; 4]>,
-) -> &'a [[u8; 4]] {
-    if spec.max_gradient.is_none() && spec.weight_decay == 0.0 {
-        return gradient;
-    }
-    let (limit, decay) = (spec.max_gradient.unwrap_or(f32::MAX), spec.weight_decay);
-    buffer.clear();
-    buffer.extend(gradient.iter().zip(weights).map(|(value, weight)| {
-        let clipped = -at_most(-at_most(f32::from_le_bytes(*value), limit), limit);
-        saturate(clipped + decay * weight).to_le_bytes()
-    }));
-    buffer
-}
+impl Rule for Ftrl {
+    type Step = ();
+    const STATE_PER_WEIGHT: usize = 2;
 
-#[inline(always)]
-fn update(
-    optimizer: &Optimizer,
-    weights: &mut [f32],
-    columns: &mut [f32],
-    state: &mut f32,
-    gradient: &[[u8; 4]],
-    factor: f32,
-) {
-    let (dim, g) = (gradient.len(), |at: usize| f32::from_le_bytes(gradient[at]));
-    let weights = &mut weights[..dim];
-    let lr = saturate(optimizer.lr() * factor);
-    let rate = match *optimizer {
-        Optimizer::Sgd { .. } => lr,
-        Optimizer::RowwiseAdagrad { eps, .. } => {
-            *state = saturate(*state + sum_of_squares(gradient) / gradient.len() as f32);
-            // An infinite rate would turn a gradient of 0 into NaN.
-            saturate(lr / (state.sqrt() + eps))
-        }
-        Optimizer::Adagrad { eps, decay, .. } => {
-            let squares = &mut columns[..dim];
-            for at in 0..dim {
-                let (w, g, s) = (&mut weights[at], g(at), &mut squares[at]);
-                *s = saturate(decay * *s + g * g);
-                *w = saturate(*w - lr * saturate(g / (s.sqrt() + eps)));
-            }
-            return;
-        }
-        Optimizer::Adam { beta1, beta2, eps, .. } => {
-            // The count stops at 2^24, long after the corrections have faded.
-            *state += 1.0;
-            let rate = saturate(lr / one_minus_power(beta1, *state as u32));
-            let scale = 1.0 / one_minus_power(beta2, *state as u32).sqrt();
-            let (means, squares) = columns[..2 * dim].split_at_mut(dim);
-            for at in 0..dim {
-                let (w, g, m, v) = (&mut weights[at], g(at), &mut means[at], &mut squares[at]);
-                *m = saturate(beta1 * *m + (1.0 - beta1) * g);
-                *v = saturate(beta2 * *v + (1.0 - beta2) * g * g);
-                *w = saturate(*w - rate * saturate(*m / (v.sqrt() * scale + eps)));
-            }
-            return;
+    #[inline(always)]
+    fn take(self, (): (), weights: &mut [f32], columns: &mut [f32], gradient: &[[u8; 4]]) {
+        let (Self { lr, factor, beta, l1, l2, refits_state }, dim) = (self, weights.len());
+        let (sums, squares) = columns[..2 * dim].split_at_mut(dim);
+        if refits_state {
+            self.refit(weights, sums, squares);
         }
         // Even without a step, its weights would be solved anew from its sums.
-        Optimizer::Ftrl { .. } if factor == 0.0 => return,
-        // Its weights are proportional to its rate. So the factor scales what this step adds, and not all steps so far.
-        Optimizer::Ftrl { lr, beta, l1, l2 } => {
-            let (sums, squares) = columns[..2 * dim].split_at_mut(dim);
-            for at in 0..dim {
-                let (w, g, z, n) = (&mut weights[at], g(at), &mut sums[at], &mut squares[at]);
-                let old_root = n.sqrt();
-                *n = saturate(*n + g * g);
-                *z = saturate(*z + saturate(factor * g) - saturate((n.sqrt() - old_root) / lr) * *w);
-                *w = ftrl_weight(*z, (beta + n.sqrt()) / lr + l2, l1);
-            }
+        if factor == 0.0 {
             return;
         }
-    };
-    for at in 0..dim {
-        let (w, g) = (&mut weights[at], g(at));
-        *w = saturate(*w - rate * g);
+        for at in 0..dim {
+            let (w, z, n) = (&mut weights[at], &mut sums[at], &mut squares[at]);
+            let (g, old_root) = (f32::from_le_bytes(gradient[at]), n.sqrt());
+            *n = saturate(*n + g * g);
+            *z = saturate(*z + saturate(factor * g) - saturate((n.sqrt() - old_root) / lr) * *w);
+            *w = ftrl_weight(*z, (beta + n.sqrt()) / lr + l2, l1);
+        }
     }
+}
+
+/// What comes before the rule: clipping, and then weight decay.
+#[derive(Clone, Copy)]
+pub(crate) struct Regularizer {
+    limit: f32,
+    decay: f32,
+}
+
+impl Regularizer {
+    /// `None` for a table that has neither.
+    #[inline(always)]
+    pub(crate) fn of(spec: &TableSpec, _factor: f32) -> Option<Self> {
+        let (limit, decay) = (spec.max_gradient.unwrap_or(f32::MAX), spec.weight_decay);
+        (spec.max_gradient.is_some() || decay != 0.0).then_some(Self { limit, decay })
+    }
+
+    /// Writes the gradient that the rule is to get. All three are equally long.
+    #[inline(always)]
+    pub(crate) fn apply(self, weights: &mut [f32], gradient: &[[u8; 4]], out: &mut [[u8; 4]]) {
+        let Self { limit, decay } = self;
+        for at in 0..weights.len() {
+            let clipped = -at_most(-at_most(f32::from_le_bytes(gradient[at]), limit), limit);
+            out[at] = saturate(clipped + decay * weights[at]).to_le_bytes();
+        }
+    }
+}
+
+/// The learning rate where a schedule stands.
+#[inline(always)]
+pub(crate) fn scheduled(lr: f32, factor: f32) -> f32 {
+    saturate(lr * factor)
 }
 
 #[inline(always)]
@@ -160,15 +293,7 @@ fn sum_of_squares(values: &[[u8; 4]]) -> f32 {
             sums[lane] += square(block[lane]);
         }
     }
-    // A compiler that sees how the lanes are added up computes them two at a time.
-    let mut sums = std::hint::black_box(sums);
-    // In pairs, since a chain of fifteen additions would take longer than the rest of the update.
-    for half in [8, 4, 2, 1] {
-        for lane in 0..half {
-            sums[lane] += sums[lane + half];
-        }
-    }
-    rest.iter().fold(sums[0], |sum, value| sum + square(*value))
+    rest.iter().fold(add_lanes(sums), |sum, value| sum + square(*value))
 }
 
 #[inline(always)]
@@ -185,6 +310,24 @@ mod tests {
     use super::*;
     use crate::cpu::vectorized;
     use crate::mix;
+
+    impl Optimizer {
+        #[inline(always)]
+        #[allow(clippy::unit_arg)]
+        fn update(
+            self,
+            weights: &mut [f32],
+            columns: &mut [f32],
+            state: &mut f32,
+            gradient: &[[u8; 4]],
+            factor: f32,
+        ) {
+            with_rule!(self, factor, true, |rule| {
+                rule.advance(state, gradient);
+                rule.take(rule.step(*state), weights, columns, gradient)
+            });
+        }
+    }
 
     fn finite() -> impl Strategy<Value = f32> {
         let any_bits = any::<u32>().prop_map(|bits| saturate(f32::from_bits(bits)));
@@ -216,10 +359,8 @@ mod tests {
             weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
             let (weights, columns) = plain.0.split_at_mut(row.len());
-            optimizer.refit_state(weights, columns);
-            update(&optimizer, weights, columns, &mut plain.1, &gradient, factor);
+            optimizer.update(weights, columns, &mut plain.1, &gradient, factor);
             let (weights, columns) = wide.0.split_at_mut(row.len());
-            vectorized(#[inline(always)] || optimizer.refit_state(weights, columns));
             vectorized(#[inline(always)] || optimizer.update(weights, columns, &mut wide.1, &gradient, factor));
             prop_assert_eq!(bits(&plain.0, plain.1), bits(&wide.0, wide.1));
             prop_assert!(wide.0.iter().chain([&wide.1]).all(|value| value.is_finite()));

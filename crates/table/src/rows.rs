@@ -13,9 +13,11 @@ use crate::batch::{Action, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::cut::{Cut, CutRoom, Unread};
 use crate::hash::Order;
-use crate::pass::{Pass, Place};
+use crate::pass::Pass;
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
+use crate::table_map::TableMap;
+use crate::work::{Share, Sieve};
 use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
@@ -28,7 +30,7 @@ const MAX_DIGEST_BYTES: usize = 5 << 20;
 pub struct Rows {
     order: Order,
     striping: Striping,
-    tables: BTreeMap<TableId, Stripes>,
+    tables: TableMap<Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
     /// Those that a restore is loading.
@@ -78,7 +80,7 @@ impl Rows {
         Self {
             order: Order::new(seed),
             striping: Striping::NONE,
-            tables: BTreeMap::new(),
+            tables: TableMap::new(),
             tables_version: 0,
             staged: BTreeSet::new(),
             frozen: BTreeMap::new(),
@@ -99,19 +101,19 @@ impl Rows {
     /// Creates, redefines and drops tables. One that is newer than `set` came with a piece, and stays.
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
-        self.tables.retain(|id, _| id.0 > set.version || set.get(*id).is_some());
+        self.tables.retain(|id| id.0 > set.version || set.get(*id).is_some());
         self.define(&set.tables);
     }
 
     /// As [`Rows::set_tables`], for the set that these changes make of the last one.
     pub fn change_tables(&mut self, changes: &TableChanges) {
         // A table that came with a piece may have been dropped before any set named it.
-        let passed =
-            self.tables.range((Excluded(TableId(self.tables_version)), Unbounded)).map(|(id, _)| *id);
-        let is_gone = |id: &TableId| id.0 <= changes.version && changes.defined.iter().all(|it| it.id != *id);
-        for id in passed.filter(is_gone).collect::<Vec<_>>().iter().chain(&changes.dropped) {
-            self.tables.remove(id);
-        }
+        let is_gone = |id: &TableId| {
+            id.0 > self.tables_version
+                && id.0 <= changes.version
+                && changes.defined.iter().all(|it| it.id != *id)
+        };
+        self.tables.retain(|id| !is_gone(id) && !changes.dropped.contains(id));
         self.tables_version = changes.version;
         self.define(&changes.defined);
         self.changes.retain_tables(|id| self.tables.contains_key(id));
@@ -123,7 +125,7 @@ impl Rows {
         self.staged.retain(|id| self.tables.contains_key(id));
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
-            self.tables.entry(id).or_insert_with(|| Stripes::new(spec, self.order)).redefine(spec);
+            self.tables.get_or_insert_with(id, || Stripes::new(spec, self.order)).redefine(spec);
         }
         for table in tables {
             if table.staged.is_some() {
@@ -143,32 +145,34 @@ impl Rows {
     ///
     /// A section that is malformed, of an unknown table or of the wrong width is skipped.
     pub fn apply(&mut self, index: u64, batch: &[u8]) {
-        self.begin_apply(index, batch).finish();
+        self.push(index, batch, false);
     }
 
     /// As [`Rows::apply`], but leaves the work on divided tables to the caller's threads.
     pub fn begin_apply<B: AsRef<[u8]> + Clone>(&mut self, index: u64, batch: B) -> Pass<B> {
+        self.push(index, batch, true)
+    }
+
+    fn push<B: AsRef<[u8]> + Clone>(&mut self, index: u64, batch: B, is_shared: bool) -> Pass<B> {
         self.reach(index);
-        let mut pass = Pass::push(batch.clone(), Moment { index, age_s: self.age_s });
-        for (batch_bytes, section) in located_sections(batch.as_ref()) {
-            let table = self.tables.get_mut(&section.table).filter(|table| section.fits(table.spec()));
-            let Some(table) = table.filter(|_| section.table <= self.live_to.table) else { continue };
-            if section.action.creates_rows() {
-                table.prepare_for(section.ids.len(), self.striping);
+        if self.striping.divides() {
+            for section in sections(batch.as_ref()).flatten().filter(|it| it.action.creates_rows()) {
+                if let Some(table) = self.tables.get_mut(&section.table) {
+                    table.prepare_for(section.ids.len(), self.striping);
+                }
             }
+        }
+        let shares = located_sections(batch.as_ref()).filter_map(|(batch_bytes, section)| {
+            let table = self.tables.get(&section.table);
+            let table = table.filter(|it| section.fits(it.spec()) && section.table <= self.live_to.table)?;
             if section.action != Action::Keep {
                 self.changes.note(index, section.table, section.ids);
             }
             let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
-            pass.add(
-                table,
-                self.order,
-                Place { batch_bytes, row_bytes: 0 },
-                below_hash,
-                unread(&self.frozen, section.table),
-            );
-        }
-        pass
+            let sieve = Sieve { order: self.order, below_hash, cuts: unread(&self.frozen, section.table) };
+            Some((batch_bytes, Share { section, table, row_bytes: 0 }, sieve))
+        });
+        Pass::begin(batch.clone(), Some(Moment { index, age_s: self.age_s }), 0, shares, is_shared)
     }
 
     /// What the batch would add if it were applied next. `node_bytes` is what all rows of the node may take.
@@ -295,23 +299,26 @@ impl Rows {
     ///
     /// A section that is malformed or of an unknown table adds nothing.
     pub fn gather(&self, keys: &[u8]) -> Bytes {
-        self.begin_gather(keys).finish()
+        self.pull(keys, false).finish()
     }
 
     /// As [`Rows::gather`], but leaves the work on divided tables to the caller's threads.
     pub fn begin_gather<B: AsRef<[u8]> + Clone>(&self, keys: B) -> Pass<B> {
+        self.pull(keys, true)
+    }
+
+    fn pull<B: AsRef<[u8]> + Clone>(&self, keys: B, is_shared: bool) -> Pass<B> {
         let known = || {
-            located_sections(keys.as_ref()).filter_map(|(batch_bytes, section)| {
-                let table = self.tables.get(&section.table)?;
-                Some((table, batch_bytes, section.answer_bytes(table.spec())))
-            })
+            let sections = located_sections(keys.as_ref());
+            sections.filter_map(|(start, section)| Some((start, section, self.tables.get(&section.table)?)))
         };
-        let (mut pass, mut row_bytes) = (Pass::pull(keys.clone(), known().map(|(.., bytes)| bytes).sum()), 0);
-        for (table, batch_bytes, bytes) in known() {
-            pass.add(table, self.order, Place { batch_bytes, row_bytes }, None, Vec::new());
-            row_bytes += bytes;
-        }
-        pass
+        let answer_bytes = known().map(|(_, section, table)| section.answer_bytes(table.spec())).sum();
+        let shares = known().scan(0, |next, (batch_bytes, section, table)| {
+            let row_bytes = std::mem::replace(next, *next + section.answer_bytes(table.spec()));
+            let sieve = Sieve { order: self.order, below_hash: None, cuts: Vec::new() };
+            Some((batch_bytes, Share { section, table, row_bytes }, sieve))
+        });
+        Pass::begin(keys.clone(), None, answer_bytes, shares, is_shared)
     }
 
     /// The next piece of a copy. `stamp` is the index of the last entry that was applied.
@@ -396,7 +403,7 @@ impl Rows {
         let dropped = table.0 <= self.tables_version && !self.tables.contains_key(&table);
         if !dropped {
             // A known table keeps its definition, which is the one for the entries that come next.
-            let store = self.tables.entry(table).or_insert_with(|| Stripes::new(*spec, self.order));
+            let store = self.tables.get_or_insert_with(table, || Stripes::new(*spec, self.order));
             BadPiece::unless(store.fits(spec), "its rows do not have their table's shape")?;
             store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping);
             store.whole().insert_encoded(&piece.rows);

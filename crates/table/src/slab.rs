@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::cpu::{CACHE_LINE_BYTES, release};
+use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch_near, release};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The most that is kept on the heap, and so the most that growth ever copies. Beyond it, a half-used huge page is
@@ -43,19 +43,19 @@ struct CacheLine([u8; CACHE_LINE_BYTES]);
 enum Chunk {
     /// As long as its records need, or a little longer.
     Heap(Vec<CacheLine>),
-    /// With the first address in the map that is aligned to a huge page.
+    /// With where in the map the first huge page starts.
     Mapped(MmapMut, usize),
 }
 
 impl Chunk {
     fn mapped(bytes: usize) -> Self {
-        let map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| {
+        let mut map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| {
             handle_alloc_error(Layout::array::<u8>(bytes).expect("a chunk is under 64 MB"))
         });
         // Advice for a part would split the mapping. A kernel that has no huge pages refuses, which only costs speed.
         #[cfg(target_os = "linux")]
         let _ = map.advise(memmap2::Advice::HugePage);
-        let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
+        let start = map.as_mut_ptr().expose_provenance().wrapping_neg() % HUGE_PAGE_BYTES;
         Self::Mapped(map, start)
     }
 
@@ -72,6 +72,15 @@ impl Chunk {
         match self {
             Self::Heap(lines) => cast_slice_mut(lines),
             Self::Mapped(map, start) => &mut map[*start..],
+        }
+    }
+
+    /// It comes from no reference, so whoever has the chunk to itself may write there.
+    #[inline(always)]
+    fn address(&self) -> *mut u8 {
+        match self {
+            Self::Heap(lines) => lines.as_ptr().cast_mut().cast(),
+            Self::Mapped(map, start) => std::ptr::with_exposed_provenance_mut(map.as_ptr().addr() + start),
         }
     }
 
@@ -198,6 +207,22 @@ impl<T: Pod> Slab<T> {
     pub(crate) fn get_mut(&mut self, record: usize) -> &mut [T] {
         let (offset, bytes) = (self.offset(record), self.record_bytes());
         cast_slice_mut(&mut self.chunks[record >> self.chunk_bits].bytes_mut()[offset..][..bytes])
+    }
+
+    /// Gives the address of a record, which holds until the slab grows or shrinks.
+    #[inline(always)]
+    pub(crate) fn addresses(&self) -> impl Fn(usize) -> *mut T + Copy {
+        let (chunks, bits, bytes) = (&self.chunks[..], self.chunk_bits, self.record_bytes());
+        #[inline(always)]
+        move |record| {
+            chunks[record >> bits].address().wrapping_add((record & ((1 << bits) - 1)) * bytes).cast()
+        }
+    }
+
+    /// Starts the list of chunks on its way.
+    #[inline(always)]
+    pub(crate) fn prefetch_layout(&self) {
+        prefetch_near(Spot::of(&self.chunks, 0), size_of_val(&*self.chunks));
     }
 
     /// What it takes if the kernel hands out huge pages wherever it can.

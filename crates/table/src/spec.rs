@@ -365,8 +365,9 @@ impl TableSet {
     }
 
     /// The table with this ID.
+    #[inline]
     pub fn get(&self, id: TableId) -> Option<&Table> {
-        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
+        crate::table_map::search(&self.tables, id, |table| table.id).ok().map(|at| &self.tables[at])
     }
 
     /// The table with this name.

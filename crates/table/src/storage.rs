@@ -46,9 +46,16 @@ impl Storage {
     /// The weights at the start of a record, in `buffer` unless they are stored as float32.
     #[inline(always)]
     pub(crate) fn read<'a>(self, record: &'a [f32], dim: usize, buffer: &'a mut Vec<f32>) -> &'a [f32] {
+        buffer.resize(dim, 0.0);
+        self.read_into(record, buffer)
+    }
+
+    /// As [`Storage::read`], with a buffer that is as long as a row.
+    #[inline(always)]
+    pub(crate) fn read_into<'a>(self, record: &'a [f32], buffer: &'a mut [f32]) -> &'a [f32] {
         match self {
-            Self::Float32 => &record[..dim],
-            Self::Float16 => widen_row(record, dim, buffer),
+            Self::Float32 => &record[..buffer.len()],
+            Self::Float16 => widen_row(record, buffer),
         }
     }
 
@@ -104,10 +111,9 @@ impl std::str::FromStr for Storage {
 
 /// The float16 weights at the start of a record, exactly.
 #[inline(always)]
-pub(crate) fn widen_row<'a>(record: &[f32], dim: usize, buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
-    buffer.resize(dim, 0.0);
-    let (weights, halves) = (&mut buffer[..dim], &cast_slice::<_, u16>(record)[..dim]);
-    for column in 0..dim {
+pub(crate) fn widen_row<'a>(record: &[f32], weights: &'a mut [f32]) -> &'a mut [f32] {
+    let halves = &cast_slice::<_, u16>(record)[..weights.len()];
+    for column in 0..weights.len() {
         weights[column] = widen(halves[column]);
     }
     weights

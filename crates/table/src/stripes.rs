@@ -36,6 +36,10 @@ impl Striping {
         Self { stripes: threads, min_rows: 16 << 10 }
     }
 
+    pub(crate) fn divides(self) -> bool {
+        self.stripes > 1
+    }
+
     fn bits(self) -> u32 {
         self.stripes.clamp(1, Self::MAX_STRIPES).next_power_of_two().ilog2()
     }
@@ -49,6 +53,8 @@ pub(crate) struct Stripes {
     order: Order,
     /// A power of two of them.
     stores: Arc<[Mutex<Store>]>,
+    /// So many more rows cannot make it large. Until they may have come, its store is not looked at.
+    spare_rows: usize,
 }
 
 impl Stripes {
@@ -59,7 +65,7 @@ impl Stripes {
 
     fn with_bits(spec: TableSpec, order: Order, bits: u32) -> Self {
         let stores = (0..1 << bits).map(|stripe| Mutex::new(Store::new(spec, order, bits, stripe))).collect();
-        Self { spec, order, stores }
+        Self { spec, order, stores, spare_rows: 0 }
     }
 
     pub(crate) fn spec(&self) -> &TableSpec {
@@ -84,15 +90,19 @@ impl Stripes {
     }
 
     /// Divides the table if so many more rows would make it large. That is before they come, or all would be copied.
+    #[inline]
     pub(crate) fn prepare_for(&mut self, rows: usize, striping: Striping) {
-        if self.count() > 1 || striping.bits() == 0 {
-            return;
+        self.spare_rows = self.spare_rows.saturating_sub(rows);
+        if self.spare_rows == 0 && self.count() == 1 && striping.divides() {
+            self.divide_if_large(rows, striping);
         }
-        let row_bytes = self.spec.whole_row_floats() as usize * size_of::<f32>();
+    }
+
+    fn divide_if_large(&mut self, rows: usize, striping: Striping) {
+        let row_bytes = (self.spec.whole_row_floats() as usize * size_of::<f32>()).max(USUAL_ROW_BYTES);
         let max_bytes = striping.min_rows.saturating_mul(USUAL_ROW_BYTES);
-        if (self.len() + rows) * row_bytes.max(USUAL_ROW_BYTES) >= max_bytes
-            || self.memory_bytes() >= max_bytes
-        {
+        self.spare_rows = max_bytes.div_ceil(row_bytes).saturating_sub(self.len() + rows);
+        if self.spare_rows == 0 || self.memory_bytes() >= max_bytes {
             let _alone = DIVIDING.lock();
             let divided = Self::with_bits(self.spec, self.order, striping.bits());
             let mut from_hash = Some(0).filter(|_| !self.is_empty());
@@ -112,7 +122,11 @@ impl Stripes {
     }
 
     pub(crate) fn store(&self, stripe: usize) -> MutexGuard<'_, Store> {
-        self.stores[stripe].lock().expect("no work on rows panics")
+        Store::lock(&self.stores[stripe])
+    }
+
+    pub(crate) fn stores(&self) -> &[Mutex<Store>] {
+        &self.stores
     }
 
     fn all(&self) -> impl Iterator<Item = MutexGuard<'_, Store>> {

@@ -12,7 +12,7 @@ mod removal;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch};
+use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch, prefetch_near};
 use crate::hash::Order;
 use crate::slab::Slab;
 
@@ -53,6 +53,25 @@ impl Slot {
     fn is_used(&self) -> bool {
         self.row_plus_one != 0
     }
+
+    /// As [`Slot::row`], of one that may be empty.
+    #[inline(always)]
+    pub(crate) fn record(&self) -> Option<usize> {
+        (self.row_plus_one as usize).checked_sub(1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn has(&self, id: u64) -> bool {
+        (self.id == id) & self.is_used()
+    }
+}
+
+pub(crate) type Line = [Slot; LINE_SLOTS];
+
+/// The first slot that holds this ID, used or not, or else the line's first. It does not branch.
+#[inline(always)]
+pub(crate) fn likeliest(line: &Line, id: u64) -> usize {
+    (0..LINE_SLOTS).rev().fold(0, |best, nth| std::hint::select_unpredictable(line[nth].id == id, nth, best))
 }
 
 /// Where a slot is, until the next insertion or removal.
@@ -72,6 +91,7 @@ struct Segment {
 }
 
 /// The order of one stripe's rows, spread over all hashes.
+#[derive(Clone, Copy)]
 struct StripeOrder {
     order: Order,
     /// How many leading bits the hashes of its rows share.
@@ -138,45 +158,45 @@ impl Index {
         probe(self.slots.get(home.segment as usize), id, home)
     }
 
-    /// Shows `found` the number, the place and the row of each of these IDs, at most `IDS`, that has a row.
+    /// Gives the address of the line where the search for an ID starts. It holds all that it needs, so a loop keeps that in registers.
     #[inline(always)]
-    pub(crate) fn search_block<const IDS: usize>(
-        &self,
-        ids: &[u64],
-        mut found: impl FnMut(usize, Place, usize),
-    ) {
-        let mut searches: [(&[Slot], Place); IDS] = [Default::default(); IDS];
-        let mut spots = [Spot::NOWHERE; IDS];
-        for ((id, search), spot) in ids.iter().zip(&mut searches).zip(&mut spots) {
-            let home = self.home(*id);
+    pub(crate) fn lines(&self) -> impl Fn(u64) -> *mut Line {
+        let (order, segment_of, addresses) = (self.order, self.segment_finder(), self.slots.addresses());
+        let width = self.slots.width();
+        #[inline(always)]
+        move |id| {
+            let hash = order.hash(id);
+            addresses(segment_of(hash) as usize).wrapping_add(home_slot(hash, width)).cast()
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn slot_address(&self, place: Place) -> *mut Slot {
+        self.slots.addresses()(place.segment as usize).wrapping_add(place.slot as usize)
+    }
+
+    /// Shows `found` the number, the place and the row of each ID in this block that has a row.
+    pub(crate) fn search_block(&self, ids: &[u64], mut found: impl FnMut(usize, Place, usize)) {
+        let homes = Vec::from_iter(ids.iter().map(|id| self.home(*id)));
+        prefetch(
+            &Vec::from_iter(homes.iter().map(|home| Spot::at(self.slot_address(*home)))),
+            CACHE_LINE_BYTES,
+        );
+        for (at, (id, home)) in ids.iter().zip(homes).enumerate() {
             let slots = self.slots.get(home.segment as usize);
-            (*search, *spot) = ((slots, home), Spot::of(slots, home.slot as usize));
-        }
-        prefetch(&spots[..ids.len()], CACHE_LINE_BYTES);
-        // Prefetches may be dropped. Loads are not, and in a loop this short they still overlap.
-        let firsts = searches[..ids.len()].iter().map(|(slots, home)| slots[home.slot as usize].id);
-        std::hint::black_box(firsts.fold(0, |all, id| all ^ id));
-        // Which slot of a line has an ID is a coin's toss, so nothing branches on that. Searches that go beyond
-        // their line are put off, until the next one has been fetched.
-        let (mut later, mut count) = ([0; IDS], 0);
-        for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
-            let line = &slots[home.slot as usize..][..LINE_SLOTS];
-            let matches =
-                (0..LINE_SLOTS).fold(0u32, |bits, nth| bits | u32::from(line[nth].id == *id) << nth);
-            let nth = matches.trailing_zeros() as usize % LINE_SLOTS;
-            if matches != 0 && line[nth].is_used() {
-                found(at, Place { slot: home.slot + nth as u32, ..*home }, line[nth].row());
-            } else {
-                prefetch(&[Spot::of(slots, home.slot as usize + LINE_SLOTS)], CACHE_LINE_BYTES);
-                later[count] = at as u16;
-                count += 1;
-            }
-        }
-        for at in later[..count].iter().map(|at| usize::from(*at)) {
-            let (slots, home) = searches[at];
-            if let Ok(place) = probe(slots, ids[at], home) {
+            let nth = likeliest(&slots.as_chunks().0[home.slot as usize / LINE_SLOTS], *id);
+            if let Ok(place) = probe(slots, *id, Place { slot: home.slot + nth as u32, ..home }) {
                 found(at, place, slots[place.slot as usize].row());
             }
+        }
+    }
+
+    /// Starts on its way what a search reads before any slot, if the index is small. A large one's is mostly cached.
+    #[inline(always)]
+    pub(crate) fn prefetch_layout(&self) {
+        self.slots.prefetch_layout();
+        if self.segments.len() > 1 {
+            prefetch_near(Spot::of(&self.directory, 0), size_of_val(&*self.directory));
         }
     }
 
@@ -221,12 +241,22 @@ impl Index {
 
     #[inline(always)]
     fn segment_of(&self, hash: u64) -> u32 {
-        let entry = self.directory[(hash >> self.directory_shift()) as usize];
-        let mut segment = entry & !SHARED;
-        while entry & SHARED != 0 && hash > self.segments[segment as usize].last_hash {
-            segment = self.segments[segment as usize].next;
+        self.segment_finder()(hash)
+    }
+
+    #[inline(always)]
+    fn segment_finder(&self) -> impl Fn(u64) -> u32 {
+        let (directory, segments, shift) = (&self.directory[..], &self.segments[..], self.directory_shift());
+        #[inline(always)]
+        move |hash| {
+            // That spares a small table a miss.
+            let entry = if segments.len() == 1 { 0 } else { directory[(hash >> shift) as usize] };
+            let mut segment = entry & !SHARED;
+            while entry & SHARED != 0 && hash > segments[segment as usize].last_hash {
+                segment = segments[segment as usize].next;
+            }
+            segment
         }
-        segment
     }
 
     #[inline(always)]

@@ -101,14 +101,14 @@ impl Store {
         let frozen = &mut self.frozen.0[at];
         for block in ids.chunks(BLOCK_IDS) {
             let mut is_known = [false; BLOCK_IDS];
-            frozen.index.search_block::<BLOCK_IDS>(block, |at, _, _| is_known[at] = true);
+            frozen.index.search_block(block, |at, _, _| is_known[at] = true);
             let new: Vec<_> = (0..block.len()).filter(|at| !is_known[*at]).map(|at| block[at]).collect();
             if new.is_empty() {
                 continue;
             }
             // The change that follows would miss these slots and records anyway, and now finds them cached.
             let (mut places, mut spots) = ([None; BLOCK_IDS], [Spot::NOWHERE; BLOCK_IDS]);
-            self.index.search_block::<BLOCK_IDS>(&new, |at, place, row| {
+            self.index.search_block(&new, |at, place, row| {
                 (places[at], spots[at]) = (Some(place), Spot::of(self.records.get(row), 0));
             });
             if !frozen.charge.ask(places.iter().flatten().count() * row_bytes + new.len() * SLOT_BYTES) {

@@ -17,7 +17,7 @@ impl Whole<'_> {
         let stripes = ids.chunk_by(|one, next| self.stripe_of(*one) == self.stripe_of(*next));
         for block in stripes.flat_map(|ids| ids.chunks(BLOCK_IDS)) {
             let (store, mut rows) = (&self.stores[self.stripe_of(block[0])], [None; BLOCK_IDS]);
-            store.index.search_block::<BLOCK_IDS>(block, |at, _, row| rows[at] = Some(row));
+            store.index.search_block(block, |at, _, row| rows[at] = Some(row));
             for (id, row) in block.iter().zip(rows) {
                 match row {
                     Some(row) => found.push((*id, store.records.get(row))),

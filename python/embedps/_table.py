@@ -276,7 +276,8 @@ class Pull:
         self.native = native.pull(batches, partial, False, left_s)
 
     def rows(self) -> dict[Table, Rows]:
-        return {table: self.native.rows(nth).reshape(-1, table.dim) for nth, table in enumerate(self._tables)}
+        arrays = zip(self._tables, self.native.rows(), strict=True)
+        return {table: rows.reshape(-1, table.dim) for table, rows in arrays}
 
 
 def push(

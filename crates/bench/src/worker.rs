@@ -179,12 +179,9 @@ impl<'a> Worker<'a> {
             batch.ids.len(),
         ));
         let mut room = &mut self.rows[..];
-        for (nth, (ids, table)) in batch.ids.iter().zip(&self.shared.tables).enumerate() {
-            rows.write(
-                nth,
-                room.split_off_mut(..ids.len() * table.spec.dim as usize).expect("`draw` made room"),
-            );
-        }
+        let floats =
+            batch.ids.iter().zip(&self.shared.tables).map(|(ids, table)| ids.len() * table.spec.dim as usize);
+        rows.write(floats.map(|floats| room.split_off_mut(..floats).expect("`draw` made room")));
         if !rows.outages().is_empty() {
             self.trace.note_error(&Error::Unavailable(rows.outages().to_vec()));
             return None;

@@ -17,5 +17,5 @@ pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, Stats, TableCa
 pub use embedps_net::Sources;
 pub use error::{Error, Outage, Outcome, PushReport, abridge};
 pub use limits::Limits;
-pub use plan::{Edit, Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
-pub use socket::{Ack, Caller, Client, Config, Losses, Prefetch, catch_panic};
+pub use plan::{Edit, GradientMatrix, Gradients, Keys, Layout, Lent, PullPlan, Pulled, PushPlan, Rows};
+pub use socket::{Ack, Caller, Client, Config, Losses, Prefetch, RowMatrix, catch_panic};

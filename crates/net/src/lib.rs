@@ -7,11 +7,13 @@
 //! Without TLS, rows are never copied here: they are written from the buffers they lie in, and read into the
 //! buffer they stay in.
 
+mod chunk;
 mod connection;
 mod credentials;
 mod default_secret;
 mod handshake;
 mod identity;
+mod landing;
 mod life;
 mod outbox;
 mod reader;
@@ -27,12 +29,14 @@ use embedps_protocol::codec::DecodeError;
 use embedps_protocol::{Address, ClusterId, Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
+pub use chunk::Scattered;
 pub use connection::{
     Backlog, Connection, accept, accept_anybody, connect, meet, meet_by_address, socket_for,
 };
 pub use credentials::{Credentials, Pass, Reloaded};
 pub use handshake::Purpose;
 pub use identity::{Callee, TwoClusters};
+pub use landing::{Landing, LandingReader};
 pub use life::{Arrivals, LOOK_PERIOD, MAX_SILENT_LOOKS, PULSE_BYTES, keep_pulsing};
 pub use outbox::Outbox;
 pub use reader::Reader;

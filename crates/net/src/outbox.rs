@@ -11,7 +11,8 @@ use embedps_protocol::codec::{self, Encoded, Message};
 use embedps_protocol::spare::give_back;
 use tokio::sync::Notify;
 
-use crate::PULSE_BYTES;
+use crate::chunk::Chunk;
+use crate::{PULSE_BYTES, Scattered};
 
 /// A handle to the queue; its clones share it. One [`Writer`](crate::Writer) at a time drains it.
 #[derive(Clone)]
@@ -27,7 +28,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// Whole messages, each behind its length.
-    chunks: VecDeque<Bytes>,
+    chunks: VecDeque<Chunk>,
     /// Those, and what the writer has taken and not yet written.
     bytes: usize,
     /// How many chunks the writer has taken and not yet written.
@@ -68,6 +69,15 @@ impl Outbox {
         self.push(frame(codec::encode(message)))
     }
 
+    /// As [`Outbox::queue`], with this in place of the message's one payload.
+    #[must_use]
+    pub fn queue_with(&self, message: impl Message, payload: Arc<dyn Scattered>) -> bool {
+        let head = codec::encode_head(message, &[payload.byte_len()]);
+        let head = behind_length(&head, head.len() + payload.byte_len());
+        let bytes = head.len() + payload.byte_len();
+        self.push_chunks([Chunk::Whole(head), Chunk::Scattered { payload, written_bytes: 0 }], bytes)
+    }
+
     /// As [`Outbox::send`]. `room` is dropped once the message has been written, or never will be.
     #[must_use]
     pub fn send_encoded(&self, message: Encoded, room: Option<impl Send + 'static>) -> bool {
@@ -88,6 +98,10 @@ impl Outbox {
     }
 
     fn push(&self, (chunks, bytes): (Vec<Bytes>, usize)) -> bool {
+        self.push_chunks(chunks.into_iter().map(Chunk::Whole), bytes)
+    }
+
+    fn push_chunks(&self, chunks: impl IntoIterator<Item = Chunk>, bytes: usize) -> bool {
         let mut state = self.state();
         if state.closed || (state.bytes > PULSE_BYTES && state.bytes + bytes > self.0.bound_bytes) {
             return false;
@@ -157,7 +171,7 @@ impl Outbox {
         self.state().closed
     }
 
-    pub(crate) fn take_into(&self, batch: &mut VecDeque<Bytes>) {
+    pub(crate) fn take_into(&self, batch: &mut VecDeque<Chunk>) {
         let mut state = self.state();
         batch.append(&mut state.chunks);
         give_back(&mut state.chunks);
@@ -180,8 +194,11 @@ impl Outbox {
 pub(crate) fn frame(encoded: Encoded) -> (Vec<Bytes>, usize) {
     let length = encoded.byte_len();
     let mut chunks = encoded.chunks;
+    chunks[0] = behind_length(&chunks[0], length);
+    (chunks, size_of::<u32>() + length)
+}
+
+fn behind_length(head: &[u8], length: usize) -> Bytes {
     // The receiver refuses a length that does not fit, instead of losing its place in the stream.
-    let prefix = u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
-    chunks[0] = [&prefix[..], &chunks[0]].concat().into();
-    (chunks, prefix.len() + length)
+    [&u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes(), head].concat().into()
 }

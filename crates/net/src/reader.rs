@@ -4,6 +4,9 @@
 //! Small messages come through a shared buffer, many to a system call; of a large one, only what had
 //! already arrived there is copied, and the rest is read straight into place.
 
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use embedps_protocol::codec::{self, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -155,6 +158,48 @@ impl Reader {
         }
     }
 
+    /// If the next message is large and its head is not, that head and the size of the rest. Nothing is taken yet.
+    pub(crate) async fn large_head(&mut self) -> Result<Option<(Bytes, usize)>, Error> {
+        let length = self.announced_bytes().await?;
+        while self.partial.is_none() && (BUFFER_BYTES..=MAX_MESSAGE_BYTES).contains(&length) {
+            let arrived = &self.buffer[size_of::<u32>()..];
+            let head_bytes = size_of::<u32>() + codec::head_bytes(arrived);
+            match arrived.get(..head_bytes) {
+                _ if head_bytes > BUFFER_BYTES / 2 => break,
+                Some(head) => return Ok(Some((Bytes::copy_from_slice(head), length - head_bytes))),
+                None => self.fill().await?,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes what [`Reader::large_head`] has shown. The rest must be taken by [`Reader::poll_payload`].
+    pub(crate) fn skip_head(&mut self) {
+        self.buffer.advance(size_of::<u32>());
+        self.buffer.advance(size_of::<u32>() + codec::head_bytes(&self.buffer));
+    }
+
+    /// Takes at least one byte and at most so many, into `out` or to be dropped. Says how many.
+    pub(crate) fn poll_payload(
+        &mut self,
+        cx: &mut Context,
+        most_bytes: usize,
+        mut out: Option<&mut [u8]>,
+    ) -> Poll<Result<usize, Error>> {
+        if self.buffer.is_empty() {
+            if let Some(out) = out.as_mut().filter(|_| most_bytes >= BUFFER_BYTES) {
+                let read_bytes =
+                    ready!(pin!(self.stream.read(&mut out[..most_bytes.min(TURN_BYTES)])).poll(cx))?;
+                return Poll::Ready(self.count(read_bytes).map(|()| read_bytes));
+            }
+            ready!(pin!(self.fill()).poll(cx))?;
+        }
+        let taken_bytes = self.buffer.len().min(most_bytes);
+        out.into_iter().for_each(|out| out[..taken_bytes].copy_from_slice(&self.buffer[..taken_bytes]));
+        self.buffer.advance(taken_bytes);
+        Poll::Ready(Ok(taken_bytes))
+    }
+
     async fn fill(&mut self) -> Result<(), Error> {
         let read_bytes = match &mut self.partial {
             Some((message, length)) if *length >= BUFFER_BYTES => {
@@ -166,6 +211,10 @@ impl Reader {
                 self.stream.read_buf(&mut self.buffer).await?
             }
         };
+        self.count(read_bytes)
+    }
+
+    fn count(&mut self, read_bytes: usize) -> Result<(), Error> {
         self.meter.count(read_bytes);
         self.arrivals.count(read_bytes);
         if read_bytes == 0 { Err(Error::Closed) } else { Ok(()) }

@@ -1,23 +1,23 @@
 //! Writes messages from the buffers they lie in, as many to a system call as are waiting.
 
 use std::collections::VecDeque;
-use std::io::IoSlice;
 
-use bytes::{Buf, Bytes};
 use embedps_protocol::codec::{self, Message};
 use embedps_protocol::spare::give_back;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
+use crate::chunk::Chunk;
 use crate::traffic::{Meter, TURN_BYTES};
 use crate::{Error, Outbox, outbox};
 
-const MAX_SLICES: usize = 256;
+/// As many as the kernel takes.
+const MAX_SLICES: usize = 1024;
 
 /// The sending direction of a connection. After an error it is of no further use.
 pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     /// Taken on and not yet written.
-    batch: VecDeque<Bytes>,
+    batch: VecDeque<Chunk>,
     pub(crate) meter: Meter,
 }
 
@@ -29,7 +29,7 @@ impl Writer {
 
     /// Writes one message, for those who need no [`Outbox`].
     pub async fn write(&mut self, message: impl Message) -> Result<(), Error> {
-        self.batch.extend(outbox::frame(codec::encode(message)).0);
+        self.batch.extend(outbox::frame(codec::encode(message)).0.into_iter().map(Chunk::Whole));
         while !self.batch.is_empty() {
             self.write_some().await?;
         }
@@ -54,14 +54,11 @@ impl Writer {
 
     async fn write_some(&mut self) -> Result<usize, Error> {
         self.meter.share_thread().await;
-        let mut room = TURN_BYTES;
-        let slices: Vec<_> = (self.batch.iter().take(MAX_SLICES))
-            .map_while(|chunk| {
-                let slice = &chunk[..chunk.len().min(room)];
-                room -= slice.len();
-                (!slice.is_empty()).then(|| IoSlice::new(slice))
-            })
-            .collect();
+        let (mut slices, mut room_bytes, mut chunks) = (Vec::new(), TURN_BYTES, self.batch.iter());
+        while let Some(chunk) = chunks.next().filter(|_| room_bytes > 0 && slices.len() < MAX_SLICES) {
+            chunk.list(&mut slices, &mut room_bytes);
+        }
+        slices.truncate(MAX_SLICES);
         let written = self.stream.write_vectored(&slices).await?;
         if written == 0 {
             return Err(Error::Closed);

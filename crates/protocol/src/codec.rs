@@ -94,13 +94,18 @@ pub fn encode(mut message: impl Message) -> Encoded {
             chunks.push(std::mem::take(payload));
         }
     });
+    chunks[0] = encode_head(message, &lengths);
+    Encoded { chunks }
+}
+
+/// What goes in front of a message's payloads, if they have these lengths.
+pub fn encode_head(message: impl Message, lengths: &[usize]) -> Bytes {
     let mut head = Vec::with_capacity(128);
     head.extend([0; 4]);
     let mut head = postcard::to_extend(&(message, lengths), head).expect("a Vec accepts every message");
     let head_bytes = (head.len() - 4) as u32;
     head[..4].copy_from_slice(&head_bytes.to_le_bytes());
-    chunks[0] = head.into();
-    Encoded { chunks }
+    head.into()
 }
 
 /// How long an encoded message says that its head is.
@@ -119,6 +124,16 @@ pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
         _ => fits = false,
     });
     if fits && lengths.next().is_none() && bytes.is_empty() {
+        Ok(message)
+    } else {
+        Err(DecodeError("its payloads do not match its head"))
+    }
+}
+
+/// Decodes what [`encode_head`] has made for one payload of this size. The message lacks that.
+pub fn decode_head<M: Message>(mut head: Bytes, payload_bytes: usize) -> Result<M, DecodeError> {
+    let (message, lengths) = take_head::<M>(&mut head)?;
+    if lengths == [payload_bytes] {
         Ok(message)
     } else {
         Err(DecodeError("its payloads do not match its head"))

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Instant;
 
-use embedps_client::{CallId, Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
+use embedps_client::{
+    CallId, Config, Edit, GradientMatrix, Gradients, Keys, PushPlan, RowMatrix, Skip, abridge,
+};
 use embedps_follow::Reader;
 use embedps_table::Rate;
-use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
+use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -16,6 +18,7 @@ use crate::changes::Changes;
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::losses;
+use crate::matrices::{self, Layout, Pushed, Values, Wanted};
 use crate::process::{Local, block_on, detach, runtime, seconds};
 use crate::pulling::Pulling;
 use crate::snapshots::{Contents, SnapshotOf, Transfer};
@@ -174,9 +177,9 @@ impl Client {
         self.check_pushes(py, partial)?;
         let prefetch =
             self.pull_wait.time(|| detach(py, || client.prefetch(&keys, skip(partial), seconds(timeout))))?;
-        let floats: Vec<_> = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).collect();
+        let floats = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).sum();
         Ok(Pull::new(
-            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats, packed),
+            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats, packed),
             self.pull_wait.clone(),
             client.losses(),
         ))
@@ -212,6 +215,69 @@ impl Client {
         pushed
             .map(|(ack, skipped)| (Ack::new(ack, wait.clone(), client.losses()), errors::shards(&skipped)))
             .map_err(exception)
+    }
+
+    /// Finds the distinct IDs of so many tables, and sets each ID's place among them. The IDs come in runs.
+    fn lay_out(
+        &self,
+        py: Python,
+        tables: usize,
+        ids: PyReadonlyArray1<u64>,
+        run_tables: PyReadonlyArray1<i64>,
+        run_ends: PyReadonlyArray1<i64>,
+        mut places: PyReadwriteArray1<i32>,
+    ) -> PyResult<Layout> {
+        matrices::give_back(py);
+        let (map, ids, places) = (self.client.get()?.map(), ids.as_slice()?, places.as_slice_mut()?);
+        if places.len() != ids.len() {
+            return Err(PyValueError::new_err("there must be one place for each ID"));
+        }
+        let runs = matrices::runs(ids, run_tables.as_slice()?, run_ends.as_slice()?)?;
+        let lay_out =
+            || embedps_client::Layout::new(&map, tables, &runs).inspect(|it| it.write_places(&runs, places));
+        detach(py, lay_out)?.map(Layout).map_err(exception)
+    }
+
+    /// Fills each array with its layout's rows in the wire's form. Nothing writes there once this has returned or raised.
+    #[allow(unsafe_code)]
+    fn pull_into(&self, py: Python, mut wanted: Vec<Wanted>, timeout: f64) -> PyResult<()> {
+        let client = self.client.get()?;
+        let tables: Vec<_> = wanted.iter().map(|(tables, ..)| matrices::tables(tables)).collect();
+        let outs = tables.iter().zip(&mut wanted).map(|(tables, (_, layout, out))| {
+            Ok(RowMatrix { tables, layout: &layout.get().0, out: out.as_slice_mut()? })
+        });
+        self.check_pushes(py, false)?;
+        // SAFETY: `block_on` ends the future or drops it.
+        let pulling = unsafe { client.pull_into(outs.collect::<PyResult<_>>()?, seconds(timeout)) };
+        let pulled = self.pull_wait.time(|| block_on(py, pulling))?;
+        matrices::give_back(py);
+        losses::warn(py, &client.losses())?;
+        pulled.map_err(exception)
+    }
+
+    /// Pushes a gradient for each row of each layout. The arrays must never be written to again.
+    fn push_from(&self, py: Python, pushed: Vec<Pushed>, batch: Option<u64>, timeout: f64) -> PyResult<Ack> {
+        matrices::give_back(py);
+        let client = on_their_behalf(py, self.client.get()?)?;
+        losses::warn(py, &client.losses())?;
+        self.check_pushes(py, false)?;
+        let tables: Vec<_> = pushed.iter().map(|(tables, ..)| matrices::tables(tables)).collect();
+        let gradients =
+            tables.iter().zip(&pushed).map(|(tables, (_, layout, values, rate_factors, largest))| {
+                let (layout, is_packed) = (&layout.get().0, matches!(values, Values::Packed(_)));
+                Ok(GradientMatrix {
+                    tables,
+                    layout,
+                    values: values.lend()?,
+                    is_packed,
+                    rate_factors,
+                    largest: *largest,
+                })
+            });
+        let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
+        let ack =
+            self.push_wait.time(|| block_on(py, client.push_from(&gradients, batch, seconds(timeout))))?;
+        Ok(Ack::new(ack.map_err(exception)?, self.push_wait.clone(), client.losses()))
     }
 
     /// Raises for the calling thread's pushes that have failed unseen. Work in the background would be lost to that.
@@ -296,6 +362,7 @@ impl Client {
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
         let client = on_their_behalf(py, self.client.get()?)?;
         self.push_wait.time(|| block_on(py, client.flush(seconds(timeout))))?.map_err(exception)?;
+        matrices::give_back(py);
         losses::warn(py, &client.losses())
     }
 
@@ -306,7 +373,9 @@ impl Client {
 
     fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
         let client = on_their_behalf(py, self.client.get()?)?;
-        block_on(py, client.close(seconds(timeout)))?.map_err(exception)?;
+        let closed = block_on(py, client.close(seconds(timeout)))?;
+        matrices::give_back(py);
+        closed.map_err(exception)?;
         losses::warn(py, &client.losses())
     }
 

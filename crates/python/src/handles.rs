@@ -43,10 +43,10 @@ impl Pull {
         self.outcome(py).map(drop)
     }
 
-    /// Flat. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
-    fn rows<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<f32>>> {
+    /// One flat array for each table. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
+    fn rows<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyArray1<f32>>>> {
         let (pulling, rows) = (self.pulling.get()?, self.outcome(py)?);
-        Ok(PyArray1::from_vec(py, detach(py, || pulling.take(rows, nth))?))
+        Ok(detach(py, || pulling.take(rows))?.into_iter().map(|it| PyArray1::from_vec(py, it)).collect())
     }
 
     /// For each ID its place among the distinct rows, and how many those are.

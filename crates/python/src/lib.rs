@@ -13,6 +13,7 @@ mod exit_code;
 mod handles;
 mod ids;
 mod losses;
+mod matrices;
 mod process;
 mod pulling;
 mod snapshots;
@@ -33,6 +34,8 @@ mod _native {
     use crate::handles::{Ack, Pull};
     #[pymodule_export]
     use crate::ids::are_same_ids;
+    #[pymodule_export]
+    use crate::matrices::Layout;
     #[pymodule_export]
     use crate::process::{note_fork, this_process};
     #[pymodule_export]

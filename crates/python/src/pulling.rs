@@ -19,22 +19,22 @@ pub(crate) struct Pulling {
 struct Shared {
     prefetch: tokio::sync::Mutex<Prefetch>,
     result: OnceCell<Result<Rows, Error>>,
-    /// One for each table. Each is locked while it is being filled.
-    arrays: Vec<Mutex<Array>>,
+    /// Locked while they are being filled.
+    arrays: Mutex<Arrays>,
 }
 
-enum Array {
+enum Arrays {
     Due,
-    Ready(Vec<f32>),
+    Ready(Vec<Vec<f32>>),
     Taken,
 }
 
 impl Pulling {
-    /// `floats` is the size of each table's rows. Those that are to stay `packed` are not put in order early.
-    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: &[usize], packed: bool) -> Self {
-        let arrays = floats.iter().map(|_| Mutex::new(Array::Due)).collect();
+    /// `floats` is the size of all its rows. Those that are to stay `packed` are not put in order early.
+    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize, packed: bool) -> Self {
+        let arrays = Mutex::new(Arrays::Due);
         let shared = Arc::new(Shared { prefetch: prefetch.into(), result: OnceCell::new(), arrays });
-        let is_large = floats.iter().sum::<usize>() >= MIN_EARLY_FLOATS;
+        let is_large = floats >= MIN_EARLY_FLOATS;
         let early = (is_large && !packed).then(|| runtime.spawn(shared.clone().fill_early()).abort_handle());
         Self { shared, early }
     }
@@ -43,10 +43,10 @@ impl Pulling {
         self.shared.result().await
     }
 
-    /// One table's part of the `rows` that [`Pulling::result`] gave. It may block.
-    pub(crate) fn take(&self, rows: &Rows, nth: usize) -> Vec<f32> {
-        let array = std::mem::replace(&mut *self.shared.lock(nth), Array::Taken);
-        if let Array::Ready(values) = array { values } else { rows.to_vec(nth) }
+    /// The `rows` that [`Pulling::result`] gave, table by table. It may block.
+    pub(crate) fn take(&self, rows: &Rows) -> Vec<Vec<f32>> {
+        let arrays = std::mem::replace(&mut *self.shared.lock(), Arrays::Taken);
+        if let Arrays::Ready(values) = arrays { values } else { rows.to_vecs() }
     }
 }
 
@@ -61,19 +61,17 @@ impl Shared {
         self.result.get_or_init(async || (&mut *self.prefetch.lock().await).await).await
     }
 
-    fn lock(&self, nth: usize) -> std::sync::MutexGuard<'_, Array> {
-        self.arrays[nth].lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> std::sync::MutexGuard<'_, Arrays> {
+        self.arrays.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     async fn fill_early(self: Arc<Self>) {
         self.result().await;
         spawn_blocking(move || {
             let Some(Ok(rows)) = self.result.get() else { return };
-            for nth in 0..self.arrays.len() {
-                let mut array = self.lock(nth);
-                if matches!(*array, Array::Due) {
-                    *array = Array::Ready(rows.to_vec(nth));
-                }
+            let mut arrays = self.lock();
+            if matches!(*arrays, Arrays::Due) {
+                *arrays = Arrays::Ready(rows.to_vecs());
             }
         });
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -15,6 +16,7 @@ use super::nodes::Nodes;
 use super::routes::{Route, Way};
 use super::{CallId, Output, Stats};
 use crate::Limits;
+use crate::plan::Payload;
 
 /// The pace at which news wakes tasks. It takes about a tenth of a core.
 const WAKES_PER_MS: usize = 100;
@@ -70,19 +72,39 @@ impl Context {
     }
 
     pub(super) fn send(&mut self, to: &Address, topic: Topic, attempt: Attempt, op: Op) {
-        self.request(to, false, topic.request_id(attempt), op);
+        let request = self.request(false, topic.request_id(attempt), op);
+        self.outputs.push(Output::Send(to.clone(), request));
     }
 
     pub(super) fn send_to_leader(&mut self, way: &Way, topic: Topic, attempt: Attempt, op: Op) {
-        self.request(way.first_stop(), way.relay.is_some(), topic.request_id(attempt), op);
+        let request = self.request(way.relay.is_some(), topic.request_id(attempt), op);
+        self.outputs.push(Output::Send(way.first_stop().clone(), request));
     }
 
-    fn request(&mut self, to: &Address, relay: bool, id: u64, op: Op) {
+    pub(super) fn send_push(
+        &mut self,
+        way: &Way,
+        topic: Topic,
+        attempt: Attempt,
+        batch: &Payload,
+        op: impl FnOnce(Bytes) -> Op,
+    ) {
+        match batch {
+            Payload::Own(batch) => self.send_to_leader(way, topic, attempt, op(batch.clone())),
+            Payload::Lent(lent) => {
+                self.stats.bytes_sent += batch.len() as u64;
+                let request = self.request(way.relay.is_some(), topic.request_id(attempt), op(Bytes::new()));
+                self.outputs.push(Output::SendLent(way.first_stop().clone(), request, lent.clone()));
+            }
+        }
+    }
+
+    fn request(&mut self, relay: bool, id: u64, op: Op) -> Request {
         if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &op {
             self.stats.bytes_sent += payload.len() as u64;
         }
         let cluster = self.map.current.as_ref().map(|map| map.cluster);
-        self.outputs.push(Output::Send(to.clone(), Request { cluster, id, relay, op }));
+        Request { cluster, id, relay, op }
     }
 
     /// Has the task run in the next poll.

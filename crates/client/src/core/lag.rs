@@ -1,38 +1,43 @@
-//! How many steps one shard is behind this worker, for each table.
+//! How many steps a shard is behind this worker, for each table.
 //!
 //! A pull need not show the worker's own pushes until they are acknowledged, and a model suffers from the number of
 //! steps that it misses, not from their age. So gradients are counted, and assignments and deletions are not.
+//!
+//! Pushes are listed by table, for all shards together. A count for each table and shard would take a step with hundreds of
+//! both as long as sending it does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_table::TableId;
-use embedps_table::batch::{self, Action};
 
-/// The unacknowledged pushes of gradients to each table that has any.
+use super::CallId;
+
+pub(super) type Calls = BTreeSet<CallId>;
+
+/// The pushes of gradients that some shard has yet to answer.
 #[derive(Default)]
-pub(super) struct Lag(BTreeMap<TableId, usize>);
+pub(super) struct Lag {
+    by_table: BTreeMap<TableId, Calls>,
+    tables: BTreeMap<CallId, Vec<TableId>>,
+}
 
 impl Lag {
-    /// That of the table which is furthest behind, among those that the batch has gradients for.
-    pub(super) fn of(&self, batch: &[u8]) -> Option<usize> {
-        trained(batch).map(|table| self.0.get(&table).copied().unwrap_or(0)).max()
+    /// The pushes of those of the tables that have at least so many. Tables that are pushed together count as one.
+    pub(super) fn at_least(&self, pushes: usize, tables: &[TableId]) -> BTreeSet<&Calls> {
+        tables.iter().filter_map(|table| self.by_table.get(table)).filter(|it| it.len() >= pushes).collect()
     }
 
-    pub(super) fn add(&mut self, batch: &[u8]) {
-        trained(batch).for_each(|table| *self.0.entry(table).or_default() += 1);
+    pub(super) fn add(&mut self, call: CallId, tables: &[TableId]) {
+        tables.iter().for_each(|table| _ = self.by_table.entry(*table).or_default().insert(call));
+        self.tables.insert(call, tables.to_vec());
     }
 
-    pub(super) fn remove(&mut self, batch: &[u8]) {
-        for table in trained(batch) {
-            let pushes = self.0.get_mut(&table).expect("the batch was added");
-            *pushes -= 1;
-            if *pushes == 0 {
-                self.0.remove(&table);
+    pub(super) fn remove(&mut self, call: CallId) {
+        for table in self.tables.remove(&call).expect("the push was added") {
+            let calls = self.by_table.get_mut(&table).expect("the push was added");
+            if calls.remove(&call) && calls.is_empty() {
+                self.by_table.remove(&table);
             }
         }
     }
-}
-
-fn trained(batch: &[u8]) -> impl Iterator<Item = TableId> {
-    batch::sections(batch).flatten().filter(|it| it.action == Action::Update).map(|it| it.table)
 }

@@ -41,7 +41,7 @@ pub use self::tables::TableCall;
 use self::tables::TableCalls;
 use self::writer_calls::WriterCalls;
 pub use self::writer_calls::{Positions, WriterCall};
-use crate::{Error, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
+use crate::{Error, Lent, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
 
 /// Names a call until it ends. Later calls have greater IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +64,8 @@ pub enum Skip {
 pub enum Output {
     /// The driver may drop it.
     Send(Address, Request),
+    /// Likewise, for a push [that borrows](PushPlan::of_matrices). This is its batch, which the request lacks.
+    SendLent(Address, Request, Arc<Lent>),
     /// Shards that were skipped or did not answer in time are missing from an `Ok`.
     Pulled(CallId, Result<Pulled, Error>),
     /// One part of a push is acknowledged, and every later pull will see it.
@@ -288,6 +290,18 @@ impl Core {
             Topic::Probe(_) => cx.probe_answered(from, attempt),
             Topic::Close(_) => {}
         }
+    }
+
+    /// Says whose rows the answer with this ID brings, if they are all of a shard's and no other copy was asked about before.
+    /// The driver must then read them into the caller's memory, and hand in the response without them once all are there.
+    pub(crate) fn begin_landing(
+        &mut self,
+        id: u64,
+        bytes: usize,
+        is_wanted: impl FnOnce(CallId) -> bool,
+    ) -> Option<(CallId, ShardId)> {
+        let (Topic::Pull(serial), attempt) = Topic::parse(id) else { return None };
+        self.pulls.begin_landing((serial, attempt), bytes, is_wanted)
     }
 
     /// Takes in that a connection broke or could not be made, which saves waiting for its requests to time out.

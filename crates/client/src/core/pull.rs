@@ -8,6 +8,7 @@
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,7 +45,7 @@ pub(super) struct Pulls {
 }
 
 struct Call {
-    tables: Vec<Table>,
+    tables: Arc<[Table]>,
     serials: Vec<u64>,
     pulled: Pulled,
     /// Hundreds of answers queue for the client's own core. None is late while the others still come in.
@@ -59,6 +60,8 @@ struct Part {
     keys: Bytes,
     answer_bytes: usize,
     slices: Slices,
+    /// The copy whose rows go straight into the caller's memory.
+    landing: Option<Attempt>,
     claims: Claims,
     tables_version: u64,
     skip: Skip,
@@ -114,6 +117,7 @@ impl Pulls {
                 keys,
                 answer_bytes,
                 slices: Slices::default(),
+                landing: None,
                 claims: cx.route(shard).claims.list(),
                 tables_version,
                 skip,
@@ -166,6 +170,19 @@ impl Pulls {
         self.parts.get(&serial).map(|part| part.shard)
     }
 
+    pub(super) fn begin_landing(
+        &mut self,
+        (serial, attempt): (u64, Attempt),
+        bytes: usize,
+        is_wanted: impl FnOnce(CallId) -> bool,
+    ) -> Option<(CallId, ShardId)> {
+        let part = self.parts.get_mut(&serial)?;
+        let is_first = part.landing.is_none() && part.slices.is_whole() && bytes == part.answer_bytes;
+        let call = part.call.filter(|call| is_first && is_wanted(*call))?;
+        part.landing = Some(attempt);
+        Some((call, part.shard))
+    }
+
     pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
         let late_after = self.late_after(cx, self.parts.get(&serial)?.message_bytes);
         let (now, part) = (cx.now, self.parts.get_mut(&serial)?);
@@ -213,10 +230,11 @@ impl Pulls {
         let Some(part) = self.parts.get_mut(&serial) else { return };
         let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
         let (call, shard) = (part.call, part.shard);
+        let due_bytes = if part.landing == Some(attempt) { 0 } else { part.answer_bytes };
         part.is_answered = true;
         cx.note_round_trip(cx.now - part.copies[at].at);
         match result {
-            Ok(Answer::Rows(rows)) if rows.len() == part.answer_bytes || call.is_none() => {
+            Ok(Answer::Rows(rows)) if rows.len() == due_bytes || call.is_none() => {
                 if part.is_timed {
                     // The copies that were overtaken have taken at least this long.
                     let usual = self.latency.usual(part.message_bytes).max(Duration::from_micros(1));
@@ -294,7 +312,7 @@ impl Pulls {
     }
 
     fn refuse(&mut self, cx: &mut Context, call: CallId, refusal: Refusal) {
-        let mut tables = self.calls.get(&call).into_iter().flat_map(|call| &call.tables);
+        let mut tables = self.calls.get(&call).into_iter().flat_map(|call| &*call.tables);
         let error = match tables.find(|table| refusal == Refusal::TableDropped(table.id)) {
             Some(table) => Error::TableDropped(table.name.clone()),
             None => Error::Refused(refusal),
@@ -356,7 +374,7 @@ impl Part {
 
     fn begin_next_slice(&mut self, now: Time) {
         (self.keys, self.answer_bytes) = self.slices.take_next().expect("only called when one is left");
-        (self.message_bytes, self.is_timed) = (self.answer_bytes, true);
+        (self.message_bytes, self.is_timed, self.landing) = (self.answer_bytes, true, None);
         (self.started, self.paused_until, self.attempts, self.pauses) = (now, None, 0, 0);
         self.copies.clear();
         self.declined.clear();

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
 use super::context::{Attempt, Context, Task};
+use super::lag::Lag;
 use super::window::{Ended, Part, Window};
 use super::writer::Writer;
 use super::{CallId, Output, Skip};
+use crate::plan::Payload;
 use crate::{Error, Outage, Outcome, PushPlan, PushReport};
 
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub(super) struct Pushes {
     /// Once the client has taken a name.
     pub writer: Option<Writer>,
     windows: BTreeMap<ShardId, Window>,
+    lag: Lag,
     /// For each unanswered part, by serial number.
     shards: BTreeMap<u64, ShardId>,
     /// How many parts each push has, and the outcomes so far.
@@ -42,11 +44,12 @@ impl Pushes {
             Some(writer) => Some(Arc::new(writer.tag(&plan.tables, plan.number)?)),
         };
         let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());
+        let earlier = self.lag.at_least(cx.limits.max_unacknowledged, &plan.trained);
         for (shard, batch) in &plan.parts {
             let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
             if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
                 skipped.push(cx.outage(*shard));
-            } else if window.is_full(cx, batch) {
+            } else if window.is_full(cx, (!plan.trained.is_empty()).then_some(&earlier)) {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
@@ -71,6 +74,7 @@ impl Pushes {
         let shards = || admitted.chunk_by(|(one, _), (next, _)| one == next);
         self.calls.insert(call, (shards().count(), PushReport { batch, ..PushReport::default() }));
         self.pieces.extend(shards().filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
+        self.lag.add(call, &plan.trained);
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
@@ -85,7 +89,7 @@ impl Pushes {
     }
 
     /// For each part, the node that should pass it on, if any.
-    fn entry_nodes(cx: &mut Context, parts: &[(ShardId, Bytes)]) -> Vec<Option<Address>> {
+    fn entry_nodes(cx: &mut Context, parts: &[(ShardId, Payload)]) -> Vec<Option<Address>> {
         let mut leader = |shard| Some(cx.route(shard).leader.as_ref()?.node.clone());
         let parts: Vec<_> =
             parts.iter().map(|(shard, batch)| (*shard, batch.len(), leader(*shard))).collect();
@@ -193,6 +197,7 @@ impl Pushes {
                 report.shards.sort_by_key(|(shard, _)| *shard);
                 cx.outputs.push(Output::Pushed(call, std::mem::take(report)));
                 self.calls.remove(&call);
+                self.lag.remove(call);
                 cx.stats.unacknowledged_pushes -= 1;
             }
         }

@@ -47,6 +47,10 @@ impl Slices {
         is_cut
     }
 
+    pub(super) fn is_whole(&self) -> bool {
+        self.rest.is_empty() && self.rows.is_empty()
+    }
+
     /// The keys to ask for next, and the size that their answer must have.
     pub(super) fn take_next(&mut self) -> Option<(Bytes, usize)> {
         self.rest.pop_front()
@@ -54,7 +58,7 @@ impl Slices {
 
     /// Takes the answer to the keys that were asked for. After the last, returns the rows of the whole part.
     pub(super) fn add(&mut self, rows: Bytes) -> Option<Bytes> {
-        if self.rest.is_empty() && self.rows.is_empty() {
+        if self.is_whole() {
             return Some(rows);
         }
         self.rows.reserve_exact(rows.len() + self.rest.iter().map(|(_, bytes)| bytes).sum::<usize>());

@@ -11,21 +11,21 @@
 //!
 //! Time alone starts no attempt: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId, ShardId, Time, WriterTag};
 
 use super::CallId;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
-use super::lag::Lag;
+use super::lag::Calls;
 use super::nodes::LastProbe;
 use super::recovered::Recovered;
 use super::routes::Way;
 use crate::Outcome;
+use crate::plan::Payload;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
 const PART_OVERHEAD_BYTES: usize = 256;
@@ -41,7 +41,7 @@ const CROWD_PERIODS_PER_RESEND: u32 = 5;
 pub(super) struct Part {
     pub serial: u64,
     pub call: CallId,
-    pub batch: Bytes,
+    pub batch: Payload,
     pub writer: Option<Arc<WriterTag>>,
     pub tables_version: u64,
     /// The node that should pass it on: see [`super::entry`].
@@ -103,7 +103,6 @@ pub(super) struct Window {
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
-    lag: Lag,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
@@ -189,7 +188,6 @@ impl Window {
             session: Session::None,
             parts: VecDeque::new(),
             bytes: 0,
-            lag: Lag::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
             is_slow: false,
@@ -207,10 +205,16 @@ impl Window {
     }
 
     /// The size of the next part does not count, so a large one cannot starve.
-    pub(super) fn is_full(&self, cx: &Context, batch: &[u8]) -> bool {
+    ///
+    /// If that has gradients, `earlier` has the unanswered pushes of each of its tables that may have too many.
+    pub(super) fn is_full(&self, cx: &Context, earlier: Option<&BTreeSet<&Calls>>) -> bool {
         let limits = &cx.limits;
-        let is_ahead = match self.lag.of(batch) {
-            Some(pushes) => pushes >= limits.max_unacknowledged,
+        let holds = |call: &&CallId| self.parts.binary_search_by_key(*call, |part| part.call).is_ok();
+        let is_ahead = match earlier {
+            Some(_) if self.parts.len() < limits.max_unacknowledged => false,
+            Some(earlier) => {
+                earlier.iter().any(|it| it.iter().filter(holds).count() >= limits.max_unacknowledged)
+            }
             // A bulk load gains nothing from queueing more than may be under way.
             None => self.bytes >= limits.in_flight_bytes,
         };
@@ -232,7 +236,6 @@ impl Window {
         if self.parts.is_empty() {
             self.waiting_since = cx.now;
         }
-        self.lag.add(&part.batch);
         self.bytes += part.cost_bytes();
         cx.stats.window_bytes += part.cost_bytes() as u64;
         self.parts.push_back(part);
@@ -359,15 +362,15 @@ impl Window {
                     let sequence = part.sent.get_or_insert(first).sequence;
                     *next_sequence = (*next_sequence).max(sequence + 1);
                     let tag = PushTag { session: *id, sequence, answered_below };
-                    let op = Op::Push {
+                    let op = |batch| Op::Push {
                         shard,
                         tag,
                         writer: part.writer.as_deref().cloned().map(Box::new),
                         claims,
                         tables_version: part.tables_version,
-                        batch: part.batch.clone(),
+                        batch,
                     };
-                    cx.send_to_leader(&way, Topic::Push(part.serial), self.attempt, op);
+                    cx.send_push(&way, Topic::Push(part.serial), self.attempt, &part.batch, op);
                     self.in_flight += 1;
                     self.in_flight_bytes += part.cost_bytes();
                 }
@@ -544,7 +547,6 @@ impl Window {
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
-        self.lag.remove(&part.batch);
         self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;

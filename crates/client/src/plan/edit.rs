@@ -1,12 +1,11 @@
 //! Assignments and deletions. They travel as pushes, so they keep their place among them and apply exactly once.
 
 use bytemuck::cast_slice;
-use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
 use embedps_table::Table;
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
 
-use super::{PushPlan, check_size, parts};
+use super::{Payload, PushPlan, check_size};
 use crate::Error;
 
 /// What to do to some rows, past the optimizer.
@@ -89,9 +88,11 @@ impl PushPlan {
                 .iter()
                 .for_each(|(at, _)| batch.extend_from_slice(cast_slice(&values[at * width..][..width])));
         }
+        let parts = (0..).map(ShardId).zip(batches).filter(|(_, batch)| !batch.is_empty());
         Ok(Self {
             tables: vec![table.clone()],
-            parts: parts(batches).collect(),
+            trained: Vec::new(),
+            parts: parts.map(|(shard, batch)| (shard, Payload::Own(batch.into()))).collect(),
             largest: 0.0,
             number: None,
             writer: None,
@@ -101,13 +102,16 @@ impl PushPlan {
     /// The pieces that are sent for one shard's part, if it is a deletion. A full node must be able to take them.
     ///
     /// One that has a number stays whole, because a shard counts a number once.
-    pub(crate) fn pieces(&self, map: &ClusterMap, shard: ShardId, part: &Bytes) -> Option<Vec<Bytes>> {
+    pub(crate) fn pieces(&self, map: &ClusterMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
+        let (Payload::Own(part), []) = (part, &self.trained[..]) else { return None };
         let is_cut = |it: &Section| it.action == Action::Delete && self.number.is_none();
         let Section { table, ids, .. } = batch::sections(part).flatten().next().filter(is_cut)?;
         // The leader may go by another map, so half of its bound is left to spare.
         let max_bytes = map.small_part_bytes(&map.placement(shard)?.members) as usize / 2;
         let piece = |ids: &[[u8; 8]]| {
-            [&Action::Delete.header(table, 0, ids.len() as u32), ids.as_flattened()].concat().into()
+            Payload::Own(
+                [&Action::Delete.header(table, 0, ids.len() as u32), ids.as_flattened()].concat().into(),
+            )
         };
         Some(ids.chunks(max_bytes / size_of::<u64>()).map(piece).collect())
     }

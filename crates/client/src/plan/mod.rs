@@ -1,25 +1,33 @@
 //! The work that grows with the size of a batch: deduplicating, splitting by shard, summing and scattering.
 //!
-//! It takes linear time and copies each row once. It needs only the map's seed and number of shards, which
+//! It takes linear time and copies each row at most once. It needs only the map's seed and number of shards, which
 //! never change, so it runs on the caller's thread, with help for a large batch, and under no lock.
 
 mod edit;
+mod layout;
+mod matrix;
+mod payload;
 mod pull;
 mod push;
+mod rows;
 mod split;
+mod sums;
 #[cfg(test)]
 mod tests;
 mod threads;
 
-use bytes::Bytes;
-use embedps_protocol::ShardId;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_table::batch;
+use embedps_table::{Table, batch};
 
 pub use self::edit::Edit;
-pub(crate) use self::pull::row_bytes;
-pub use self::pull::{Keys, PullPlan, Pulled, Rows};
-pub use self::push::{Gradients, PushPlan};
+pub use self::layout::Layout;
+pub use self::matrix::GradientMatrix;
+pub use self::payload::Lent;
+pub(crate) use self::payload::Payload;
+pub use self::pull::{Keys, PullPlan, Pulled};
+pub use self::push::PushPlan;
+pub use self::rows::Rows;
+pub use self::sums::Gradients;
 use crate::Error;
 
 const _: () = assert!(cfg!(target_endian = "little"), "rows are copied to and from the wire as they lie");
@@ -41,11 +49,6 @@ fn check_size(shard: usize, bytes: usize) -> Result<usize, Error> {
     Ok(bytes)
 }
 
-/// The batches that are not empty, with their shards.
-fn parts(batches: Vec<Vec<u8>>) -> impl Iterator<Item = (ShardId, Bytes)> {
-    (0..)
-        .map(ShardId)
-        .zip(batches)
-        .filter(|(_, batch)| !batch.is_empty())
-        .map(|(id, batch)| (id, batch.into()))
+pub(crate) fn row_bytes(table: &Table) -> usize {
+    4 * table.spec.wire_words() as usize
 }

@@ -1,36 +1,27 @@
 //! From gradients to one batch for each shard, in which every value is finite and no table repeats an ID.
 //!
-//! A shard's batch is written once, from front to back, and each of the caller's rows is read once. The
-//! gradients of an ID are added in the order given, so the sum does not depend on the number of threads. It is
-//! rounded for the wire only once it is whole.
+//! A shard's batch is written once, from front to back. This file frames its sections, and the values come from
+//! [`super::sums`] or [`super::matrix`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId, WriterTag};
-use embedps_table::cpu::{prefetch_unaligned, vectorized};
-use embedps_table::{Table, batch};
+use embedps_table::{Table, TableId, batch};
 
-use super::split::{Deal, Groups};
-use super::{AHEAD_ROWS, check_size, parts, section_bytes, threads};
+use super::payload::{Draft, Payload};
+use super::{Layout, check_size, section_bytes, threads};
 use crate::Error;
 
-/// Gradients for one table. Those of a repeated ID are summed.
-#[derive(Clone, Copy, Debug)]
-#[allow(missing_docs)]
-pub struct Gradients<'a> {
-    pub table: &'a Table,
-    pub ids: &'a [u64],
-    /// A row for each ID.
-    pub values: &'a [f32],
-}
-
-/// A push to one or more tables, checked and ready to send. It owns a copy of the gradients.
+/// A push to one or more tables, checked and ready to send. It holds on to its gradients.
 #[derive(Debug)]
 pub struct PushPlan {
     pub(crate) tables: Vec<Table>,
-    pub(crate) parts: Vec<(ShardId, Bytes)>,
+    /// Those of them that it has gradients for.
+    pub(crate) trained: Vec<TableId>,
+    pub(crate) parts: Vec<(ShardId, Payload)>,
     /// The magnitude of its largest gradient.
     pub(crate) largest: f32,
     pub(crate) number: Option<u64>,
@@ -38,128 +29,103 @@ pub struct PushPlan {
     pub(crate) writer: Option<Arc<WriterTag>>,
 }
 
-impl PushPlan {
-    /// Checks the gradients, sums those of repeated IDs, and splits them by shard.
-    pub fn new(map: &ClusterMap, gradients: &[Gradients]) -> Result<Self, Error> {
-        Self::scheduled(map, gradients, &[])
+/// The gradients of a push's tables, which it knows by their positions.
+pub(super) trait Source: Sync {
+    /// For the shard's sections, in order. It appends a table's rows, and returns their largest magnitude, which is finite
+    /// only if all are.
+    fn appender(&self, shard: usize) -> impl FnMut(usize, &mut Draft) -> f32;
+    /// An ID of the table whose gradient is not finite, if it has any on this shard.
+    fn culprit(&self, nth: usize, shard: usize) -> Option<u64>;
+    /// Whether the table's rows are appended as loans.
+    fn lends(&self, _nth: usize) -> bool {
+        false
     }
+    /// What the loans are from.
+    fn matrices(&self) -> Arc<[Bytes]> {
+        Arc::default()
+    }
+}
 
-    /// As [`Self::new`], with a factor for the learning rate of each table, in their order. Those left out are 1.
-    ///
-    /// Even a factor of 1 is sent, so that a shard can refuse it on top of [an old rate](Table::has_old_rate).
-    pub fn scheduled(map: &ClusterMap, gradients: &[Gradients], rate_factors: &[f32]) -> Result<Self, Error> {
-        if let Some((Gradients { table, .. }, factor)) =
-            gradients.iter().zip(rate_factors).find(|(_, factor)| !batch::is_rate_factor(**factor))
-        {
-            let name = &table.name;
-            return Err(Error::Invalid(format!(
-                "the factor for the learning rate of {name:?} must be finite and not negative, not {factor}"
-            )));
-        }
-        let mut deals = Vec::new();
-        for (nth, Gradients { table, ids, values }) in gradients.iter().enumerate() {
-            let (name, dim) = (&table.name, table.spec.dim);
-            if values.len() != ids.len() * dim as usize {
-                let (ids, values) = (ids.len(), values.len());
-                return Err(Error::Invalid(format!(
-                    "{ids} IDs of {name:?} need {dim} values each, not {values}"
-                )));
+impl PushPlan {
+    /// `factors` has the factor for each table's learning rate, if there is one.
+    pub(super) fn laid_out(
+        tables: Vec<Table>,
+        factors: &[Option<f32>],
+        layout: &Layout,
+        source: &impl Source,
+    ) -> Result<Self, Error> {
+        check(&tables, factors)?;
+        let sizes = |with_loans: bool| {
+            layout.sum_by_shard(|nth| {
+                let words = if with_loans || !source.lends(nth) { tables[nth].spec.wire_words() } else { 0 };
+                let factor_bytes = factors[nth].as_ref().map_or(0, size_of_val);
+                move |count| section_bytes(count, words) + count.min(1) * factor_bytes
+            })
+        };
+        let (own_sizes, matrices) = (sizes(false), source.matrices());
+        let whole_sizes = if matrices.is_empty() { own_sizes.clone() } else { sizes(true) };
+        let shards: Vec<_> = (0..layout.shards).filter(|shard| own_sizes[*shard] > 0).collect();
+        let batches = threads::map(whole_sizes.iter().sum(), shards.len(), |at| {
+            let shard = shards[at];
+            check_size(shard, whole_sizes[shard])?;
+            let mut draft = Draft { own: Vec::with_capacity(own_sizes[shard]), loans: Vec::new() };
+            let (mut append, mut largest) = (source.appender(shard), 0.0);
+            for (nth, ids) in layout.sections(shard) {
+                let (table, factor) = (&tables[nth], factors[nth]);
+                draft.own.extend_from_slice(&batch::gradient_header(
+                    table,
+                    ids.len() as u32,
+                    factor.is_some(),
+                ));
+                draft.own.extend_from_slice(cast_slice(ids));
+                let magnitude = append(nth, &mut draft);
+                if !magnitude.is_finite() {
+                    // Another thread of a Python program may have changed the values since they were found at fault.
+                    let (id, name) = (source.culprit(nth, shard).unwrap_or(ids[0]), &table.name);
+                    return Err(Error::Invalid(format!(
+                        "the gradient of ID {id} in {name:?} is NaN or infinite"
+                    )));
+                }
+                factor.iter().for_each(|factor| draft.own.extend_from_slice(&factor.to_le_bytes()));
+                largest = magnitude.max(largest);
             }
-            if gradients[..nth].iter().any(|earlier| earlier.table.id == table.id) {
-                return Err(Error::Invalid(format!(
-                    "table {name:?} is in the push twice; join its gradients"
-                )));
-            }
-            deals.push(Deal::new(map, ids)?);
-        }
-        let bytes = gradients.iter().map(|it| size_of_val(it.values)).sum();
-        let batches = threads::for_shards(bytes, map.shards.len(), |shard| {
-            batch(gradients, rate_factors, &deals, shard)
+            Ok(((ShardId(shard as u32), draft.finish(&matrices)), largest))
         });
-        let (batches, largest): (_, Vec<_>) = batches.into_iter().collect::<Result<_, _>>()?;
-        Ok(Self {
-            tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(),
-            parts: parts(batches).collect(),
-            largest: largest.into_iter().fold(0.0, f32::max),
-            number: None,
-            writer: None,
-        })
+        let (parts, largest): (_, Vec<_>) = batches.into_iter().collect::<Result<_, _>>()?;
+        let trained = tables.iter().zip(&layout.splits).filter(|(_, split)| !split.ids.is_empty());
+        let (trained, largest) =
+            (trained.map(|(table, _)| table.id).collect(), largest.into_iter().fold(0.0, f32::max));
+        Ok(Self { tables, trained, parts, largest, number: None, writer: None })
     }
 
     /// Makes it a writer's batch, which counts once on each shard. It goes to every shard, with rows or without, so that
     /// their positions move together.
     pub fn numbered(mut self, map: &ClusterMap, number: u64) -> Self {
         let mut parts = self.parts.into_iter().peekable();
-        let part = |shard| parts.next_if(|(next, _)| *next == shard).unwrap_or((shard, Bytes::new()));
+        let part =
+            |shard| parts.next_if(|(next, _)| *next == shard).unwrap_or((shard, Payload::Own(Bytes::new())));
         self.parts = (0..map.shards.len() as u32).map(ShardId).map(part).collect();
         Self { number: Some(number), ..self }
     }
 }
 
-/// Also returns the largest magnitude among the shard's gradients.
-fn batch(
-    gradients: &[Gradients],
-    rate_factors: &[f32],
-    deals: &[Deal],
-    shard: usize,
-) -> Result<(Vec<u8>, f32), Error> {
-    let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
-    let factors = (0..).map(|nth| rate_factors.get(nth));
-    let sections =
-        gradients.iter().zip(deals).zip(factors).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
-    let sizes = sections.clone().map(|(((gradients, _), factor), it)| {
-        section_bytes(it.ids.len(), gradients.table.spec.wire_words()) + factor.map_or(0, size_of_val)
-    });
-    let mut batch = Vec::with_capacity(check_size(shard, sizes.sum())?);
-    let mut largest = 0.0;
-    for (((gradients, deal), factor), distinct) in sections {
-        let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
-        batch.extend(batch::gradient_header(table, distinct.ids.len() as u32, factor.is_some()));
-        batch.extend_from_slice(cast_slice(&distinct.ids));
-        let magnitude = vectorized(
-            #[inline(always)]
-            || append_sums(gradients, &repeats, &mut batch),
-        );
-        if !magnitude.is_finite() {
-            return Err(not_finite(gradients));
+fn check(tables: &[Table], factors: &[Option<f32>]) -> Result<(), Error> {
+    let mut seen = BTreeSet::new();
+    for (Table { id, name, .. }, factor) in tables.iter().zip(factors) {
+        if let Some(factor) = factor.filter(|factor| !batch::is_rate_factor(*factor)) {
+            return Err(Error::Invalid(format!(
+                "the factor for the learning rate of {name:?} must be finite and not negative, not {factor}"
+            )));
         }
-        batch.extend(factor.iter().flat_map(|factor| factor.to_le_bytes()));
-        largest = magnitude.max(largest);
+        if !seen.insert(id) {
+            return Err(Error::Invalid(format!("table {name:?} is in the push twice; join its gradients")));
+        }
     }
-    Ok((batch, largest))
+    Ok(())
 }
 
-/// Appends a row for each group of positions. Returns the largest magnitude, which is finite only if all are.
+/// The bits of the largest magnitude so far. As bits, NaN is larger than any number.
 #[inline(always)]
-fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> f32 {
-    let (dim, wire) = (gradients.table.spec.dim as usize, gradients.table.spec.wire);
-    let row = |position: &u32| &gradients.values[*position as usize * dim..][..dim];
-    let (mut sum, mut largest) = (vec![0.0; dim], 0);
-    for bounds in repeats.starts.windows(2) {
-        let (first, end) = (bounds[0] as usize, bounds[1] as usize);
-        for at in first..end {
-            if let Some(ahead) = repeats.members.get(at + AHEAD_ROWS) {
-                prefetch_unaligned(row(ahead));
-            }
-            let values = row(&repeats.members[at]);
-            largest = values.iter().fold(largest, |largest, value| value.abs().to_bits().max(largest));
-            if at > first {
-                for (sum, value) in sum.iter_mut().zip(values) {
-                    *sum = (*sum + value).clamp(f32::MIN, f32::MAX);
-                }
-            } else if end > first + 1 {
-                sum.copy_from_slice(values);
-            }
-        }
-        let values = if end > first + 1 { &sum } else { row(&repeats.members[first]) };
-        wire.pack(values, batch);
-    }
-    f32::from_bits(largest)
-}
-
-fn not_finite(Gradients { table, ids, values }: &Gradients) -> Error {
-    // Another thread of a Python program may have changed the values since they were found at fault.
-    let at = values.iter().position(|value| !value.is_finite()).unwrap_or(0);
-    let (id, name) = (ids[at / table.spec.dim as usize], &table.name);
-    Error::Invalid(format!("the gradient of ID {id} in {name:?} is NaN or infinite"))
+pub(super) fn largest_bits(before: u32, values: impl Iterator<Item = f32>) -> u32 {
+    values.fold(before, |largest, value| value.abs().to_bits().max(largest))
 }

@@ -1,117 +1,111 @@
 //! Deals a table's IDs out to the shards, and deduplicates each shard's.
 //!
-//! Dealing comes first, because then a shard's index is small enough to stay in the cache, and several
-//! threads can take a shard each.
+//! Dealing comes first, because then a shard's index is small enough to stay in the cache. Nothing is allocated or
+//! cleared for each shard: with hundreds of tables, a shard has only a few IDs of each.
+
+use std::ops::Range;
 
 use embedps_protocol::ClusterMap;
 use embedps_table::mix;
 
-use crate::Error;
-
-/// The most IDs of one table in one call, so that they can be counted in 32 bits.
-const MAX_IDS: usize = 1 << 30;
-
-/// Where an ID went: its shard, and how many IDs went there before it.
+/// Where an ID went: its shard, and its position among the IDs once they are sorted by shard.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
     pub shard: u32,
     pub turn: u32,
 }
 
-/// One table's IDs by shard, repeats included.
-pub(super) struct Deal {
+/// One table's distinct IDs by shard, and the way from each given ID to its own. A *row* is a position among them.
+#[derive(Debug)]
+pub(super) struct Split {
     /// For each ID as it was given.
     pub places: Vec<Place>,
-    /// A copy, because another thread of a Python program may change the caller's while they are dealt.
-    ids: Vec<u64>,
-    seed: u64,
-    by_shard: Groups,
-}
-
-/// One shard's IDs without repeats.
-pub(super) struct Distinct {
-    /// In order of first occurrence.
+    /// For each turn.
+    pub rows: Vec<u32>,
+    /// Shard after shard, each in order of first occurrence.
     pub ids: Vec<u64>,
-    /// For each turn, which of those it was.
-    pub ranks: Vec<u32>,
-}
-
-/// Numbers sorted into groups. Within a group they keep their order.
-pub(super) struct Groups {
-    /// Group after group.
-    pub members: Vec<u32>,
-    /// Where each group begins, and last where they all end.
+    /// Each shard's first row, and last where they all end.
     pub starts: Vec<u32>,
 }
 
-impl Deal {
-    pub(super) fn new(map: &ClusterMap, ids: &[u64]) -> Result<Self, Error> {
-        if ids.len() > MAX_IDS {
-            return Err(Error::Invalid(format!("{} IDs are too many for one call; split it", ids.len())));
+/// The positions at which each row's ID was given, in order.
+pub(super) struct Repeats {
+    /// Row after row.
+    pub positions: Vec<u32>,
+    /// Where each row's begin, and last where they all end.
+    pub starts: Vec<u32>,
+}
+
+impl Split {
+    /// It takes a copy, because another thread of a Python program may change the caller's IDs while they are dealt.
+    pub(super) fn new(map: &ClusterMap, given: Vec<u64>) -> Self {
+        let mut turns = vec![0; map.shards.len() + 1];
+        let shards = given.iter().map(|id| map.shard_of(*id).0);
+        let mut places: Vec<_> =
+            shards.map(|shard| Place { shard, turn: count_up(&mut turns[shard as usize]) }).collect();
+        let most = turns.iter().copied().max().unwrap_or(0) as usize;
+        counts_to_starts(&mut turns);
+        let mut ids = vec![0; given.len()];
+        for (place, id) in places.iter_mut().zip(given) {
+            place.turn += turns[place.shard as usize];
+            ids[place.turn as usize] = id;
         }
-        let (ids, mut counts) = (ids.to_vec(), vec![0; map.shards.len()]);
-        let shards = ids.iter().map(|id| map.shard_of(*id).0);
-        let places: Vec<_> =
-            shards.map(|shard| Place { shard, turn: count_up(&mut counts[shard as usize]) }).collect();
-        let by_shard =
-            Groups::new(&counts, places.iter().enumerate().map(|(at, it)| (it.shard, it.turn, at as u32)));
-        Ok(Self { places, ids, seed: map.seed, by_shard })
-    }
 
-    /// For each of a shard's turns, the position at which its ID was given.
-    fn positions(&self, shard: usize) -> &[u32] {
-        let Groups { members, starts } = &self.by_shard;
-        &members[starts[shard] as usize..starts[shard + 1] as usize]
-    }
-
-    pub(super) fn distinct(&self, shard: usize) -> Distinct {
-        // The IDs that are kept move to the front, where they overwrite only those that have been seen.
-        let mut ids: Vec<_> = self.positions(shard).iter().map(|at| self.ids[*at as usize]).collect();
-        // Open addressing over ranks. Whether an ID is new is as good as a coin's toss, so nothing branches on
-        // it: a vacant slot leads to where the ID goes if it is new, and so finds it there.
-        let mut slots = vec![u32::MAX; (4 * ids.len()).next_power_of_two()];
+        // Open addressing over rows. Whether an ID is new is as good as a coin's toss, so nothing branches on it: a
+        // vacant slot leads to where the ID goes if it is new, and so finds it there. An earlier shard's slots are vacant.
+        let mut slots = vec![u32::MAX; (8 * most).next_power_of_two()];
+        let (mut rows, mut starts) = (vec![0; ids.len()], Vec::with_capacity(turns.len()));
         let (mask, mut kept) = (slots.len() - 1, 0);
-        let ranks = (0..ids.len()).map(|turn| {
-            let id = ids[turn];
-            ids[kept as usize] = id;
-            let mut slot = mix(id ^ self.seed) as usize & mask;
-            while ids[slots[slot].min(kept) as usize] != id {
-                slot = (slot + 1) & mask;
+        for bounds in turns.windows(2) {
+            let first = kept;
+            starts.push(first);
+            for turn in bounds[0] as usize..bounds[1] as usize {
+                // The IDs that are kept move to the front, where they overwrite only those that have been seen.
+                let id = ids[turn];
+                ids[kept as usize] = id;
+                let row_in = |slot: u32| first + slot.wrapping_sub(first).min(kept - first);
+                let mut slot = mix(id ^ map.seed) as usize & mask;
+                while ids[row_in(slots[slot]) as usize] != id {
+                    slot = (slot + 1) & mask;
+                }
+                let row = row_in(slots[slot]);
+                (slots[slot], rows[turn]) = (row, row);
+                kept += u32::from(row == kept);
             }
-            let rank = slots[slot].min(kept);
-            slots[slot] = rank;
-            kept += u32::from(rank == kept);
-            rank
-        });
-        let ranks = ranks.collect();
+        }
+        starts.push(kept);
         ids.truncate(kept as usize);
-        Distinct { ids, ranks }
+        Self { places, rows, ids, starts }
     }
 
-    /// For each of a shard's distinct IDs, the positions at which it was given.
-    pub(super) fn repeats(&self, shard: usize, distinct: &Distinct) -> Groups {
-        let mut counts = vec![0; distinct.ids.len()];
-        let before: Vec<_> =
-            distinct.ranks.iter().map(|rank| count_up(&mut counts[*rank as usize])).collect();
-        let entries = distinct.ranks.iter().zip(before).zip(self.positions(shard));
-        Groups::new(&counts, entries.map(|((rank, before), at)| (*rank, before, *at)))
+    #[inline(always)]
+    pub(super) fn rows_of(&self, shard: usize) -> Range<usize> {
+        self.starts[shard] as usize..self.starts[shard + 1] as usize
+    }
+
+    /// How many rows each shard has.
+    pub(super) fn counts(&self) -> impl Iterator<Item = usize> {
+        self.starts.iter().zip(&self.starts[1..]).map(|(start, end)| (end - start) as usize)
+    }
+
+    pub(super) fn repeats(&self) -> Repeats {
+        // By turns, which stay within one shard's rows for long, and so in the cache.
+        let mut starts = vec![0; self.ids.len() + 1];
+        let mut slots: Vec<_> = self.rows.iter().map(|row| count_up(&mut starts[*row as usize])).collect();
+        counts_to_starts(&mut starts);
+        slots.iter_mut().zip(&self.rows).for_each(|(slot, row)| *slot += starts[*row as usize]);
+        let mut positions = vec![0; slots.len()];
+        (0..).zip(&self.places).for_each(|(at, place)| positions[slots[place.turn as usize] as usize] = at);
+        Repeats { positions, starts }
     }
 }
 
-impl Groups {
-    /// Each entry is a group, a place within it, and the member that goes there.
-    fn new(counts: &[u32], entries: impl ExactSizeIterator<Item = (u32, u32, u32)>) -> Self {
-        let mut sum = 0;
-        let starts: Vec<_> = (counts.iter().chain([&0]))
-            .map(|count| {
-                sum += count;
-                sum - count
-            })
-            .collect();
-        let mut members = vec![0; entries.len()];
-        entries
-            .for_each(|(group, within, member)| members[(starts[group as usize] + within) as usize] = member);
-        Self { members, starts }
+/// Replaces each count by the sum of those before it.
+pub(super) fn counts_to_starts<T: Copy + Default + std::ops::AddAssign>(counts: &mut [T]) {
+    let mut sum = T::default();
+    for count in counts {
+        let own = std::mem::replace(count, sum);
+        sum += own;
     }
 }
 

@@ -1,6 +1,9 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_table::mix;
+use bytes::Bytes;
+use embedps_net::Scattered;
+use embedps_protocol::ShardId;
+use embedps_table::{Wire, mix};
 use proptest::prelude::*;
 
 use super::*;
@@ -8,6 +11,14 @@ use crate::core::tests::{map, table};
 
 fn values(section: &batch::Section) -> Vec<f32> {
     section.values.iter().map(|value| f32::from_le_bytes(*value)).collect()
+}
+
+fn batches(plan: PushPlan) -> Vec<(ShardId, Bytes)> {
+    let join = |(shard, payload): (_, Payload)| match &payload {
+        Payload::Own(bytes) => (shard, bytes.clone()),
+        Payload::Lent(lent) => (shard, Bytes::from(lent.pieces().concat()).split_to(payload.len())),
+    };
+    plan.parts.into_iter().map(join).collect()
 }
 
 /// Few enough to repeat, and the extremes.
@@ -29,7 +40,7 @@ proptest! {
                 sum.iter_mut().zip(row).for_each(|(sum, value)| *sum += value);
             }
         }
-        for (shard, batch) in PushPlan::new(&map, &gradients).unwrap().parts {
+        for (shard, batch) in batches(PushPlan::new(&map, &gradients).unwrap()) {
             for section in batch::sections(&batch).map(Result::unwrap) {
                 for (id, row) in section.ids.iter().zip(values(&section).chunks(section.dim as usize)) {
                     let id = u64::from_le_bytes(*id);
@@ -39,6 +50,48 @@ proptest! {
             }
         }
         prop_assert!(expected.is_empty());
+    }
+
+    #[test]
+    fn each_id_of_each_run_is_placed_at_its_own_row(runs in prop::collection::vec((0..4usize, ids()), 0..8), shards in 1..20u32) {
+        let (map, runs) = (map(shards), Vec::from_iter(runs.iter().map(|(nth, ids)| (*nth, &ids[..]))));
+        let given: Vec<_> = runs.iter().flat_map(|(nth, ids)| ids.iter().map(|id| (*id, *nth as i32))).collect();
+        let (layout, mut places) = (Layout::new(&map, 4, &runs).unwrap(), vec![-1; given.len()]);
+        layout.write_places(&runs, &mut places);
+        let (ids, tables) = layout.keys();
+        let keys: Vec<_> = ids.into_iter().zip(tables).collect();
+        prop_assert!(keys.is_sorted_by_key(|(id, table)| (map.shard_of(*id), *table)));
+        prop_assert_eq!(keys.len(), BTreeSet::from_iter(&given).len());
+        prop_assert_eq!(Vec::from_iter(places.iter().map(|place| keys[*place as usize])), given);
+    }
+
+    #[test]
+    fn matrices_give_the_same_batches_as_gradients_by_id(
+        ids in [ids(), ids(), ids()],
+        shards in 1..20u32,
+        wire in prop::sample::select(&[Wire::Float32, Wire::Bfloat16, Wire::Int8]),
+        [is_packed, borrow] in any::<[bool; 2]>(),
+    ) {
+        let (map, mut tables) = (map(shards), [table(1, 3), table(2, 3), table(3, 5)]);
+        tables.iter_mut().for_each(|table| table.spec.wire = wire);
+        let ids = ids.map(|ids| Vec::from_iter(BTreeSet::from_iter(ids)));
+        let row = |table: &Table, id: u64| Vec::from_iter((0..table.spec.dim).map(|at| (mix(id ^ table.id.0) % 999) as f32 - at as f32));
+        let values = [0, 1, 2].map(|nth| Vec::from_iter(ids[nth].iter().flat_map(|id| row(&tables[nth], *id))));
+        let gradients = [0, 1, 2].map(|nth| Gradients { table: &tables[nth], ids: &ids[nth], values: &values[nth] });
+        let expected = PushPlan::scheduled(&map, &gradients, &[0.5, 2.0]).unwrap();
+
+        let layouts = [&ids[..2], &ids[2..]].map(|ids| Layout::of(&map, ids.iter().map(Vec::as_slice)).unwrap());
+        let matrices = [(&tables[..2], &layouts[0], &[0.5, 2.0][..]), (&tables[2..], &layouts[1], &[])];
+        let matrices = matrices.map(|(tables, layout, rate_factors)| {
+            let ((ids, owners), mut values) = (layout.keys(), Vec::new());
+            let form = if is_packed { wire } else { Wire::Float32 };
+            ids.into_iter().zip(owners).for_each(|(id, nth)| form.pack(&row(&tables[nth as usize], id), &mut values));
+            GradientMatrix { tables, layout, values: values.into(), is_packed, rate_factors, largest: None }
+        });
+        let plan = PushPlan::of_matrices(&matrices, borrow).unwrap();
+        prop_assert!((plan.largest - expected.largest).abs() <= expected.largest / 200.0);
+        prop_assert_eq!(&plan.trained, &expected.trained);
+        prop_assert_eq!(batches(plan), batches(expected));
     }
 
     #[test]
@@ -71,7 +124,7 @@ proptest! {
 #[test]
 fn a_sum_saturates_but_infinity_is_refused() {
     let plan = |values| PushPlan::new(&map(1), &[Gradients { table: &table(1, 2), ids: &[7, 7], values }]);
-    let parts = plan(&[f32::MAX, f32::MIN, f32::MAX, f32::MIN]).unwrap().parts;
+    let parts = batches(plan(&[f32::MAX, f32::MIN, f32::MAX, f32::MIN]).unwrap());
     assert_eq!(values(&batch::sections(&parts[0].1).next().unwrap().unwrap()), [f32::MAX, f32::MIN]);
     for bad in [&[0.0, 0.0, 0.0, f32::INFINITY][..], &[f32::NAN, 0.0, 0.0, 0.0], &[0.0; 3]] {
         assert!(matches!(plan(bad), Err(Error::Invalid(_))));
@@ -87,7 +140,7 @@ fn a_call_that_threads_share_keeps_every_row_and_finds_a_nan_anywhere() {
 
     // A pull of the same IDs asks for them in the same order, so the sums can stand in for its answers.
     let mut pulled = Pulled::default();
-    for (shard, batch) in push(&gradients).unwrap().parts {
+    for (shard, batch) in batches(push(&gradients).unwrap()) {
         let sums = batch::sections(&batch).next().unwrap().unwrap().values;
         pulled.rows.insert(shard, batch.slice_ref(sums.as_flattened()));
     }

@@ -30,9 +30,9 @@ pub(super) fn share<T>(bytes: usize, tasks: impl Iterator<Item = T> + Send, work
     });
 }
 
-/// As [`share`], with a task and a result for each shard.
-pub(super) fn for_shards<T: Send>(bytes: usize, shards: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    let mut results: Vec<_> = (0..shards).map(|_| None).collect();
-    share(bytes, results.iter_mut().enumerate(), |(shard, result)| *result = Some(work(shard)));
+/// As [`share`], with a task and a result for each number below `count`.
+pub(super) fn map<T: Send>(bytes: usize, count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let mut results: Vec<_> = (0..count).map(|_| None).collect();
+    share(bytes, results.iter_mut().enumerate(), |(nth, result)| *result = Some(work(nth)));
     results.into_iter().flatten().collect()
 }

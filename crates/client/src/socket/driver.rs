@@ -8,8 +8,8 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use embedps_net::{Callee, Credentials, Outbox};
-use embedps_protocol::{Address, ClusterMap, Time};
+use embedps_net::{Callee, Credentials, Landing, Outbox};
+use embedps_protocol::{Address, Answer, ClusterMap, Response, Time};
 use embedps_table::Table;
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
@@ -18,6 +18,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::{Callers, Failures};
+use super::matrices::Rooms;
 use super::panics::{Unanswered, catch_panic, error_of};
 use super::{Config, Losses, link};
 use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Skip, TableCall};
@@ -26,6 +27,8 @@ use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Sk
 const RECHECK: Duration = Duration::from_millis(50);
 /// More connections than this are woken by a task of the runtime.
 const MAX_DIRECT_WAKES: usize = 16;
+/// How long a pull of a table that is gone waits for the catalog to say whether a restore has replaced it.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
     pub credentials: Credentials,
@@ -58,7 +61,7 @@ pub(super) struct State {
 }
 
 pub(super) enum Waiter {
-    Pull(oneshot::Sender<Result<Pulled, Error>>),
+    Pull(oneshot::Sender<Result<Pulled, Error>>, Rooms),
     Push(Unanswered),
     Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
     Writers(oneshot::Sender<Result<Positions, Error>>),
@@ -118,10 +121,40 @@ impl Driver {
     pub(super) fn pull(
         self: &Arc<Self>,
         plan: &PullPlan,
+        rooms: Rooms,
         skip: Skip,
         timeout: Duration,
     ) -> impl Future<Output = Result<Pulled, Error>> + use<> {
-        self.call(Waiter::Pull, |core, now| core.pull(now, plan, skip, timeout)).answer()
+        self.call(|sender| Waiter::Pull(sender, rooms), |core, now| core.pull(now, plan, skip, timeout))
+            .answer()
+    }
+
+    /// Where the rows of this response go, which have yet to arrive, if their caller has a place for them.
+    pub(super) fn landing(&self, response: &Response, bytes: usize) -> Option<Arc<dyn Landing>> {
+        let Ok(Answer::Rows(_)) = response.result else { return None };
+        let State { core, waiters, .. } = &mut *self.lock();
+        let rooms = |call| match waiters.get(&call)? {
+            Waiter::Pull(_, rooms) if !rooms.is_empty() => Some(rooms),
+            _ => None,
+        };
+        let (call, shard) = core.begin_landing(response.id, bytes, |call| rooms(call).is_some())?;
+        Some(rooms(call)?[&shard].clone())
+    }
+
+    /// Passes a pull's error on, unless restores are its cause and the plan can follow them.
+    pub(super) async fn follow_restores(
+        self: &Arc<Self>,
+        plan: &mut PullPlan,
+        error: Error,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        if !matches!(error, Error::TableDropped(_) | Error::TableRestored(_)) {
+            return Err(error);
+        }
+        if !plan.tables.iter().any(|table| self.map().tables.has_dropped(table.id)) {
+            let _ = self.ask_catalog(TableCall::List, timeout.min(SUCCESSOR_PATIENCE)).await;
+        }
+        if plan.follow_restores(&self.map().tables) { Ok(()) } else { Err(error) }
     }
 
     pub(super) async fn ask_catalog(
@@ -134,7 +167,7 @@ impl Driver {
 
     pub(super) fn call<T>(
         self: &Arc<Self>,
-        waiter: fn(oneshot::Sender<Result<T, Error>>) -> Waiter,
+        waiter: impl FnOnce(oneshot::Sender<Result<T, Error>>) -> Waiter,
         start: impl FnOnce(&mut Core, Time) -> CallId,
     ) -> Call<T> {
         let (sender, receiver) = oneshot::channel();
@@ -287,16 +320,13 @@ impl Driver {
 
     fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
-            Output::Send(node, request) => {
-                // The requests for one entry node mostly follow each other.
-                if filled.last().is_none_or(|(last, _)| *last != node) {
-                    filled.push((node.clone(), self.outbox(state, node)));
-                }
-                // A request that does not fit is lost like any other, and the core sends it again.
-                let _ = filled[filled.len() - 1].1.queue(request);
+            // A request that does not fit is lost like any other, and the core sends it again.
+            Output::Send(node, request) => _ = self.to_fill(state, node, filled).queue(request),
+            Output::SendLent(node, request, batch) => {
+                _ = self.to_fill(state, node, filled).queue_with(request, batch)
             }
             Output::Pulled(call, result) => {
-                if let Some(Waiter::Pull(sender)) = state.waiters.remove(&call) {
+                if let Some(Waiter::Pull(sender, _)) = state.waiters.remove(&call) {
                     let _ = sender.send(result);
                 }
             }
@@ -327,6 +357,19 @@ impl Driver {
                 self.changed.notify_waiters();
             }
         }
+    }
+
+    fn to_fill<'a>(
+        self: &Arc<Self>,
+        state: &mut State,
+        node: Address,
+        filled: &'a mut Vec<(Address, Outbox)>,
+    ) -> &'a Outbox {
+        // The requests for one entry node mostly follow each other.
+        if filled.last().is_none_or(|(last, _)| *last != node) {
+            filled.push((node.clone(), self.outbox(state, node)));
+        }
+        &filled[filled.len() - 1].1
     }
 
     fn outbox(self: &Arc<Self>, state: &mut State, node: Address) -> Outbox {

@@ -11,10 +11,8 @@ use tokio::sync::Notify;
 
 use super::driver::Driver;
 use super::failures::Seen;
-use crate::{Error, PullPlan, PushReport, Rows, Skip, TableCall};
-
-/// How long a pull of a table that is gone waits for the catalog to say whether a restore has replaced it.
-const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
+use super::matrices::Rooms;
+use crate::{Error, PullPlan, PushReport, Rows, Skip};
 
 /// A pull under way. It goes on whether or not it is polled, until it is dropped.
 pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
@@ -22,22 +20,15 @@ pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sy
 impl Prefetch {
     /// If a restore replaces one of its tables meanwhile, all of it is asked for again.
     pub(super) fn start(driver: Arc<Driver>, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Self {
-        let (started, mut pulling) = (Instant::now(), driver.pull(&plan, skip, timeout));
+        let (started, mut pulling) = (Instant::now(), driver.pull(&plan, Rooms::new(), skip, timeout));
         Self(Box::pin(async move {
             let left = || timeout.saturating_sub(started.elapsed());
             let pulled = loop {
                 match pulling.await {
-                    Err(gone @ (Error::TableDropped(_) | Error::TableRestored(_))) => {
-                        if !plan.tables.iter().any(|table| driver.map().tables.has_dropped(table.id)) {
-                            let _ = driver.ask_catalog(TableCall::List, left().min(SUCCESSOR_PATIENCE)).await;
-                        }
-                        if !plan.follow_restores(&driver.map().tables) {
-                            return Err(gone);
-                        }
-                        pulling = driver.pull(&plan, skip, left());
-                    }
-                    other => break other?,
+                    Ok(pulled) => break pulled,
+                    Err(error) => driver.follow_restores(&mut plan, error, left()).await?,
                 }
+                pulling = driver.pull(&plan, Rooms::new(), skip, left());
             };
             let rows = plan.assemble(pulled);
             if skip == Skip::Nothing && !rows.outages().is_empty() {

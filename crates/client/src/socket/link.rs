@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use embedps_net::{
-    Backlog, Callee, Connection, Error, LOOK_PERIOD, MAX_SILENT_LOOKS, Outbox, Purpose, Reader,
+    Backlog, Callee, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Purpose, Reader,
 };
 use embedps_protocol::Address;
 use tokio::time::{MissedTickBehavior, interval};
@@ -38,18 +38,21 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outb
 }
 
 /// The answers to one message come together, and the core takes them in together: under one lock, and before it acts.
-async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader, outbox: &Outbox) -> Error {
+async fn receive(driver: &Arc<Driver>, node: &Address, reader: Reader, outbox: &Outbox) -> Error {
+    let (mut answers, find) =
+        (LandingReader::new(reader), |response: &_, bytes| driver.landing(response, bytes));
     let (mut responses, mut looks) = (Vec::new(), interval(LOOK_PERIOD));
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut arrived_bytes, mut silent_looks, mut backlog) = (0, 0, Backlog::default());
     loop {
         let mut next = tokio::select! {
             biased;
-            next = reader.read() => Some(next),
+            next = answers.read(find) => Some(next),
             _ = looks.tick() => {
+                let reader = answers.reader();
                 let is_still = replace(&mut arrived_bytes, reader.arrived_bytes()) == arrived_bytes;
                 let is_asked = || outbox.queued_bytes() == 0 && driver.lock().core.awaits_probe(node);
-                let is_held_up = backlog.look(&reader);
+                let is_held_up = backlog.look(reader);
                 let is_silent = is_still && (is_held_up || is_asked());
                 silent_looks = if is_silent { silent_looks + 1 } else { 0 };
                 if silent_looks == MAX_SILENT_LOOKS {
@@ -61,7 +64,7 @@ async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader, outbo
         while let Some(Ok(response)) = next.take_if(|next| next.is_ok()) {
             responses.push(response);
             if responses.len() < MAX_BATCH_RESPONSES {
-                next = if_ready(reader.read());
+                next = if_ready(answers.read(find));
             }
         }
         let _ = driver

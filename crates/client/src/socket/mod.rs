@@ -7,6 +7,7 @@ mod driver;
 mod failures;
 mod handles;
 mod link;
+mod matrices;
 mod panics;
 mod seeds;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use self::driver::{Driver, State, Waiter};
 pub use self::failures::Caller;
 use self::failures::Callers;
 pub use self::handles::{Ack, Losses, Prefetch};
+pub use self::matrices::RowMatrix;
 use self::panics::Unanswered;
 pub use self::panics::catch_panic;
 use crate::{

@@ -59,7 +59,7 @@ impl State {
         let mut pushes = Vec::new();
         for (call, waiter) in std::mem::take(&mut self.waiters) {
             match waiter {
-                Waiter::Pull(sender) => drop(sender.send(Err(error.clone()))),
+                Waiter::Pull(sender, _) => drop(sender.send(Err(error.clone()))),
                 Waiter::Tables(sender) => drop(sender.send(Err(error.clone()))),
                 Waiter::Writers(sender) => drop(sender.send(Err(error.clone()))),
                 Waiter::Push(push) => {

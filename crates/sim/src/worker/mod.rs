@@ -246,6 +246,7 @@ impl World {
                     );
                     worker.warned.insert(shard);
                 }
+                Output::SendLent(..) => unreachable!("its pushes borrow nothing"),
                 Output::Writers(..) => {}
                 Output::Tables(call, result) => {
                     worker.trials.opened(call, &result);

@@ -1,0 +1,128 @@
+//! Pulls into a caller's matrices, and pushes from them, so that only the kernel copies a row.
+//!
+//! The connections' tasks write into the matrices while the pull is under way. Each shard's pieces are a [`Room`], which
+//! at most one answer is read into. All rooms are shut before the caller gets its matrices back, and before any other answer is
+//! copied there. So an answer that a hedge has overtaken spoils nothing, however late its bytes come.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use embedps_net::Landing;
+use embedps_protocol::ShardId;
+use embedps_table::Table;
+
+use super::{Ack, Client};
+use crate::plan::row_bytes;
+use crate::{Error, GradientMatrix, Layout, PullPlan, PushPlan, Skip};
+
+/// With so many pushes unanswered, the next is copied. One shard that is stuck would hold on to each whole matrix.
+const MAX_BORROWING_PUSHES: u64 = 4;
+
+/// Where the rows of a layout go, in the wire's form. Its tables all have one `dim` and one `wire`.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub struct RowMatrix<'a> {
+    pub tables: &'a [Table],
+    pub layout: &'a Layout,
+    pub out: &'a mut [u8],
+}
+
+/// What is left to fill of one shard's piece of each matrix.
+pub(super) struct Room(Mutex<VecDeque<&'static mut [u8]>>);
+
+pub(super) type Rooms = BTreeMap<ShardId, Arc<Room>>;
+
+/// Shuts the rooms when it is dropped. That waits for at most one system call each.
+struct Open(Rooms);
+
+impl Room {
+    fn pieces(&self) -> MutexGuard<'_, VecDeque<&'static mut [u8]>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Landing for Room {
+    fn fill(&self, read: &mut dyn FnMut(&mut [u8]) -> usize) -> bool {
+        let mut pieces = self.pieces();
+        let Some(piece) = pieces.pop_front() else { return false };
+        let filled = read(piece);
+        if filled < piece.len() {
+            pieces.push_front(&mut piece[filled..]);
+        }
+        true
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.0.values().for_each(|room| room.pieces().clear());
+    }
+}
+
+impl Client {
+    /// As [`Client::pull_many`], into the matrices. After an error they hold anything.
+    ///
+    /// # Safety
+    /// The future must be run to its end or dropped, and not leaked.
+    #[allow(unsafe_code)]
+    pub async unsafe fn pull_into(
+        &self,
+        matrices: Vec<RowMatrix<'_>>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let (started, driver) = (Instant::now(), self.driver());
+        let left = || timeout.saturating_sub(started.elapsed());
+        let tables = matrices.iter().flat_map(|it| it.tables).cloned().collect();
+        let layout = Layout::join(matrices.iter().map(|it| it.layout))?;
+        let mut pieces = pieces_by_shard(matrices)?;
+        let mut plan = PullPlan::laid_out(tables, layout)?;
+        plan.follow_restores(&self.map().tables);
+        let mut pulled = loop {
+            // SAFETY: `open` takes the pieces back before they are used again, or their borrow ends.
+            let lend = |piece: &mut &mut [u8]| unsafe { &mut *std::ptr::from_mut(*piece) };
+            let room =
+                |pieces: &mut Vec<_>| Arc::new(Room(Mutex::new(pieces.iter_mut().map(lend).collect())));
+            let open = Open(pieces.iter_mut().map(|(shard, pieces)| (*shard, room(pieces))).collect());
+            match driver.pull(&plan, open.0.clone(), Skip::Nothing, left()).await {
+                Ok(pulled) => break pulled,
+                Err(error) => driver.follow_restores(&mut plan, error, left()).await?,
+            }
+        };
+        if !pulled.outages.is_empty() {
+            pulled.outages.sort_by_key(|outage| outage.shard);
+            return Err(Error::Unavailable(pulled.outages));
+        }
+        for (shard, answer) in pulled.rows.iter().filter(|(_, answer)| !answer.is_empty()) {
+            let mut rest = &answer[..];
+            for piece in pieces.remove(shard).unwrap_or_default() {
+                piece.copy_from_slice(rest.split_off(..piece.len()).expect("the core has checked its size"));
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Client::push_batch`], from matrices that it may hold on to until every shard has answered.
+    pub async fn push_from(
+        &self,
+        matrices: &[GradientMatrix<'_>],
+        number: Option<u64>,
+        timeout: Duration,
+    ) -> Result<Ack, Error> {
+        let borrow = self.stats().unacknowledged_pushes < MAX_BORROWING_PUSHES;
+        self.push_batch(PushPlan::of_matrices(matrices, borrow)?, number, timeout).await
+    }
+}
+
+/// None of them is empty.
+fn pieces_by_shard(matrices: Vec<RowMatrix<'_>>) -> Result<BTreeMap<ShardId, Vec<&mut [u8]>>, Error> {
+    let mut pieces = BTreeMap::<_, Vec<_>>::new();
+    for RowMatrix { tables, layout, mut out } in matrices {
+        let row_bytes = layout.check_matrix(tables, out.len(), row_bytes)?;
+        for (shard, rows) in (0..).zip(layout.first_rows().windows(2)).filter(|(_, rows)| rows[0] < rows[1]) {
+            let piece = out.split_off_mut(..(rows[1] - rows[0]) * row_bytes).expect("its size was checked");
+            pieces.entry(ShardId(shard)).or_default().push(piece);
+        }
+    }
+    Ok(pieces)
+}

@@ -37,7 +37,7 @@ pub struct Staged<'a> {
 }
 
 impl Admin {
-    /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
+    /// Stages empty tables with these names, definitions and learning rates. That ends any other restore of one of them.
     /// `known` is any map of the cluster.
     pub async fn stage(
         &self,
@@ -54,7 +54,7 @@ impl Admin {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
             }
             let tables_version = staged.map.tables.version;
-            staged.tell(Some(RestoreStep::Begin { key, tables_version, tables: tables.clone() })).await?;
+            staged.tell(RestoreStep::Begin { key, tables_version, tables: tables.clone() }).await?;
             staged.map = self.latest_map_within(staged.map.clone(), patience).await?;
         }
         Ok(staged)
@@ -118,7 +118,7 @@ impl Staged<'_> {
         loop {
             sleep(RENEWAL_PERIOD).await;
             // If the catalog has given them up, the loading fails.
-            let _ = self.tell(None).await;
+            let _ = self.tell(RestoreStep::Renew { key: self.key }).await;
         }
     }
 
@@ -126,7 +126,7 @@ impl Staged<'_> {
     pub async fn abandon(mut self) {
         self.patience = MIN_PATIENCE;
         let abandoning = async {
-            self.tell(Some(RestoreStep::Abandon { key: self.key })).await?;
+            self.tell(RestoreStep::Abandon { key: self.key }).await?;
             let map = self.admin.latest_map_within(self.map.clone(), self.patience).await?;
             // So that whoever hears of the failure finds none of its writers.
             self.await_version(map.tables.version).await
@@ -139,7 +139,7 @@ impl Staged<'_> {
     pub async fn finish(&mut self) -> Result<Option<Vec<Table>>, Error> {
         // From here on, giving up leaves the caller in doubt, which is worse than being late.
         self.patience = self.patience.max(SLOW);
-        self.tell(Some(RestoreStep::Finish { key: self.key })).await?;
+        self.tell(RestoreStep::Finish { key: self.key }).await?;
         self.placed().await
     }
 
@@ -170,7 +170,7 @@ impl Staged<'_> {
         asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
     }
 
-    async fn tell(&self, step: Option<RestoreStep>) -> Result<(), Error> {
+    async fn tell(&self, step: RestoreStep) -> Result<(), Error> {
         let deadline = Instant::now() + self.patience;
         self.admin.ask_catalog(self.map.clone(), Op::Restore(step), deadline).await.map(drop)
     }

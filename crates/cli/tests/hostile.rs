@@ -128,7 +128,7 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
     }
     let no_rate = TableSpec { optimizer: Optimizer::Sgd { lr: f32::NAN }, ..SPEC };
     for spec in [TableSpec { dim: 0, ..SPEC }, TableSpec { dim: u32::MAX, ..SPEC }, no_rate] {
-        raw.assert_refuses(Op::CreateTable { name: "bad".into(), spec }).await;
+        raw.assert_refuses(Op::CreateTable { name: "bad".into(), spec: Box::new(spec) }).await;
     }
 
     let saved = raw.ask(push(session, bad_sections.len() as u64, &good)).await;

@@ -33,13 +33,17 @@ pub enum Error {
     Refused(Refusal),
     #[error("there is no table {0:?}; give its definition to create it")]
     NoSuchTable(String),
+    #[error("table {old:?} has been renamed to {new:?}; open that, or drop {old:?} to free the name")]
+    TableRenamed { old: String, new: String },
+    #[error("there already is a table {0:?}; choose another name, or first drop or rename that table")]
+    TableExists(String),
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
     TableDropped(String),
     #[error(
         "table {0:?} has been restored from a snapshot; to push to it as it now is, open it again by its name"
     )]
     TableRestored(String),
-    #[error("table {name:?} exists, but {}; open it by its name alone, or drop it", differences(.existing, .asked))]
+    #[error("table {name:?} exists, but {}; open it by its name alone, alter it, or drop it", differences(.existing, .asked))]
     TableConflict { name: String, existing: Box<TableSpec>, asked: Box<TableSpec> },
     #[error("cannot connect to the cluster: {0}")]
     Connect(String),

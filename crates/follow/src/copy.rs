@@ -187,7 +187,9 @@ impl<'a> Copy<'a> {
 
     fn is_current(&self) -> bool {
         let (source, destination) = (self.ends.source.map(), self.client.map());
-        !source.tables.has_dropped(self.original.id) && self.basis.holds_in(&destination)
+        source.tables.keeps_name_of(&self.original)
+            && destination.tables.keeps_name_of(&self.table)
+            && self.basis.holds_in(&destination)
     }
 
     /// One search at a time, for all shards that have started over before it.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embedps_admin::Admin;
+use embedps_client::Error::{NoSuchTable, TableRenamed};
 use embedps_client::{Client, Config, Keys};
 use embedps_protocol::{ClusterId, MAX_STALENESS, ShardId};
 use embedps_table::batch::Page;
@@ -94,7 +95,7 @@ impl Ends {
                 Err(
                     error @ (Error::UnfitCopy { .. }
                     | Error::Occupied(_)
-                    | Error::Client(embedps_client::Error::NoSuchTable(_))),
+                    | Error::Client(NoSuchTable(_) | TableRenamed { .. })),
                 ) => {
                     if first_record(destination, name)
                         .await?
@@ -164,7 +165,7 @@ impl Ends {
     async fn find_copy(&self, destination: &Client, original: &Table) -> Result<Option<Table>, Error> {
         let (name, TableSpec { dim, init, seed, wire, storage, .. }) = (&original.name, original.spec);
         let copy = match destination.open_table(name, PATIENCE).await {
-            Err(embedps_client::Error::NoSuchTable(_)) => return Ok(None),
+            Err(NoSuchTable(_)) => return Ok(None),
             other => other?,
         };
         // First, since the advice on a flaw is to drop the table.
@@ -184,7 +185,9 @@ impl Ends {
             "has another storage than --storage"
         } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {
             "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
-        } else if ![Wire::Float32, wire, self.options.wire].contains(&copy.spec.wire) {
+        } else if ![Wire::Float32, wire, self.options.wire].contains(&copy.spec.wire)
+            && !original.spec.altered.union(copy.spec.altered).wire
+        {
             "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
         } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
             // A job that has only just begun has yet to push its first row.

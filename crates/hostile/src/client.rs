@@ -7,11 +7,11 @@ use embedps_protocol::{
     Answer, Batch, Claims, CutStep, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
     SignedClaim, WriterOp, WriterState, WriterTag,
 };
-use embedps_table::{Bookmark, Cursor, Rate, TableId, TableSpec};
+use embedps_table::{Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec};
 
 use crate::dice::Dice;
 use crate::forge::NAMES;
-use crate::rows::{change_query, sound_batch, sound_push};
+use crate::rows::{SPECS, change_query, sound_batch, sound_push};
 
 pub(crate) const SHARD: ShardId = ShardId(0);
 /// Of its session, its writer's name, its cut and its restore.
@@ -68,7 +68,7 @@ impl Client {
             Answer::Session(session) if session.key == KEY => {
                 self.tag = PushTag { session: *session, sequence: 0, answered_below: 0 };
             }
-            Answer::Table { table, .. } if table.name == self.name && table.spec == self.spec => {
+            Answer::Table { table, .. } if table.name == self.name && table.spec.is_like(&self.spec) => {
                 self.table = table.id;
             }
             Answer::Saved { claim, .. } => {
@@ -89,7 +89,7 @@ impl Client {
     }
 
     pub(crate) fn open_table(&self) -> Op {
-        Op::CreateTable { name: self.name.into(), spec: self.spec }
+        Op::CreateTable { name: self.name.into(), spec: Box::new(self.spec) }
     }
 
     pub(crate) fn open_session(&self) -> Op {
@@ -101,8 +101,8 @@ impl Client {
         Op::Push { shard: SHARD, tag, writer, claims: self.claims(), tables_version: self.table.0, batch }
     }
 
-    /// `tables_version` is the catalog's.
-    pub(crate) fn any_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
+    /// `tables` are the catalog's.
+    pub(crate) fn any_op(&self, dice: &mut Dice, tables: &TableSet) -> Op {
         let (shard, claims) = (SHARD, self.claims());
         match dice.below(32) {
             0..=10 => self.push(dice, None),
@@ -120,12 +120,13 @@ impl Client {
             22 | 23 => {
                 Op::Changes { shard, claims, query: change_query(dice, self.table, self.bookmark).into() }
             }
-            24 => self.restore_op(dice, tables_version),
+            24 => self.restore_op(dice, tables.version),
+            29 if dice.one_in(2) => edit_op(dice, tables),
             25 => Op::Offer { shard, tag: self.tag, bytes: dice.below(1 << 16) as u32 },
             26 => Op::Barrier { shard },
             27 => Op::Map { have: 0, claims: self.map_claim.into_iter().collect() },
             28 => Op::StartDigest { shard, from: Cursor::START },
-            29 => Op::CreateTable { name: NAMES[dice.below(NAMES.len())].into(), spec: self.spec },
+            29 => Op::CreateTable { name: NAMES[dice.below(NAMES.len())].into(), spec: Box::new(self.spec) },
             30 => self.open_table(),
             _ => self.open_session(),
         }
@@ -161,22 +162,37 @@ impl Client {
 
     pub(crate) fn begin_restore(&self, tables_version: u64) -> Op {
         let tables = vec![(self.name.into(), self.spec, Rate::chosen(0.5))];
-        Op::Restore(Some(RestoreStep::Begin { key: KEY, tables_version, tables }))
+        Op::Restore(RestoreStep::Begin { key: KEY, tables_version, tables })
     }
 
     pub(crate) fn finish_restore(&self) -> Op {
-        Op::Restore(Some(RestoreStep::Finish { key: KEY }))
+        Op::Restore(RestoreStep::Finish { key: KEY })
     }
 
     fn restore_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
-        match dice.below(8) {
+        match dice.below(9) {
+            8 => Op::Restore(RestoreStep::FinishAsNew { key: KEY }),
             0..=2 => self.begin_restore(tables_version),
             3 | 4 => self.finish_restore(),
-            5 => Op::Restore(Some(RestoreStep::Abandon { key: KEY })),
-            6 => Op::Restore(None),
+            5 => Op::Restore(RestoreStep::Abandon { key: KEY }),
+            6 => Op::Restore(RestoreStep::Renew { key: KEY }),
             _ => Op::AwaitTables { shard: SHARD, tables_version },
         }
     }
+}
+
+fn edit_op(dice: &mut Dice, tables: &TableSet) -> Op {
+    let table = tables.tables.get(dice.below(tables.tables.len().max(1)));
+    let (id, version) = table.map_or((TableId(0), 0), |table| (table.id, table.version));
+    let aspects = Aspects { optimizer: dice.one_in(2), lifetime: dice.one_in(2), wire: dice.one_in(2) };
+    let (name, model) = (NAMES[dice.below(NAMES.len())].into(), SPECS[dice.below(SPECS.len())]);
+    let edit = match dice.below(6) {
+        0 => TableEdit::Rename(name),
+        1 => TableEdit::SwapWith(name),
+        2 => TableEdit::Free(name),
+        _ => TableEdit::Alter(Alteration { aspects, model }.into()),
+    };
+    Op::EditTable { id, version, edit }
 }
 
 #[cfg(test)]

@@ -161,8 +161,8 @@ impl<'a> Attack<'a> {
     }
 
     fn honest_request(&mut self) -> Request {
-        let tables_version = self.cluster.machines[0].node.map().map_or(0, |map| map.tables.version);
-        Client::request(self.client.any_op(&mut self.dice, tables_version))
+        let tables = self.cluster.machines[0].node.map().map(|map| map.tables.clone()).unwrap_or_default();
+        Client::request(self.client.any_op(&mut self.dice, &tables))
     }
 
     fn hostile_request(&mut self, as_operator: bool) {

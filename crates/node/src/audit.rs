@@ -1,17 +1,23 @@
 //! Words for the requests that an operator may later have to account for. The node that takes one logs who sent it.
 
 use embedps_protocol::{Address, ClusterMap, NodeState, Op, Order, RestoreStep, ShardId};
+use embedps_table::{TableEdit, TableId};
 
 /// No host's name is longer, with its port.
 const MAX_NAME_CHARS: usize = 260;
 
 /// What the caller asks for, if it is one of those.
 pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
+    let table = |id: &TableId| match map.and_then(|map| map.tables.get(*id)) {
+        Some(table) => format!("the table {:?}", table.name),
+        None => format!("the table number {}", id.0),
+    };
     Some(match op {
-        Op::DropTable { id } => match map.and_then(|map| map.tables.get(*id)) {
-            Some(table) => format!("drop the table {:?}", table.name),
-            None => format!("drop the table number {}", id.0),
-        },
+        Op::DropTable { id } => format!("drop {}", table(id)),
+        Op::EditTable { id, edit: TableEdit::Alter(_), .. } => format!("alter {}", table(id)),
+        Op::EditTable { id, edit: TableEdit::Rename(_) | TableEdit::SwapWith(_), .. } => {
+            format!("rename {}", table(id))
+        }
         Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {}", shown(node)),
         Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {}", shown(node)),
         Op::SetNodeState { node, state: NodeState::Dead } => format!("give {} up for dead", shown(node)),
@@ -21,8 +27,8 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
                 if *shard == ShardId::CATALOG { "the catalog".into() } else { format!("shard {shard}") };
             format!("recover {group}{}", if *force { " by force" } else { "" })
         }
-        Op::Restore(Some(RestoreStep::Begin { .. })) => "load a snapshot".into(),
-        Op::Restore(Some(RestoreStep::Finish { .. })) => "replace tables with those of a snapshot".into(),
+        Op::Restore(RestoreStep::Begin { .. }) => "load a snapshot or a clone".into(),
+        Op::Restore(RestoreStep::Finish { .. }) => "replace tables with those of a snapshot".into(),
         Op::SetRepairs { paused: Some(true), .. } => "pause repairs".into(),
         Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),

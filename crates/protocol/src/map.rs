@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_table::{Rate, Table, TableId, TableSet, TableSpec, mix};
+use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -260,6 +260,12 @@ pub enum Change {
         grace: Option<Duration>,
     },
     Restore(RestoreStep),
+    /// See [`TableSet::edit`].
+    EditTable {
+        id: TableId,
+        version: u64,
+        edit: TableEdit,
+    },
 }
 
 impl Change {
@@ -409,6 +415,7 @@ impl ClusterMap {
                     self.tables.tables.retain(|table| table.id != *id);
                 }
             }
+            Change::EditTable { id, version, edit } => drop(self.tables.edit(*id, *version, edit)),
             Change::Restore(step) => {
                 let id_step = self.table_id_step();
                 step.apply(&mut self.tables, id_step);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableId, TableSpec};
+use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableEdit, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
@@ -73,7 +73,7 @@ pub enum Op {
     /// To the catalog's leader, for an [`Answer::Map`] that holds every change made before the request.
     LatestMap { have: u64 },
     /// To the catalog's leader, for the [`Answer::Table`] of that name, whether or not it has this definition.
-    CreateTable { name: String, spec: TableSpec },
+    CreateTable { name: String, spec: Box<TableSpec> },
     /// To the catalog's leader, for [`Answer::Done`].
     DropTable { id: TableId },
     /// To the catalog's leader, for [`Answer::Done`]: drains a node, takes that back, or gives it up for dead.
@@ -103,9 +103,8 @@ pub enum Op {
     Cut { shard: ShardId, step: CutStep },
     /// To any voter, for the [`Answer::Writers`] of the cut with this key and index, after the first `skip`.
     CutWriters { shard: ShardId, key: u64, index: u64, skip: u32 },
-    /// To the catalog's leader, for [`Answer::Done`]. Without a step it only says that the restore goes on, which it must
-    /// within each [lease](Settings::lease).
-    Restore(Option<RestoreStep>),
+    /// To the catalog's leader, for [`Answer::Done`].
+    Restore(RestoreStep),
     /// To the leader, for an [`Answer::Saved`] whose entry follows this version of the tables in the log.
     AwaitTables { shard: ShardId, tables_version: u64 },
     /// As [`Op::Pull`], for [`Answer::Changes`].
@@ -120,6 +119,8 @@ pub enum Op {
     Turn { run: u64, is_wanted: bool },
     /// To the node that starts a shard from a snapshot, for [`Answer::Done`].
     Fill(Box<Fill>),
+    /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]. See [`crate::Change::EditTable`].
+    EditTable { id: TableId, version: u64, edit: TableEdit },
 }
 
 impl Request {
@@ -142,7 +143,10 @@ impl Op {
             | Self::AwaitTables { shard, .. }
             | Self::OpenSession { shard, .. }
             | Self::CloseSession { shard, .. } => Some(*shard),
-            Self::LatestMap { .. } | Self::DropTable { .. } | Self::SetRate { .. } => Some(ShardId::CATALOG),
+            Self::LatestMap { .. }
+            | Self::DropTable { .. }
+            | Self::SetRate { .. }
+            | Self::EditTable { .. } => Some(ShardId::CATALOG),
             _ => None,
         }
     }

@@ -43,6 +43,7 @@ impl Op {
             Self::StartDigest { .. }
             | Self::ReadDigest { .. }
             | Self::DropTable { .. }
+            | Self::EditTable { .. }
             | Self::Restore(_)
             | Self::AwaitTables { .. }
             | Self::SetNodeState { .. }
@@ -81,7 +82,8 @@ mod tests {
             assert_eq!(op.needs(), Role::Train, "the wrong role for {op:?}");
         }
         let raise = Op::Writers { shard, op: WriterOp::Raise { writers: Vec::new() } };
-        for op in [raise, Op::Restore(None), Op::DropTable { id: TableId(1) }] {
+        for op in [raise, Op::Restore(crate::RestoreStep::Renew { key: 1 }), Op::DropTable { id: TableId(1) }]
+        {
             assert_eq!(op.needs(), Role::Owner, "the wrong role for {op:?}");
         }
     }

@@ -1,5 +1,7 @@
 //! The steps of a snapshot, which go through each shard's log, and those of a restore, which go through the catalog's.
 
+use std::collections::BTreeSet;
+
 use embedps_table::{Cursor, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
@@ -25,26 +27,40 @@ pub enum CutFate {
     Unknown,
 }
 
-/// A restore loads *staged* tables, which no client sees, and then puts all of them in place with one change of the
+/// A restore or a clone loads *staged* tables, which no client sees, and then puts all of them in place with one change of the
 /// map. `key` is drawn by the asker. A late copy of any step does nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum RestoreStep {
-    /// Stages empty tables with these names, definitions and learning rates, and drops those of any other restore.
-    /// Ignored unless the tables still have this version.
-    Begin { key: u64, tables_version: u64, tables: Vec<(String, TableSpec, Rate)> },
+    /// As [`Self::Begin`], but ends all other restores. Only in the logs of earlier releases.
+    BeginAlone { key: u64, tables_version: u64, tables: Vec<(String, TableSpec, Rate)> },
     /// The staged tables take the places of those with their names, which are dropped.
     Finish { key: u64 },
     /// Drops the staged tables.
     Abandon { key: u64 },
+    /// Stages empty tables with these names, definitions and learning rates, and ends the restores that load any of those names.
+    /// Ignored unless the tables still have this version.
+    Begin { key: u64, tables_version: u64, tables: Vec<(String, TableSpec, Rate)> },
+    /// As [`Self::Finish`] if that would replace no table, and otherwise as [`Self::Abandon`].
+    FinishAsNew { key: u64 },
+    /// Says that the restore goes on, which it must within each [lease](crate::Settings::lease). It is never logged.
+    Renew { key: u64 },
 }
 
 impl RestoreStep {
     /// `id_step` lies between the IDs of new tables.
     pub(crate) fn apply(&self, set: &mut TableSet, id_step: u64) {
         match *self {
-            Self::Begin { key, tables_version, ref tables } if tables_version == set.version => {
-                set.tables.retain(|table| table.staged.is_none());
+            Self::Begin { key, tables_version, ref tables }
+            | Self::BeginAlone { key, tables_version, ref tables }
+                if tables_version == set.version =>
+            {
+                let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
+                let is_rival =
+                    |it: &&Table| matches!(self, Self::BeginAlone { .. }) || names.contains(&it.name);
+                let ended: BTreeSet<_> =
+                    set.tables.iter().filter(is_rival).filter_map(|it| it.staged).collect();
+                set.tables.retain(|table| table.staged.is_none_or(|key| !ended.contains(&key)));
                 set.version = set.version.saturating_add(1);
                 for (name, spec, rate) in tables {
                     set.version = set.version.saturating_add(id_step);
@@ -60,14 +76,21 @@ impl RestoreStep {
                     if new.staged == Some(key) {
                         let old = set.named(&new.name);
                         replaced.extend(old.map(|old| old.id));
-                        let origin = old.filter(|old| old.spec == new.spec).map_or(new.id, |old| old.origin);
                         // With this version, a request for it waits for a shard to have dropped the old one.
-                        set.tables[at] = Table { origin, staged: None, version: set.version, ..new.clone() };
+                        let mut placed = Table { staged: None, version: set.version, ..new.clone() };
+                        if let Some(old) = old.filter(|old| old.spec.is_like(&new.spec)) {
+                            (placed.origin, placed.former_names) = (old.origin, old.former_names.clone());
+                            placed.spec.altered = new.spec.altered.union(old.spec.altered);
+                        }
+                        set.tables[at] = placed;
                     }
                 }
                 // The restore was ordered to replace these, and has seen every shard save the rows of the new ones.
                 set.tables.retain(|table| !replaced.contains(&table.id));
+                set.free_taken_names();
             }
+            Self::FinishAsNew { key } if set.is_replaced_by(key) => Self::Abandon { key }.apply(set, id_step),
+            Self::FinishAsNew { key } => Self::Finish { key }.apply(set, id_step),
             // A staged table has only rows from the snapshot, and its restore has reported no success.
             Self::Abandon { key } if set.staged_by(key).next().is_some() => {
                 set.version = set.version.saturating_add(1);
@@ -112,6 +135,19 @@ mod tests {
         );
         assert_eq!(set.successor(&old.tables[0]), set.named("same"));
         assert!(old.tables[1..].iter().all(|table| set.successor(table).is_none()));
+    }
+
+    #[test]
+    fn a_clone_loads_beside_a_restore_and_replaces_nothing() {
+        let mut set = existing();
+        begin(7, &set).apply(&mut set, 1);
+        for (key, name) in [(8, "clone"), (9, "other")] {
+            let tables = vec![(name.into(), SPEC, Rate::chosen(0.5))];
+            RestoreStep::Begin { key, tables_version: set.version, tables }.apply(&mut set, 1);
+        }
+        [8, 9].into_iter().for_each(|key| RestoreStep::FinishAsNew { key }.apply(&mut set, 1));
+        assert_eq!([7, 8, 9].map(|key| set.staged_by(key).count()), [3, 0, 0]);
+        assert!(set.named("clone").is_some() && set.named("other") == existing().named("other"));
     }
 
     #[test]

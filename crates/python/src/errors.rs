@@ -40,9 +40,11 @@ pub(crate) fn exception(error: Error) -> PyErr {
             let [saved, refused, in_doubt] = outcomes(&reports);
             python::ClosedTooSoon::new_err((message, shards(&outages), saved, refused, in_doubt))
         }
-        Error::NoSuchTable(_) | Error::TableDropped(_) => python::TableNotFound::new_err(message),
+        Error::NoSuchTable(_) | Error::TableDropped(_) | Error::TableRenamed { .. } => {
+            python::TableNotFound::new_err(message)
+        }
         Error::TableRestored(_) => python::TableRestored::new_err(message),
-        Error::TableConflict { .. } => python::TableConflict::new_err(message),
+        Error::TableConflict { .. } | Error::TableExists(_) => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
         Error::Refused(_) | Error::UnknownPosition { .. } | Error::Closed | Error::Panicked(_) => {
             python::Error::new_err(message)

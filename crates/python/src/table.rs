@@ -52,7 +52,7 @@ impl Table {
     }
 
     fn is_defined_as(&self, definition: Definition) -> PyResult<bool> {
-        Ok(self.0.spec == definition.spec()?)
+        Ok(self.0.spec.is_like(&definition.spec()?))
     }
 
     #[getter]
@@ -152,6 +152,7 @@ impl Definition<'_> {
             initial_accumulator: 0.0,
             wire: self.wire.parse().map_err(PyValueError::new_err)?,
             storage: self.storage.parse().map_err(PyValueError::new_err)?,
+            altered: embedps_table::Aspects::NONE,
         })
     }
 }

@@ -11,12 +11,14 @@
 compile_error!("rows are sent and saved as they lie in memory, which must be little-endian");
 
 mod admission;
+mod alter;
 pub mod batch;
 mod capacity;
 mod changes;
 pub mod cpu;
 mod crowds;
 mod cut;
+mod edit;
 mod expiry;
 mod floats;
 mod hash;
@@ -39,10 +41,12 @@ mod table_map;
 mod wire;
 mod work;
 
+pub use alter::{Alteration, Aspects};
 pub use capacity::{Capacity, Eviction};
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use cut::CutRoom;
+pub use edit::TableEdit;
 pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;

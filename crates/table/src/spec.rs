@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
-use crate::{Capacity, Rate, Storage, Wire};
+use crate::{Aspects, Capacity, Rate, Storage, Wire};
 
 /// The most floats a row may have.
 pub const MAX_DIM: u32 = 1024;
@@ -136,6 +136,9 @@ pub struct TableSpec {
     /// Where Adagrad's sums of squares start.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub initial_accumulator: f32,
+    /// What is no longer as the table was created.
+    #[serde(default, skip_serializing_if = "Aspects::is_none")]
+    pub altered: Aspects,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -168,6 +171,7 @@ impl TableSpec {
             capacity: None,
             decoupled_weight_decay: 0.0,
             initial_accumulator: 0.0,
+            altered: Aspects::NONE,
         }
     }
 
@@ -252,28 +256,30 @@ impl TableSpec {
 }
 
 /// A table that exists.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs)]
 pub struct Table {
     pub id: TableId,
     pub name: String,
-    /// As it was created.
+    /// As it was created or last altered.
     pub spec: TableSpec,
     /// The present learning rate.
     pub rate: Rate,
-    /// The [`TableSet::version`] that created it, restored it or last changed its rate.
+    /// The [`TableSet::version`] that created it, restored it or last changed it.
     pub version: u64,
     /// The key of the restore that is still loading it. Until that is done, it is not found by its name.
     pub staged: Option<u64>,
     /// Its own ID, unless a restore has put it in the place of a table with the same definition. Then that one's origin.
     pub origin: TableId,
+    /// Those that it had before it was renamed, the latest first. No table can be created under them.
+    pub former_names: Vec<String>,
 }
 
 impl Table {
     /// A table that has just been created.
     pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
         let rate = Rate { lr: spec.optimizer.lr(), is_chosen: false };
-        Self { id, name, spec, rate, version: id.0, staged: None, origin: id }
+        Self { id, name, spec, rate, version: id.0, staged: None, origin: id, former_names: Vec::new() }
     }
 
     /// The same table, under a name that no other has.
@@ -398,6 +404,8 @@ impl TableSet {
 
     /// The table that restores have put in the place of this one.
     pub fn successor(&self, old: &Table) -> Option<&Table> {
-        self.has_dropped(old.id).then(|| self.named(&old.name))?.filter(|new| new.origin == old.origin)
+        let heirs = self.has_dropped(old.id).then(|| self.visible())?.filter(|new| new.origin == old.origin);
+        // It may have been renamed. Only `embedps recover` can leave two.
+        heirs.max_by_key(|new| new.name == old.name)
     }
 }

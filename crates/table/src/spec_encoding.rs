@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Capacity, Storage, TableSpec};
+use crate::{Aspects, Capacity, Storage, Table, TableSpec};
 
 #[derive(Serialize, Deserialize)]
 enum Tail {
@@ -20,6 +20,15 @@ enum Setting {
     Capacity(Capacity),
     DecoupledWeightDecay(f32),
     InitialAccumulator(f32),
+    Altered(Aspects),
+}
+
+/// A table's `staged`, which is written as an `Option` unless it has former names too.
+#[derive(Serialize, Deserialize)]
+enum Standing {
+    InPlace,
+    Staged(u64),
+    Renamed(Option<u64>, Vec<String>),
 }
 
 pub(crate) fn is_zero(value: &f32) -> bool {
@@ -31,6 +40,7 @@ impl TableSpec {
         let unless_zero = |value: f32| Some(value).filter(|value| !is_zero(value));
         let settings = [
             self.capacity.map(Setting::Capacity),
+            Some(self.altered).filter(|it| !it.is_none()).map(Setting::Altered),
             unless_zero(self.decoupled_weight_decay).map(Setting::DecoupledWeightDecay),
             unless_zero(self.initial_accumulator).map(Setting::InitialAccumulator),
         ];
@@ -51,6 +61,7 @@ impl TableSpec {
         };
         for setting in settings {
             match setting {
+                Setting::Altered(aspects) => self.altered = aspects,
                 Setting::Capacity(capacity) => self.capacity = Some(capacity),
                 Setting::DecoupledWeightDecay(decay) => self.decoupled_weight_decay = decay,
                 Setting::InitialAccumulator(value) => self.initial_accumulator = value,
@@ -79,5 +90,29 @@ impl<'de> Deserialize<'de> for TableSpec {
         let (max_gradient, weight_decay, admission, expire_after_s, wire) = rest;
         let plain = Self::new(dim, optimizer, init, seed);
         Ok(Self { max_gradient, weight_decay, admission, expire_after_s, wire, ..plain }.with_tail(tail))
+    }
+}
+
+impl Serialize for Table {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { id, name, spec, rate, version, staged, origin, former_names } = self;
+        let standing = if former_names.is_empty() {
+            staged.map_or(Standing::InPlace, Standing::Staged)
+        } else {
+            Standing::Renamed(*staged, former_names.clone())
+        };
+        (id, name, spec, rate, version, standing, origin).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Table {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (id, name, spec, rate, version, standing, origin) = Deserialize::deserialize(deserializer)?;
+        let (staged, former_names) = match standing {
+            Standing::InPlace => (None, Vec::new()),
+            Standing::Staged(key) => (Some(key), Vec::new()),
+            Standing::Renamed(staged, names) => (staged, names),
+        };
+        Ok(Self { id, name, spec, rate, version, staged, origin, former_names })
     }
 }

@@ -54,7 +54,8 @@ impl Cluster {
         let mut names = Vec::from_iter(numbers.map(|nth| format!("{nth:0name_bytes$}")));
         let last = names.pop().unwrap();
         for names in names.chunks(scaled(100, 1)) {
-            let creations = names.iter().map(|name| Op::CreateTable { name: name.clone(), spec });
+            let creations =
+                names.iter().map(|name| Op::CreateTable { name: name.clone(), spec: Box::new(spec) });
             self.insist(ShardId::CATALOG, Role::Train, creations.collect()).await;
         }
         self.client.create_table(&last, spec, PATIENCE).await.unwrap()

@@ -1,4 +1,4 @@
-//! Creates, opens, lists and drops tables, and changes their learning rates.
+//! Creates, opens, lists, alters, renames and drops tables, and changes their learning rates.
 //!
 //! Each call first gets the latest map from the catalog's leader, and changes something only if that map
 //! calls for it. A drop names the table's ID, so a late copy of it cannot hit a newer table of the same name.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
-use embedps_table::{Rate, Table, TableSpec};
+use embedps_table::{Rate, Table, TableEdit, TableSpec};
 
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
@@ -24,10 +24,12 @@ pub enum TableCall {
     Open(String),
     /// Lists all tables.
     List,
-    /// Deletes the table and its rows.
+    /// Deletes the table and its rows, or frees a name that a table has given up.
     Drop(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
     SetRate(Table, Rate),
+    /// Alters or renames the table, with effect as for the learning rate.
+    Edit(Table, TableEdit),
 }
 
 impl TableCall {
@@ -40,16 +42,20 @@ impl TableCall {
             Self::SetRate(Table { name, spec, .. }, rate) => {
                 Self::Create(name.clone(), spec.with_lr(rate.lr)).validate()
             }
+            Self::Edit(Table { name, spec, .. }, TableEdit::Alter(alteration)) => alteration
+                .apply(spec)
+                .map(drop)
+                .map_err(|why| Error::Invalid(format!("table {name:?}: {why}"))),
             _ => Ok(()),
         }
     }
 
     fn opens(&self, table: Table) -> Result<Vec<Table>, Error> {
         match self {
-            Self::Create(_, asked) if *asked != table.spec => Err(Error::TableConflict {
+            Self::Create(_, asked) if !asked.is_like(&table.spec) => Err(Error::TableConflict {
                 name: table.name,
                 existing: table.spec.into(),
-                asked: (*asked).into(),
+                asked: asked.aligned_with(&table.spec).into(),
             }),
             _ => Ok(vec![table]),
         }
@@ -67,8 +73,11 @@ enum Stage {
     Dropped(Table),
     SetRate(Table, Rate),
     /// Fetches the map in which the table has a later version than this. If another client's change came first,
-    /// ours was ignored, which is as if it had come just before that one.
+    /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again.
     RateSet(Table),
+    Edit(Table, TableEdit),
+    /// Fetches the map in which the table has a later version than this, and begins again unless the edit shows there.
+    Edited(Table, TableEdit),
 }
 
 struct Call {
@@ -134,7 +143,21 @@ impl TableCalls {
             }
             (Stage::SetRate(table, _), Ok(Answer::Done)) => Continue(Stage::RateSet(table.clone())),
             (Stage::RateSet(old), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
-                Break(present(cx, old).map(|table| adopt(cx, table)))
+                match present(cx, old) {
+                    Ok(table) if table.rate == old.rate => call.decide(cx),
+                    other => Break(other.map(|table| adopt(cx, table))),
+                }
+            }
+            (Stage::Edit(table, edit), Ok(Answer::Done)) => {
+                Continue(Stage::Edited(table.clone(), edit.clone()))
+            }
+            (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
+                match present(cx, old) {
+                    Ok(table) if edit.shows_in(&table) => Break(Ok(adopt(cx, table))),
+                    // To decide again could drop a table that has since taken the name.
+                    other => other
+                        .map_or_else(|error| Break(Err(error)), |it| Continue(Stage::Edit(it, edit.clone()))),
+                }
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
             _ => return call.asking.declined(cx, attempt),
@@ -174,6 +197,12 @@ impl Call {
                 same => Break(same.map(|table| adopt(cx, table))),
             };
         }
+        if let TableCall::Edit(table, edit) = &self.what {
+            return match present(cx, table) {
+                Ok(table) => Continue(Stage::Edit(table, edit.clone())),
+                Err(error) => Break(Err(error)),
+            };
+        }
         let (TableCall::Create(name, _) | TableCall::Open(name) | TableCall::Drop(name)) = &self.what else {
             return Break(Ok(cx
                 .map
@@ -181,18 +210,28 @@ impl Call {
                 .as_ref()
                 .map_or(Vec::new(), |map| map.tables.visible().cloned().collect())));
         };
-        match (&self.what, named(cx, name)) {
-            (TableCall::Drop(_), Some(table)) => Continue(Stage::Drop(table)),
-            (TableCall::Create(_, spec), None) => Continue(Stage::Create(name.clone(), *spec)),
-            (_, Some(table)) => Break(self.what.opens(table)),
-            (_, None) => Break(Err(Error::NoSuchTable(name.clone()))),
+        let renamed = cx.map.current.as_ref().and_then(|map| map.tables.formerly_named(name)).cloned();
+        match (&self.what, named(cx, name), renamed) {
+            (TableCall::Drop(_), Some(table), _) => Continue(Stage::Drop(table)),
+            (_, Some(table), _) => Break(self.what.opens(table)),
+            (TableCall::Drop(_), None, Some(table)) => {
+                Continue(Stage::Edit(table, TableEdit::Free(name.clone())))
+            }
+            (_, None, Some(table)) => Break(Err(Error::TableRenamed { old: name.clone(), new: table.name })),
+            (TableCall::Create(_, spec), None, None) => Continue(Stage::Create(name.clone(), *spec)),
+            (_, None, None) => Break(Err(Error::NoSuchTable(name.clone()))),
         }
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
         self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
-            Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
-            Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
+            Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..) => {
+                Op::LatestMap { have: cx.map.have() }
+            }
+            Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: Box::new(*spec) },
+            Stage::Edit(table, edit) => {
+                Op::EditTable { id: table.id, version: table.version, edit: edit.clone() }
+            }
             Stage::Drop(table) => Op::DropTable { id: table.id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         })
@@ -201,9 +240,8 @@ impl Call {
 
 /// The table as the client's map has it now.
 fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
-    named(cx, &table.name)
-        .filter(|it| it.id == table.id)
-        .ok_or_else(|| Error::TableDropped(table.name.clone()))
+    let known = cx.map.current.as_ref().and_then(|map| map.tables.get(table.id));
+    known.filter(|it| it.staged.is_none()).cloned().ok_or_else(|| Error::TableDropped(table.name.clone()))
 }
 
 /// Makes the client's later requests wait for this version of the table.

@@ -4,6 +4,7 @@
 //! before it returns has sent nothing.
 
 mod driver;
+mod edits;
 mod failures;
 mod handles;
 mod link;

@@ -6,7 +6,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use embedps_protocol::{
     Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Refusal, RestoreStep,
 };
-use embedps_table::{TableId, TableSpec};
+use embedps_table::{TableEdit, TableId, TableSpec};
 
 use super::Steward;
 use crate::context::Env;
@@ -49,11 +49,17 @@ impl Requests<'_> {
         }
     }
 
-    /// Without a step, the restore only says that it goes on.
-    pub(crate) fn restore(self, step: Option<RestoreStep>) -> Checked {
+    pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
+        require(edit.other_name().map_or(Ok(()), check_name))?;
+        add(Change::EditTable { id, version, edit })
+    }
+
+    pub(crate) fn restore(self, step: RestoreStep) -> Checked {
         let Some(steward) = self.steward else { return Break(Err(Decline::NotLeader)) };
-        steward.hear_restore(self.env.now);
-        let Some(step) = step else { return Break(Ok(Answer::Done)) };
+        if let RestoreStep::Renew { key } = step {
+            steward.hear_restore(self.env.now, key);
+            return Break(Ok(Answer::Done));
+        }
         require(check_restore(&step))?;
         let enter = if matches!(step, RestoreStep::Begin { .. }) { add } else { edit };
         enter(Change::Restore(step))
@@ -97,17 +103,26 @@ fn require<T>(rule: Result<T, String>) -> Checked<T> {
     rule.map_or_else(|why| Break(Ok(invalid(why))), Continue)
 }
 
-fn check_table(name: &str, spec: &TableSpec) -> Result<(), String> {
+fn check_name(name: &str) -> Result<(), String> {
     if name.is_empty() || name.len() > MAX_TABLE_NAME_BYTES || name.chars().any(char::is_control) {
         return Err(format!(
             "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
         ));
     }
+    Ok(())
+}
+
+fn check_table(name: &str, spec: &TableSpec) -> Result<(), String> {
+    check_name(name)?;
     spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
 }
 
 fn check_restore(step: &RestoreStep) -> Result<(), String> {
-    let RestoreStep::Begin { tables, .. } = step else { return Ok(()) };
+    let tables = match step {
+        RestoreStep::Begin { tables, .. } => tables,
+        RestoreStep::BeginAlone { .. } => return Err("only an earlier release begins a restore so".into()),
+        _ => return Ok(()),
+    };
     let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
     if names.len() < tables.len() {
         return Err("the snapshot has two tables of one name".into());

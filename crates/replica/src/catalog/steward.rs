@@ -22,7 +22,8 @@ pub(crate) struct Steward {
     roster: Roster,
     last_decided: Time,
     /// When a restore last said that it goes on.
-    restore_heard: Time,
+    /// By their keys.
+    restores_heard: BTreeMap<u64, Time>,
     groups: BTreeMap<ShardId, Membership>,
     /// What the shards' leaders have reported since they were last recorded.
     progress: BTreeMap<ShardId, Progress>,
@@ -41,7 +42,7 @@ impl Steward {
         Self {
             roster: Roster::new(now),
             last_decided: now,
-            restore_heard: now,
+            restores_heard: BTreeMap::new(),
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),
             heat: Heat::default(),
@@ -82,8 +83,8 @@ impl Steward {
         (!self.progress.is_empty()).then(|| std::mem::take(&mut self.progress).into_iter().collect())
     }
 
-    pub(super) fn hear_restore(&mut self, now: Time) {
-        self.restore_heard = now;
+    pub(super) fn hear_restore(&mut self, now: Time, key: u64) {
+        self.restores_heard.entry(key).and_modify(|heard| *heard = now);
     }
 
     pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap) {
@@ -163,7 +164,7 @@ impl Steward {
         }
         changes.extend(self.roster.judge_the_heard(env, out, map, &facts, former));
         changes.extend(self.roster.judge_the_silent(env, map));
-        changes.extend(self.judge_the_restore(env, map, unfit_restore));
+        changes.extend(self.judge_restores(env, map, unfit_restore));
 
         let is_settled =
             changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
@@ -212,11 +213,15 @@ impl Steward {
     }
 
     /// Frees what a restore has loaded, if it was interrupted or is in the way of pushes.
-    fn judge_the_restore(&self, env: &Env, map: &ClusterMap, unfit: Option<u64>) -> Option<Change> {
-        let key = map.tables.tables.iter().find_map(|table| table.staged)?;
+    fn judge_restores(&mut self, env: &Env, map: &ClusterMap, unfit: Option<u64>) -> Option<Change> {
+        let keys = map.tables.tables.iter().filter_map(|table| table.staged);
+        let heard = |key| (key, self.restores_heard.get(&key).copied().unwrap_or(env.now));
+        self.restores_heard = keys.map(heard).collect();
+        let (&key, &heard) =
+            self.restores_heard.iter().min_by_key(|(key, heard)| (unfit != Some(**key), **heard))?;
         if unfit == Some(key) {
             tracing::warn!("a node has no memory for a restore; dropping what it has loaded");
-        } else if env.now - self.restore_heard.max(self.roster.listening_since()) > map.settings.lease() {
+        } else if env.now - heard.max(self.roster.listening_since()) > map.settings.lease() {
             tracing::warn!("a restore has fallen silent; dropping what it has loaded");
         } else {
             return None;

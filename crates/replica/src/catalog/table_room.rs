@@ -29,16 +29,22 @@ pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String
         Change::CreateTable(name, spec) if map.tables.named(name).is_none() => {
             check_creation(map, name, spec).map_err(|why| format!("cannot create table {name:?}: {why}"))
         }
-        Change::Restore(RestoreStep::Begin { tables_version, tables, .. })
-            if *tables_version == map.tables.version =>
-        {
-            check_restore(map, tables)
-        }
+        Change::EditTable { id, version, edit } => map.tables.clone().edit(*id, *version, edit),
+        Change::Restore(
+            RestoreStep::Begin { tables_version, tables, .. }
+            | RestoreStep::BeginAlone { tables_version, tables, .. },
+        ) if *tables_version == map.tables.version => check_restore(map, tables),
         _ => Ok(()),
     }
 }
 
 fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
+    if let Some(renamed) = map.tables.formerly_named(name) {
+        return Err(format!(
+            "it was renamed to {:?}; open that, or drop {name:?} to free the name",
+            renamed.name
+        ));
+    }
     let all = &map.tables.tables;
     // A staged table is no second one of its name.
     let others = || all.iter().map(|it| &it.name).filter(|it| *it != name).collect::<BTreeSet<_>>().len();

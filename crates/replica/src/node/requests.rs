@@ -186,10 +186,13 @@ impl Node {
                 command(shard, Command::Cut(step))
             }
             Op::CreateTable { name, spec } => {
-                return self.ask_catalog(map, asker, |it| it.create_table(name, spec));
+                return self.ask_catalog(map, asker, |it| it.create_table(name, *spec));
             }
             Op::Restore(step) => return self.ask_catalog(map, asker, |it| it.restore(step)),
             Op::DropTable { id } => return self.ask_catalog(map, asker, |it| it.drop_table(id)),
+            Op::EditTable { id, version, edit } => {
+                return self.ask_catalog(map, asker, |it| it.edit_table(id, version, edit));
+            }
             Op::SetNodeState { node, state } => {
                 return self.ask_catalog(map, asker, |it| it.set_state(node, state));
             }

@@ -55,7 +55,7 @@ fn late_creation(at_relay: bool) {
             let leader = world.leader(ShardId::CATALOG).unwrap();
             let relay = world.voters(ShardId::CATALOG).into_iter().find(|it| *it != leader).unwrap();
             let spec = world.map().unwrap().tables.tables[0].spec;
-            let create = Op::CreateTable { name: "ghost".into(), spec };
+            let create = Op::CreateTable { name: "ghost".into(), spec: Box::new(spec) };
             let paused = if at_relay { relay } else { leader };
             world.pause(paused);
             world.tell_as(paused, at_relay, create.clone());

@@ -32,7 +32,7 @@ impl Pusher {
 
     fn with(world: &mut World, spec: TableSpec) -> Self {
         let catalog = world.leader(embedps_protocol::ShardId::CATALOG).unwrap();
-        let created = world.ask(catalog, Op::CreateTable { name: "brief".into(), spec });
+        let created = world.ask(catalog, Op::CreateTable { name: "brief".into(), spec: Box::new(spec) });
         let Some(Ok(Answer::Table { table, .. })) = created else { panic!("{created:?}") };
         let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 1 });
         let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };

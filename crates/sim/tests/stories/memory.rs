@@ -241,7 +241,9 @@ fn a_table_is_refused_for_memory_only_if_the_lack_of_it_lasts() {
         |world| {
             let leader = world.leader(ShardId::CATALOG).unwrap();
             let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-            let create = |world: &mut World| world.ask(leader, Op::CreateTable { name: "late".into(), spec });
+            let create = |world: &mut World| {
+                world.ask(leader, Op::CreateTable { name: "late".into(), spec: Box::new(spec) })
+            };
             world.set_process_room(leader, 0);
             assert_eq!(create(world), Some(Err(Decline::Busy)));
             world.run_for(ms(3000));

@@ -75,7 +75,7 @@ fn new_table(world: &mut World) -> Table {
 
 fn named_table(world: &mut World, name: &str) -> Table {
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-    let create = Op::CreateTable { name: name.into(), spec };
+    let create = Op::CreateTable { name: name.into(), spec: Box::new(spec) };
     let Answer::Table { table, .. } = insist(world, ShardId::CATALOG, &create) else { panic!("no table") };
     *table
 }

@@ -92,7 +92,7 @@ fn a_forced_recover_of_the_catalog_keeps_a_table_that_its_node_has_missed_since_
         let map = world.map().unwrap();
         leave_behind(world, node, |world| {
             let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-            insist(world, ShardId::CATALOG, &Op::CreateTable { name: "late".into(), spec });
+            insist(world, ShardId::CATALOG, &Op::CreateTable { name: "late".into(), spec: Box::new(spec) });
         });
         world.restart_group(restart, &map);
         world.mend_all();

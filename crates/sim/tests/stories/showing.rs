@@ -76,7 +76,7 @@ fn two_of_three_voters_of_five_show_no_table_that_the_third_lacks() {
             let ([leader, _], third) = three_at_rest(world, ShardId::CATALOG);
             let spec = world.map().unwrap().tables.tables[0].spec;
             fault(world, third);
-            world.tell_as(leader, false, Op::CreateTable { name: "late".into(), spec });
+            world.tell_as(leader, false, Op::CreateTable { name: "late".into(), spec: Box::new(spec) });
             let is_made = |world: &World| world.map().unwrap().tables.named("late").is_some();
             assert!(world.run_until(ms(1000), is_made), "the table is too late for this story");
             world.run_for(ms(5000));

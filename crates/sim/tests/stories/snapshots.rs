@@ -144,19 +144,19 @@ fn no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore()
         |_| {},
         |world| {
             let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-            let create = Op::CreateTable { name: "restored".into(), spec };
+            let create = Op::CreateTable { name: "restored".into(), spec: Box::new(spec) };
             let Answer::Table { table: old, .. } = insist(world, ShardId::CATALOG, &create) else { panic!() };
             while world.map().unwrap().tables.staged_by(7).next().is_none() {
                 let (tables_version, tables) =
                     (world.map().unwrap().tables.version, vec![(old.name.clone(), spec, Rate::chosen(1.0))]);
                 let begin = RestoreStep::Begin { key: 7, tables_version, tables };
-                insist(world, ShardId::CATALOG, &Op::Restore(Some(begin)));
+                insist(world, ShardId::CATALOG, &Op::Restore(begin));
             }
             let early = Op::AwaitTables { shard: SHARD, tables_version: u64::MAX };
             let answer = world.ask(cast(world)[0], early);
             assert!(answer == Some(Err(Decline::Behind)), "a shard confirms tables that it lacks");
 
-            insist(world, ShardId::CATALOG, &Op::Restore(Some(RestoreStep::Finish { key: 7 })));
+            insist(world, ShardId::CATALOG, &Op::Restore(RestoreStep::Finish { key: 7 }));
             let tables_version = world.map().unwrap().tables.successor(&old).unwrap().version;
             insist(world, SHARD, &Op::AwaitTables { shard: SHARD, tables_version });
             world.run_for(MAX_STALENESS);

@@ -19,7 +19,7 @@ fn five_nodes(plan: &mut Plan) {
 
 fn create(world: &mut World, name: &str) -> Table {
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-    match insist(world, ShardId::CATALOG, &Op::CreateTable { name: name.into(), spec }) {
+    match insist(world, ShardId::CATALOG, &Op::CreateTable { name: name.into(), spec: Box::new(spec) }) {
         Answer::Table { table, .. } => *table,
         other => panic!("no table is made: {other:?}"),
     }
@@ -77,8 +77,8 @@ fn begin_restore(world: &mut World, name: &str) -> Op {
     let (tables_version, tables) =
         (world.map().unwrap().tables.version, vec![(old.name, old.spec, old.rate)]);
     let begin = RestoreStep::Begin { key: 7, tables_version, tables };
-    insist(world, ShardId::CATALOG, &Op::Restore(Some(begin)));
-    Op::Restore(Some(RestoreStep::Finish { key: 7 }))
+    insist(world, ShardId::CATALOG, &Op::Restore(begin));
+    Op::Restore(RestoreStep::Finish { key: 7 })
 }
 
 /// The catalog goes back to before a table, and goes its own way for so many reigns.

@@ -12,6 +12,7 @@ from cluster import PATIENCE_S, StartCluster
 
 pytest.importorskip("torch")
 
+import torch
 from torch import nn
 
 from embedps.torch import Embedding, _checkpoint, keep_rows, load, save
@@ -93,6 +94,29 @@ def test_a_table_that_was_frozen_since_needs_a_choice(job: Job) -> None:
     assert job.values() == [-2, -2, -2]
     assert job.load(tables=job.names[:1]) == [-1, -2, -1]
     assert job.load(tables=job.tables) == [-1, -1, -1]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_table_that_is_only_read_needs_a_choice(job: Job, name: str, restarts: bool) -> None:
+    optimizer = torch.optim.SGD(job.model.requires_grad_(True).parameters(), 1.0)
+    with torch.no_grad():
+        job.model[1](torch.tensor([7]))
+    optimizer.step()
+    job.save()
+    job.advance()
+    job = Job(job.client, name, job.path) if restarts else job
+    with pytest.raises(embedps.SnapshotError, match=r"-theirs.*only read.*tables="):
+        job.load()
+    assert job.load(tables=job.names[:1]) == [-1, -2, -1]
+    assert job.load(tables=job.names) == [-1, -1, -1]
+
+
+def test_an_evaluation_before_any_training_needs_no_choice(job: Job) -> None:
+    with torch.no_grad():
+        job.model[0](torch.tensor([7]))
+    job.save()
+    job.advance()
+    assert job.load() == [-1, -2, -1]
 
 
 @pytest.mark.parametrize("prefix", ["dense-", "dense-v3-"])

@@ -64,14 +64,6 @@ def touches_every_parameter(module: Any, optimizer: Any) -> None:
         optimizer.step()
 
 
-def puts_its_parameters_back(module: Any, optimizer: Any) -> None:
-    for _ in range(2):
-        for parameter in module.parameters():
-            kept = parameter.detach().clone()
-            parameter.data.zero_().copy_(kept)
-        step(optimizer, module)
-
-
 def checkpoints_rows_in_a_closure(module: Any, optimizer: Any) -> None:
     rows = module(IDS)
     inside = checkpoint(lambda it: rows * it, torch.ones(1, requires_grad=True), use_reentrant=True)
@@ -88,7 +80,6 @@ def checkpoints_rows_in_a_closure(module: Any, optimizer: Any) -> None:
         never_steps,
         trains_in_eval_mode,
         touches_every_parameter,
-        puts_its_parameters_back,
         checkpoints_rows_in_a_closure,
     ],
 )
@@ -162,6 +153,8 @@ WRITES: dict[str, Callable[[Any, Tensor], Any]] = {
     "through data": lambda it, _: it.data.normal_(),
     "an earlier value": lambda it, earlier: setattr(it, "data", earlier),
     "a moving average": lambda it, earlier: torch._foreach_lerp_([it.detach()], [earlier], 0.001),
+    "a clamp": lambda it, _: it.data.clamp_(-0.01, 0.01),
+    "a limit on the norm": lambda it, _: it.data.div_(it.data.norm().clamp(min=1)),
     "a step by hand": lambda it, _: it.data.sub_(0.1 * it.grad),
 }
 

@@ -373,7 +373,7 @@ def test_the_full_rate_goes_wherever_the_dense_one_goes(
     old, new = (SGD(counter.parameters(), it) for it in (0.1, lr))
     if schedule == "one cycle":
         for optimizer in old, new:
-            SCHEDULERS[schedule](optimizer)
+            lr_scheduler.OneCycleLR(optimizer, optimizer.defaults["lr"], 8, cycle_momentum=False)
     else:
         old.param_groups[0]["lr"] = 0.025 if "lower" in schedule else 0.4
     if way == "torch.save":

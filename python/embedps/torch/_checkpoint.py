@@ -134,6 +134,7 @@ def load(
 
     def choose(held: set[str], dense: Dense, name: str) -> set[str]:
         """The tables that this rank restores."""
+        model.note(dense.frozen())
         named = held if tables is None else set(_snapshots.names_of(tables))
         if lacking := model.lacking(held):
             raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")

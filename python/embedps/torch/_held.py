@@ -17,7 +17,10 @@ from torch import Tensor
 from embedps._table import Table
 from embedps.torch._mark import Mark
 from embedps.torch._pushing import Gradient, merge
+from embedps.torch._ranks import has_other_workers
 from embedps.torch._watch import Watch
+
+PLAIN_STEP = "give that optimizer the dense layers, and the parameters named stand_in to a torch.optim.SGD"
 
 
 @dataclass(eq=False)
@@ -60,6 +63,10 @@ class Held:
         self.were_diverted = False
         # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.
         self.misread: str | None = None
+        # Whether the stand-in's value was read since the last pass, so that a factor may depend on it.
+        self.is_value_read = False
+        # By the optimizer's class, the full rate of the last one that has pushed.
+        self.full_rates: dict[type, float] = {}
         self.clearings = 0
         self._factors: list[_Factor] = []
         self._refusal: str | None = None
@@ -72,19 +79,30 @@ class Held:
         """The stand-in's gradient as autograd has it. It tells the other workers of an overflow."""
         return None if self.stand_in is None or (it := self.stand_in()) is None else own_grad(it)
 
+    @property
+    def is_joined(self) -> bool:
+        """Whether its DistributedDataParallel has been given to a `Join`."""
+        return self.parallel is not None and (it := self.parallel()) is not None and it._join_config.enable
+
     def sharers(self) -> list["Held"]:
         """The tied modules that have a gradient. DistributedDataParallel makes that the same on all ranks."""
         living = (it for each in self.tied if (it := each()) is not None)
         return [it for it in living if it.flag is not None] or [self]
 
     def add(self, gradients: Iterable[Gradient]) -> None:
+        if self.watch is not None and self.watch.has_moved():
+            self.watch = None
+            self.refuse(f"were taken after the step had moved the parameters, as in SAM; {PLAIN_STEP}")
         self.gradients = merge([*self.gradients, *gradients])
-        self.stepping, self.misread, self.is_pushed = None, None, False
+        self.stepping, self.misread, self.is_pushed, self.is_value_read = None, None, False, False
         for sharer in self.sharers():
             sharer._factors = []
 
     def note_push(self, optimizer: Any) -> None:
         self.stepping, self.watch, self.is_pushed = weakref.ref(optimizer), None, True
+
+    def end_step(self) -> None:
+        self.stepping, self.watch, self.misread, self.is_value_read = None, None, None, False
 
     def clear(self) -> None:
         if self.watch is not None:
@@ -98,6 +116,11 @@ class Held:
     def scale(self, factor: float | Tensor, divides: bool) -> None:
         if self.misread is not None:
             self.refuse(f"were scaled after {self.misread}")
+        if self.is_value_read and self.gradients:
+            self.refuse(
+                "were scaled after the value of their stand_in was read, as in adaptive clipping, and that "
+                "is not the rows' value; leave out the parameters named stand_in"
+            )
         # Its owner may change it.
         own = factor.detach().to(torch.float32, copy=True).view(()) if isinstance(factor, Tensor) else factor
         own = 1 / own if divides else own
@@ -115,15 +138,15 @@ class Held:
 
     def refuse_overwritten(self) -> None:
         stand_in = None if self.stand_in is None else self.stand_in()
-        # `torch.autograd.grad` gives the stand-in 0, so an update by hand leaves the mark as it is.
-        is_by_hand = self.were_diverted and not self.optimizers and not self.push_on_backward
-        if stand_in is not None and self.mark.is_overwritten(stand_in, even_unchanged=is_by_hand):
+        # Workers broadcast their parameters before they train, and at the end of a Join.
+        may_be_broadcast = (not self.mark.is_after_step and has_other_workers()) or self.is_joined
+        if stand_in is not None and self.mark.is_overwritten(stand_in, may_be_broadcast=may_be_broadcast):
             self.mark.put(stand_in)
             raise RuntimeError(
-                f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init, an "
-                "average or an update by hand, and that cannot reach the rows; leave out the parameters "
-                "named stand_in, set the rows with the table's init= or its load(), and train them with "
-                "backward() and an optimizer"
+                f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init, a "
+                "clamp, an average, Lookahead or an update by hand, and that cannot reach the rows; leave "
+                "out the parameters named stand_in, set the rows with the table's init= or its load(), and "
+                "train them with backward() and an optimizer"
             )
 
     def due(self) -> list[Gradient]:

@@ -17,9 +17,9 @@ from embedps.torch import _in_backward, _stand_in
 from embedps.torch._backward import BackwardPass, Tracker, is_in_backward
 from embedps.torch._devices import Download, adopt
 from embedps.torch._held import Held
-from embedps.torch._norms import has_other_workers
 from embedps.torch._pulling import Found, Lookup, Prefetched, pull
 from embedps.torch._pushing import Gradient
+from embedps.torch._ranks import has_other_workers
 from embedps.torch._scalers import refuse_scaled_pass
 from embedps.torch._schedules import refuse_schedule
 from embedps.torch._table_checks import ZeroStart, check_optimizers
@@ -43,6 +43,7 @@ class Link:
         self.timeout = as_seconds(timeout)
         self.held = Held(self.tables, push_on_backward, gradient_scale)
         self.zero_start = ZeroStart(self.tables)
+        self.is_read = self.is_trained = False
         # Set by `from_configs`, by `prefetch` and by `accumulate`.
         self.configured: list[Configured] = []
         self.prefetched: Prefetched | None = None
@@ -75,6 +76,7 @@ class Link:
                 "it the module's output as an argument"
             )
         self.connection.raise_late()
+        self.is_read = True
         if trains:
             self.tie(stand_in)
         self.held.refuse_overwritten()
@@ -103,7 +105,7 @@ class Link:
 
     def receive(self, stand_in: Tensor, gradients: list[Gradient], backward_pass: BackwardPass) -> None:
         """Takes all of the module's gradients of a pass."""
-        held = self.held
+        held, self.is_trained = self.held, True
         if rates := _in_backward.rate_factors(self.tables, stand_in, self.timeout):
             held.push_on_backward = True
             gradients = [replace(gradient, rate_factor=rate) for rate in rates for gradient in gradients]
@@ -125,6 +127,7 @@ class Link:
             backward_pass.push_at_end(gradients, self.accumulated)
         else:
             held.add(gradients)
+            _stand_in.note_reads(stand_in, True)
 
     def _scale(self) -> float:
         held = self.held

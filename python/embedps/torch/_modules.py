@@ -5,7 +5,8 @@ network once each way.
 """
 
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -72,14 +73,22 @@ class RemoteModule(WithoutRows):
         link.tie(self.stand_in)
         register(self)
 
-    def _apply(self, *args: Any, **options: Any) -> Any:
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        """For PyTorch's own writes to the stand-in."""
         self._link.held.refuse_overwritten()
         with untied(self.stand_in):
-            super()._apply(*args, **options)
-        # `to_empty` leaves any value there.
-        if self._link.held.is_tied_to(self.stand_in):
-            self._link.held.mark.put(self.stand_in)
-        return self
+            yield
+            if self._link.held.is_tied_to(self.stand_in):
+                self._link.held.mark.put(self.stand_in)
+
+    def _apply(self, *args: Any, **options: Any) -> Any:
+        with self._writing():
+            return super()._apply(*args, **options)
+
+    def _load_from_state_dict(self, *args: Any) -> None:
+        with self._writing():
+            super()._load_from_state_dict(*args)
 
     def train(self, mode: bool = True) -> Any:
         if mode != self.training:

@@ -15,6 +15,7 @@ from torch.linalg import vector_norm
 from embedps._table import Table
 from embedps.torch._held import Held
 from embedps.torch._pushing import Gradient, merge
+from embedps.torch._ranks import has_other_workers
 
 
 def group_of(held: Held) -> Any:
@@ -25,12 +26,6 @@ def group_of(held: Held) -> Any:
     return parallel.process_group
 
 
-def has_other_workers() -> bool:
-    return bool(
-        distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1
-    )
-
-
 def is_a_share(held: Held) -> bool:
     """Whether the step is meant to be one with those of other workers."""
     return group_of(held) is not None or (has_other_workers() and held.gradient_scale not in (None, 1))
@@ -38,7 +33,8 @@ def is_a_share(held: Held) -> bool:
 
 def measure(held: Held, order: float) -> Tensor:
     """Notes in `held.misread` if the answer is not fit to clip by."""
-    group, is_clipping = group_of(held), _is_clipping()
+    # All workers clip, while a norm for a log may be taken by one, which the others would never answer.
+    group, is_clipping = group_of(held), is_called_by("clip_grad_norm_")
     # Any other caller may yet scale by what it has read before.
     if is_clipping:
         held.misread = None
@@ -49,7 +45,7 @@ def measure(held: Held, order: float) -> Tensor:
             "the norm of this worker's share was taken; wrap the model in DistributedDataParallel, and clip "
             "with torch.nn.utils.clip_grad_norm_, which takes the norm of all workers' rows"
         )
-    elif group is not None and held.parallel()._join_config.enable:  # type: ignore[misc, union-attr]
+    elif group is not None and held.is_joined:
         held.misread = (
             "their norm was taken in a Join, where the workers cannot exchange it; give all workers the same "
             "number of batches, or clip with the table optimizer's max_gradient"
@@ -104,8 +100,10 @@ def _norm_of_all(table: Table, own: list[Gradient], order: float, group: Any, de
     return vector_norm(torch.cat([*rest, _norm(sums, order)[None]]), order)
 
 
-def _is_clipping() -> bool:
-    """All workers clip, while a norm for a log may be taken by one, which the others would never answer."""
+def is_called_by(*functions: str) -> bool:
+    """Whether one of these functions of `torch.nn.utils` is on the stack."""
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    names = ((frame.f_globals.get("__name__"), frame.f_code.co_name) for frame in frames)
-    return ("torch.nn.utils.clip_grad", "clip_grad_norm_") in names
+    return any(
+        it.f_code.co_name in functions and it.f_globals["__name__"] == "torch.nn.utils.clip_grad"
+        for it in frames
+    )

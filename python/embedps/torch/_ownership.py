@@ -2,6 +2,7 @@
 
 A model owns the tables that it trains. Those always go with its dense layers, or it would be of two steps.
 A frozen table may be one that another job trains, so its rows are never replaced unless the caller names it.
+Nor are those of a table that is not frozen, if the model trains and has only ever read it.
 """
 
 import sys
@@ -18,6 +19,9 @@ from embedps._table import Table
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
 from embedps.torch._state_dict import is_stand_in
+
+# In a checkpoint's note of the frozen tables, in place of the cluster.
+_ONLY_READ = "only read"
 
 
 class ModelTables:
@@ -38,16 +42,29 @@ class ModelTables:
 
         self.trained = on_any_rank(_trained_by(modules))
         self.frozen = on_any_rank(table for it in modules for table in it._link.tables) - self.trained
+        links = [it._link for it in modules]
+        read = on_any_rank(table for it in links if it.is_read for table in it.tables)
+        reached = on_any_rank(table for it in links if it.is_trained for table in it.tables)
+        is_training = any(ranks.gather(any(it.is_trained or it.held.steps for it in links)))
+        self._only_read = (self.trained & read) - reached if is_training else set()
+
+    def note(self, were_frozen: Mapping[str, str] | None) -> None:
+        """For a load. What this model or the saved one has only read counts as frozen."""
+        self._only_read |= {name for name, it in (were_frozen or {}).items() if it == _ONLY_READ}
+        self.frozen |= self._only_read
+        self.trained -= self._only_read
 
     def _is_here(self, table: Table) -> bool:
         return table._connection.cluster == self._client._connection.cluster
 
     def frozen_clusters(self) -> dict[str, str]:
         """What a checkpoint notes of the frozen tables: the cluster that each is in."""
-        return dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
+        clusters = dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
+        return clusters | dict.fromkeys(sorted(self._only_read), _ONLY_READ)
 
     def lacking(self, held: Collection[str]) -> str | None:
         """Says which tables the model trains that would not go back with it. If in doubt, it only warns."""
+        held = {*held, *self._only_read}
 
         def of(modules: list[Any]) -> list[str]:
             return sorted(
@@ -73,7 +90,8 @@ class ModelTables:
         def with_rows(names: set[str]) -> set[str]:
             return {it for it in names if it in existing and _has_rows(existing[it], timeout)}
 
-        noted, cluster = were_frozen or {}, self._client._connection.cluster
+        noted = {name: it for name, it in (were_frozen or {}).items() if it != _ONLY_READ}
+        cluster = self._client._connection.cluster
         left_behind = {it for it in self.frozen - held if noted.get(it, cluster) != cluster}
         if empty := sorted(left_behind - with_rows(left_behind)):
             raise SnapshotError(
@@ -85,8 +103,8 @@ class ModelTables:
         if spared and (were_frozen is not None or not self.trained):
             raise SnapshotError(
                 f"nothing was restored: the checkpoint has the tables {sorted(spared)}, which this model has "
-                f"frozen and another job may be training. Give tables={sorted(held)} to take them back too, "
-                f"or tables={sorted(held - spared)} to keep their rows"
+                f"frozen or only read, and another job may be training. Give tables={sorted(held)} to take "
+                f"them back too, or tables={sorted(held - spared)} to keep their rows"
             )
         if holds_all_jobs:
             spared |= (held - self.trained - self.frozen) & existing.keys()

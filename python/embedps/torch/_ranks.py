@@ -10,6 +10,10 @@ from embedps._errors import SnapshotError
 T = TypeVar("T")
 
 
+def has_other_workers() -> bool:
+    return Ranks(None).count > 1
+
+
 class Ranks:
     """Those of a process group, or this process alone if there is none."""
 

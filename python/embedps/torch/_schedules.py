@@ -5,6 +5,7 @@ changes. That is kept in the group of parameters, so it goes wherever the dense 
 copy or a wrapper.
 """
 
+import inspect
 import math
 import weakref
 from collections.abc import Iterable
@@ -83,6 +84,35 @@ def rate_factor(optimizer: Any, group: Group) -> float:
     if not 0 <= now / full <= torch.finfo(torch.float32).max:
         raise ValueError(f"the rows cannot follow a learning rate that has gone from {full} to {now}")
     return float(now / full)
+
+
+def refuse_doubtful_rate(held: Held, optimizer: Any, group: Group) -> None:
+    """The tables' rates go with one dense rate. This raises if the program has two that could be meant."""
+    if group.get(FULL_RATE) is None:
+        return
+    full: float = group[FULL_RATE]
+    earlier, peak = held.full_rates.get(type(optimizer), full), float(group.get("max_lr", full))
+    if earlier != full:
+        doubt = f"an earlier one that has trained them with {earlier:g}"
+    elif type(optimizer) in held.full_rates:
+        return
+    elif peak != full:
+        doubt = f"its scheduler has a max_lr of {peak:g}"
+    elif "max_lr" not in group and _base(group) != full == _default_rate(optimizer):
+        doubt = "a scheduler has replaced that default"
+    else:
+        doubt = None
+    if doubt and not all(math.isclose(it.lr, full, rel_tol=1e-6) for it in held.tables.values()):
+        raise ValueError(
+            f"nothing was pushed, because it is unclear which dense rate goes with that of {held.names}: the "
+            f"optimizer was made with {full:g}, and {doubt}. For the rows to follow the dense layers from "
+            f"that rate, set group[{FULL_RATE!r}] to it in each of the optimizer's param_groups"
+        )
+    held.full_rates[type(optimizer)] = full
+
+
+def _default_rate(optimizer: Any) -> Any:
+    return getattr(inspect.signature(type(optimizer)).parameters.get("lr"), "default", None)
 
 
 def refuse_schedule(held: Held, stand_in: torch.Tensor) -> None:

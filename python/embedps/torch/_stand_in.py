@@ -29,6 +29,7 @@ _WAY_OUT = (
 _NORMS = ("linalg_vector_norm", "norm")
 _UNSCALE = "_amp_foreach_non_finite_check_and_unscale_"
 _HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.isnan, Tensor.isnan)
+_METADATA = ("__get__", "size", "stride")
 
 _helds = WeakIdKeyDictionary()
 
@@ -57,8 +58,28 @@ class StandIn(nn.Parameter):
         torch.autograd.graph.increment_version(self)
 
 
+class _Unstepped(StandIn):
+    """A stand-in between a backward pass and the step, when a factor for its gradient may be computed."""
+
+    @classmethod
+    @torch.compiler.disable
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with torch._C.DisableTorchFunctionSubclass():
+            result = func(*args, **kwargs or {})
+        if isinstance(result, Tensor | float | list | tuple) and func.__name__ not in _METADATA:
+            for each in tree_leaves((args, kwargs)):
+                if isinstance(each, cls) and (held := _held_of(each)) is not None:
+                    held.is_value_read = True
+        return result
+
+
+def note_reads(stand_in: Tensor, is_on: bool) -> None:
+    """Not at other times, since it slows every use of the parameter."""
+    stand_in.__class__ = _Unstepped if is_on else StandIn
+
+
 def tie(stand_in: Tensor, held: Held) -> None:
-    if type(stand_in) not in (nn.Parameter, StandIn):
+    if type(stand_in) not in (nn.Parameter, StandIn, _Unstepped):
         raise TypeError(
             f"the stand_in of {held.names} has become a {type(stand_in).__name__}; keep the modules of "
             "embedps.torch out of FSDP and whatever else replaces parameters"
@@ -183,7 +204,7 @@ class RowsGrad(Tensor):
 
 
 # Or one stand-in would keep all of a model's parameters from the kernels that take many tensors at once.
-_types_for_optimizers.append(StandIn)
+_types_for_optimizers.extend([StandIn, _Unstepped])
 _types_for_clipping.append(RowsGrad)
 
 
@@ -219,6 +240,9 @@ def _read(grad: RowsGrad, name: str, given: dict[str, Any]) -> Tensor:
     if name in _NORMS and not given.get("dim"):
         order = next((given[it] for it in ("ord", "p") if given.get(it) is not None), 2)
         value = _norms.measure(grad.held, order)
+        # One limit for many parameters does not come from this one's value, which may have gone into a log.
+        if len(tree_leaves(given["self"])) > 1 and _norms.is_called_by("clip_grad_norm_"):
+            grad.held.is_value_read = False
     elif name == "pow" and isinstance(exponent, int | float) and exponent == 2:
         value = _norms.measure(grad.held, 2)
     else:
@@ -258,6 +282,8 @@ def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
         )
     elif name in ("mul_", "div_") and not isinstance(number, RowsGrad) and not given.get("rounding_mode"):
         held.scale(number, divides=name == "div_")
+        if held.watch is not None and not _norms.is_called_by("clip_grad_norm_", "_clip_grads_with_norm_"):
+            held.watch.has_scaled_by_hand = True
     elif name in _BOUNDS:
         _clamp(held, *_BOUNDS[name](operand))
     else:

@@ -20,6 +20,8 @@ class Watch:
         self._version, self._state = stand_in._version, self._state_now()
         # As it was when the optimizer last took the gradient. A step may change its own rate.
         self.group = dict(group)
+        # Unless an inner optimizer steps after that, it may be this one's algorithm as well as clipping.
+        self.has_scaled_by_hand = False
         # The gradients, if the step has cleared them after it had used them.
         self.cleared: list[Gradient] | None = None
 
@@ -28,19 +30,19 @@ class Watch:
             self.group = dict(self._group)
 
     def note_clearing(self, gradients: list[Gradient]) -> None:
-        if self.cleared is None and self._has_moved():
+        if self.cleared is None and self.has_moved():
             self.cleared = gradients
 
     def is_taken(self) -> bool:
         """Some optimizers only gather state in some of their steps."""
-        return self._state_now() != self._state or self._has_moved()
+        return self._state_now() != self._state or self.has_moved()
 
     def is_own(self, operand: Any) -> bool:
         """Whether it is the stand-in or the optimizer's state for it, as in weight decay and momentum."""
         own = [it for it in (self._stand_in, *self._values()) if isinstance(it, Tensor)]
         return isinstance(operand, Tensor) and operand.data_ptr() in {it.data_ptr() for it in own}
 
-    def _has_moved(self) -> bool:
+    def has_moved(self) -> bool:
         # Only a kernel that writes to raw memory leaves the version as it is. Reading waits for the device.
         return bool(self._stand_in._version != self._version or self._stand_in.item() != 0)
 

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Error, PULSE_BYTES, Purpose};
-use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
+use embedps_protocol::{
+    Address, Answer, ClusterId, ClusterMap, Decline, Epoch, Identity, Op, Request, Response,
+};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -28,6 +30,27 @@ const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 /// The node's answer, why it gave none, or why it was not heard.
 pub(crate) type Reply = Result<Result<Answer, Decline>, Error>;
+
+/// A request, with the epoch of the shard that it names.
+#[derive(Clone)]
+pub(crate) struct Question {
+    op: Op,
+    epoch: Epoch,
+}
+
+impl Question {
+    /// For a shard as it is in this map.
+    pub(crate) fn new(map: &ClusterMap, op: Op) -> Self {
+        Self { epoch: map.ranges.epoch_for(&op), op }
+    }
+}
+
+/// For a node or the catalog.
+impl From<Op> for Question {
+    fn from(op: Op) -> Self {
+        Self { op, epoch: Epoch::NONE }
+    }
+}
 
 pub(crate) struct Links {
     credentials: Credentials,
@@ -94,7 +117,7 @@ impl Links {
         &self,
         node: &Address,
         cluster: Option<ClusterId>,
-        op: Op,
+        op: impl Into<Question>,
         limit: Duration,
     ) -> Reply {
         self.call(node, Callee::Member(cluster), op, limit).await
@@ -105,10 +128,10 @@ impl Links {
         &self,
         node: &Address,
         cluster: ClusterId,
-        op: Op,
+        op: impl Into<Question>,
         limit: Duration,
     ) -> Reply {
-        let asking = self.send(node, Callee::Member(Some(cluster)), op, true, &|_| ());
+        let asking = self.send(node, Callee::Member(Some(cluster)), op.into(), true, &|_| ());
         timeout(limit, asking).await.unwrap_or(Err(Error::TimedOut))
     }
 
@@ -117,7 +140,7 @@ impl Links {
     pub(crate) async fn ask_in_turn(
         &self,
         (node, cluster): (&Address, ClusterId),
-        (op, relay): (Op, bool),
+        (question, relay): (Question, bool),
         pulse: &Pulse,
         silence: Duration,
     ) -> Reply {
@@ -129,8 +152,7 @@ impl Links {
             *lock(&peer.silent_since) = None;
         };
         let asking = async {
-            let is_large =
-                matches!(&op, Op::Changes { query, .. } if query.max_bytes > 0 || !query.to_check.is_empty());
+            let is_large = matches!(&question.op, Op::Changes { query, .. } if query.max_bytes > 0 || !query.to_check.is_empty());
             let turns = if is_large { &peer.turns } else { &peer.small_turns };
             let mut waiting = pin!(turns.acquire());
             let _turn = loop {
@@ -140,7 +162,7 @@ impl Links {
                     break turn;
                 }
             };
-            self.send(node, Callee::Member(Some(cluster)), op, relay, &hear).await
+            self.send(node, Callee::Member(Some(cluster)), question, relay, &hear).await
         };
         let reply = tokio::select! {
             biased;
@@ -189,7 +211,13 @@ impl Links {
     }
 
     /// Read tokens share a node's time for maps and reports. One that says so is not down, and is asked again.
-    pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, limit: Duration) -> Reply {
+    pub(crate) async fn call(
+        &self,
+        node: &Address,
+        callee: Callee,
+        op: impl Into<Question>,
+        limit: Duration,
+    ) -> Reply {
         self.call_and_watch(node, callee, op, limit, || ()).await
     }
 
@@ -198,7 +226,7 @@ impl Links {
         &self,
         node: &Address,
         callee: Callee,
-        op: Op,
+        op: impl Into<Question>,
         limit: Duration,
         on_part: impl Fn(),
     ) -> Reply {
@@ -209,11 +237,12 @@ impl Links {
                 on_part();
             }
         };
-        let is_shared = matches!(op, Op::Map { .. } | Op::Inspect);
+        let question = op.into();
+        let is_shared = matches!(question.op, Op::Map { .. } | Op::Inspect);
         let mut reply = Err(Error::TimedOut);
         let asking = async {
             loop {
-                reply = self.send(node, callee, op.clone(), false, &hear).await;
+                reply = self.send(node, callee, question.clone(), false, &hear).await;
                 if !(is_shared && matches!(reply, Ok(Err(Decline::Busy)))) {
                     break;
                 }
@@ -229,9 +258,16 @@ impl Links {
     }
 
     /// A connection serves one request at a time, and is dropped with a request that gets no response.
-    async fn send(&self, node: &Address, callee: Callee, op: Op, relay: bool, hear: &impl Fn(Sign)) -> Reply {
+    async fn send(
+        &self,
+        node: &Address,
+        callee: Callee,
+        Question { op, epoch }: Question,
+        relay: bool,
+        hear: &impl Fn(Sign),
+    ) -> Reply {
         let cluster = if let Callee::Member(cluster) = callee { cluster } else { None };
-        let request = Request { cluster, relay, id: embedps_net::random(), op };
+        let request = Request { cluster, relay, id: embedps_net::random(), epoch, op };
         // A kept connection may lead to a process that has since been restarted.
         if let Some(connection) = self.take_idle(node)
             && callee.check(node, &connection.identity).is_ok()

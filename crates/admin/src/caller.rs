@@ -14,7 +14,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
-use crate::ask::{Pulse, QUICK, SLOW, excuse};
+use crate::ask::{Pulse, QUICK, Question, SLOW, excuse};
 use crate::scan::saved;
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
 
@@ -79,6 +79,7 @@ impl<'a> Caller<'a> {
         let late_after = if matches!(op, Op::Scan { .. }) { PAGE_LATE_AFTER } else { LATE_AFTER };
         // A silent minority must not use up the time of the others.
         let late_after = late_after.min(self.limit / 4);
+        let question = Question::new(&self.map, op.clone());
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         let mut maps = FuturesUnordered::new();
         // Of each voter's last reply, and whether that said that it lacks the cut.
@@ -95,7 +96,7 @@ impl<'a> Caller<'a> {
                     let (node, callee, op) = (
                         voters[self.turn % voters.len()].clone(),
                         Callee::Member(Some(self.map.cluster)),
-                        &op,
+                        &question,
                     );
                     self.pass_on();
                     if !may_ask || !awaited.insert(node.clone()) {
@@ -120,7 +121,7 @@ impl<'a> Caller<'a> {
                     && voters.iter().any(|voter| !followers.contains(voter))
                     && let Some(node) = followers.iter().cycle().nth(relays).cloned()
                 {
-                    let (cluster, op) = (self.map.cluster, op.clone());
+                    let (cluster, op) = (self.map.cluster, question.clone());
                     relayed.push(async move { (links.ask_through(&node, cluster, op, QUICK).await, node) });
                     relays += 1;
                 }
@@ -134,7 +135,8 @@ impl<'a> Caller<'a> {
                             _ => continue,
                         },
                         Some(map) = maps.next() => {
-                            if let Ok(map) = map && map.version > self.map.version {
+                            // A caller that goes through the shards would miss the rows that a split has taken from this one.
+                            if let Ok(map) = map && map.version > self.map.version && map.ranges.of(shard) == self.map.ranges.of(shard) {
                                 self.map = map;
                             }
                             continue;

@@ -21,7 +21,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ask::{Pulse, QUICK, SLOW, excuse};
+use crate::ask::{Pulse, QUICK, Question, SLOW, excuse};
 use crate::{Admin, Error, RETRY_PAUSE};
 
 const LATE_AFTER: Duration = Duration::from_millis(750);
@@ -117,7 +117,7 @@ impl Feed {
                         awaited.insert(node.clone(), pulse.clone());
                         let (claims, query) =
                             (self.seen.into_iter().chain(barrier).collect(), self.query(request));
-                        let op = Op::Changes { shard, claims, query: query.into() };
+                        let op = Question::new(&map, Op::Changes { shard, claims, query: query.into() });
                         let (node, cluster, pulse) = (node.clone(), map.cluster, pulse.clone());
                         requests.push(async move {
                             (links.ask_in_turn((&node, cluster), (op, false), &pulse, silence).await, node)
@@ -253,7 +253,7 @@ async fn barrier_of(
 ) -> Result<SignedClaim, BTreeMap<Address, String>> {
     let (began, links) = (Instant::now(), &admin.links);
     let ask = async |node: &Address, relay: bool, silence| {
-        let (op, pulse) = (Op::Barrier { shard }, Pulse::new());
+        let (op, pulse) = (Question::new(map, Op::Barrier { shard }), Pulse::new());
         let mut asking = pin!(links.ask_in_turn((node, map.cluster), (op, relay), &pulse, silence));
         let reply = tokio::select! {
             biased;
@@ -310,7 +310,7 @@ fn remind<'a>(
 ) {
     for node in voters {
         let query = ChangeQuery { table, after: None, wire, max_bytes: 0, to_check: Bytes::new() };
-        let op = Op::Changes { shard, claims: Arc::default(), query: query.into() };
+        let op = Question::new(map, Op::Changes { shard, claims: Arc::default(), query: query.into() });
         let (admin, node, cluster) = (admin.clone(), node.clone(), map.cluster);
         tokio::spawn(async move {
             let pulse = Pulse::new();

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterId, Decline, Member, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, Member, Op, ShardId};
 use embedps_table::{Cursor, Digest};
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse};
+use crate::ask::{Question, SLOW, excuse};
 use crate::group::{Group, groups};
 use crate::text::{group_names, listed};
 use crate::{Admin, Error, RETRY_PAUSE, Survey};
@@ -59,7 +59,7 @@ impl Admin {
         loop {
             let groups = groups(&map, &reports);
             let open = groups.values().zip(&mut walks).filter(|(_, walk)| walk.is_open());
-            let walking: Vec<_> = open.map(|(group, walk)| self.walk(map.cluster, group, walk)).collect();
+            let walking: Vec<_> = open.map(|(group, walk)| self.walk(&map, group, walk)).collect();
             stream::iter(walking).buffer_unordered(PARALLEL_SHARDS).collect::<()>().await;
 
             if !walks.iter().any(|walk| walk.is_open() && walk.advanced.elapsed() < patience) {
@@ -70,16 +70,11 @@ impl Admin {
         }
     }
 
-    async fn walk(&self, cluster: ClusterId, group: &Group<'_>, walk: &mut Walk) {
-        walk.verdict = self.compare(cluster, group, walk).await.unwrap_or_else(Verdict::NotCompared);
+    async fn walk(&self, map: &ClusterMap, group: &Group<'_>, walk: &mut Walk) {
+        walk.verdict = self.compare(map, group, walk).await.unwrap_or_else(Verdict::NotCompared);
     }
 
-    async fn compare(
-        &self,
-        cluster: ClusterId,
-        group: &Group<'_>,
-        walk: &mut Walk,
-    ) -> Result<Verdict, String> {
+    async fn compare(&self, map: &ClusterMap, group: &Group<'_>, walk: &mut Walk) -> Result<Verdict, String> {
         let (shard, voters, missing) = (group.id, &group.members.voters, group.missing());
         if !missing.is_empty() {
             return Err(format!("the replica on {} is missing", listed(&missing)));
@@ -92,12 +87,12 @@ impl Admin {
             (walk.voters, walk.next, walk.rows) = (voters.clone(), Cursor::START, 0);
         }
         while walk.next != Cursor::END {
-            let op = Op::StartDigest { shard, from: walk.next };
-            let index = match self.links.ask(leader, Some(cluster), op, SLOW).await {
+            let op = Question::new(map, Op::StartDigest { shard, from: walk.next });
+            let index = match self.links.ask(leader, Some(map.cluster), op, SLOW).await {
                 Ok(Ok(Answer::Saved { claim, .. })) => claim.claim.position.index,
                 other => return Err(excuse(leader, other)),
             };
-            let reading = voters.iter().map(|voter| self.read_digest(cluster, &voter.node, shard, index));
+            let reading = voters.iter().map(|voter| self.read_digest(map.cluster, &voter.node, shard, index));
             let digests = try_join_all(reading).await?;
             if digests.iter().any(|digest| *digest != digests[0]) {
                 return Ok(Verdict::Different(difference(index, voters, &digests)));

@@ -6,7 +6,9 @@ use std::time::Duration;
 use embedps_client::{Client, Config, Keys};
 use embedps_local::{Launch, LocalCluster};
 use embedps_net::{Callee, Connection, Credentials, Purpose};
-use embedps_protocol::{Answer, Decline, Op, PushTag, Refusal, Request, Response, SessionId, ShardId};
+use embedps_protocol::{
+    Answer, Decline, Op, PushTag, Ranges, Refusal, Request, Response, SessionId, ShardId,
+};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
 const EMBEDPS: &str = env!("CARGO_BIN_EXE_embedps");
@@ -18,12 +20,13 @@ struct Raw(Connection, u64);
 impl Raw {
     /// Asks again while the node is merely not ready.
     async fn ask(&mut self, op: Op) -> Result<Answer, Decline> {
+        let epoch = Ranges::even(2).epoch_for(&op);
         let answer = async {
             loop {
                 self.1 += 1;
                 self.0
                     .writer
-                    .write(Request { cluster: None, relay: false, id: self.1, op: op.clone() })
+                    .write(Request { cluster: None, relay: false, id: self.1, epoch, op: op.clone() })
                     .await
                     .unwrap();
                 match self.0.reader.read::<Response>().await.unwrap().result {

@@ -4,7 +4,7 @@
 //! one of them gets past the first checks.
 
 use embedps_protocol::{
-    Answer, Batch, Claims, CutStep, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
+    Answer, Batch, Claims, CutStep, Epoch, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
     SignedClaim, WriterOp, WriterState, WriterTag,
 };
 use embedps_table::{Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec};
@@ -24,7 +24,7 @@ const OTHER_REQUEST: u64 = u64::MAX - 2;
 
 /// It names the session too, or a late answer from an earlier one would count for the next.
 fn push_request(tag: PushTag) -> u64 {
-    (tag.session.index << u32::BITS) + tag.sequence + 1
+    (tag.session.index << u32::BITS).wrapping_add(tag.sequence).wrapping_add(1)
 }
 
 pub(crate) struct Client {
@@ -55,7 +55,13 @@ impl Client {
             Op::Scan { cut: Some(_), .. } => READ_CUT_REQUEST,
             _ => OTHER_REQUEST,
         };
-        Request { cluster: None, relay: false, id, op }
+        Request {
+            cluster: None,
+            relay: false,
+            id,
+            epoch: if op.shard() == Some(SHARD) { Epoch::SOLE } else { Epoch::NONE },
+            op,
+        }
     }
 
     pub(crate) fn hear(&mut self, response: &Response) {

@@ -181,7 +181,7 @@ impl<'a> Attack<'a> {
                 let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
                 let relay = self.dice.one_in(4);
                 for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {
-                    self.cluster.ask(to, Request { cluster, relay, id: 0, op: op.clone() });
+                    self.cluster.ask(to, Request { cluster, relay, id: 0, ..Client::request(op.clone()) });
                 }
             }
         }
@@ -210,7 +210,7 @@ impl<'a> Attack<'a> {
             force: !self.dice.one_in(4),
             survivors: Vec::new(),
         }));
-        let request = Request { cluster: None, relay: false, id: 0, op };
+        let request = Request { id: 0, ..Client::request(op) };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
     }
 

@@ -37,6 +37,7 @@ pub(crate) enum Urgent {
 }
 
 /// In the order in which it happened on each connection.
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     /// With the time at which it was queued.

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec, mix};
+use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Claim, ClusterId, History, Lineage, Position, Reign, ReplicaId, RestoreStep, ShardId, Verdict,
+    Address, Claim, ClusterId, History, Lineage, Position, Ranges, Reign, ReplicaId, RestoreStep, ShardId,
+    Verdict, routing_hash,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -30,7 +31,7 @@ pub enum Durability {
 /// What `embedps init` sets. Only the grace period can be changed later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// From 1 to [`Settings::MAX_SHARDS`].
+    /// How many the cluster began with: from 1 to [`Settings::MAX_SHARDS`].
     pub shards: u32,
     /// Of each shard: 1, 3 or 5.
     pub replicas: u32,
@@ -216,7 +217,7 @@ pub enum FailureDomain<'a> {
 }
 
 /// Everything the catalog decides.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
@@ -232,6 +233,8 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<Address, NodeInfo>,
     /// By shard number.
     pub shards: Vec<Placement>,
+    /// Of as many shards.
+    pub ranges: Ranges,
     pub catalog: Placement,
     pub tables: TableSet,
 }
@@ -297,12 +300,12 @@ impl ClusterMap {
     /// The shard that holds the row with this ID, in every table.
     #[inline]
     pub fn shard_of(&self, id: u64) -> ShardId {
-        ShardId(((u128::from(mix(id ^ self.seed)) * self.shards.len() as u128) >> 64) as u32)
+        self.ranges.shard_at(routing_hash(self.seed, id))
     }
 
-    /// Without the catalog.
+    /// The shards that have rows.
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u32).map(ShardId)
+        self.ranges.owners()
     }
 
     /// Of a shard or the catalog.
@@ -473,6 +476,7 @@ mod tests {
             },
             nodes: BTreeMap::new(),
             shards: vec![placement.clone()],
+            ranges: Ranges::even(1),
             catalog: placement,
             tables: TableSet::default(),
         };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Answer, Claim, ClusterId, ClusterMap, Entry, HistoryId, Loss, MapUpdate, Membership, Op,
+    Address, Answer, Claim, ClusterId, ClusterMap, Entry, Epoch, HistoryId, Loss, MapUpdate, Membership, Op,
     Position, Progress, ReplicaId, Response, ShardId, Verdict,
 };
 
@@ -327,6 +327,7 @@ pub struct RelayedRequest {
     pub process: u64,
     pub connection: u64,
     pub id: u64,
+    pub epoch: Epoch,
     pub op: Op,
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, Fill, FillContent, HistoryAge, MapUpdate, NodeReport,
+    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, MapUpdate, NodeReport,
     NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp,
     WriterPage, WriterTag,
 };
@@ -33,6 +33,8 @@ pub struct Request {
     /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. Pushes that come together in this
     /// way are acknowledged together.
     pub relay: bool,
+    /// Of the range that the client believes the [shard](Op::shard) to own.
+    pub epoch: Epoch,
     /// What is asked.
     pub op: Op,
 }
@@ -131,6 +133,28 @@ impl Request {
 }
 
 impl Op {
+    /// The group that it names.
+    pub fn shard(&self) -> Option<ShardId> {
+        match self {
+            Self::Pull { shard, .. }
+            | Self::Push { shard, .. }
+            | Self::OpenSession { shard, .. }
+            | Self::CloseSession { shard, .. }
+            | Self::FindLeader { shard }
+            | Self::StartDigest { shard, .. }
+            | Self::ReadDigest { shard, .. }
+            | Self::Barrier { shard }
+            | Self::Scan { shard, .. }
+            | Self::Cut { shard, .. }
+            | Self::CutWriters { shard, .. }
+            | Self::AwaitTables { shard, .. }
+            | Self::Changes { shard, .. }
+            | Self::Offer { shard, .. }
+            | Self::Writers { shard, .. } => Some(*shard),
+            _ => None,
+        }
+    }
+
     /// The group to whose leader it may be relayed. A relay may deliver it at any later time, so a creation is not
     /// among these: it could bring back a table that was dropped meanwhile.
     pub fn relayable_to(&self) -> Option<ShardId> {
@@ -300,6 +324,9 @@ pub enum Decline {
         "after `embedps recover` nothing is saved until a majority of the replicas are rebuilt; see `embedps status`"
     )]
     TooFewReplicas(HistoryAge),
+    /// With the shard's own. Choose the IDs anew once that is understood, or ask another replica if this one lags.
+    #[error("the shard owns another range of IDs than the request was made for, since it has been split")]
+    WrongEpoch(Epoch),
 }
 
 /// Why a claim is of no more use.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode, encoded_bytes, message_bytes};
 use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage, Start};
 use embedps_protocol::{
-    Address, Answer, ClusterId, Command, Decline, Entry, Member, Membership, Op, Placement, Position,
+    Address, Answer, ClusterId, Command, Decline, Entry, Epoch, Member, Membership, Op, Placement, Position,
     PushTag, ReplicaId, Request, Response, SessionId, Settings, ShardId,
 };
 use embedps_table::{Cursor, Init, Optimizer, Piece, Table, TableId, TableSpec};
@@ -23,7 +23,7 @@ fn push(batch: Bytes) -> Request {
         tables_version: 1,
         batch,
     };
-    Request { cluster: Some(ClusterId(7)), relay: false, id: 1, op }
+    Request { cluster: Some(ClusterId(7)), relay: false, id: 1, epoch: Epoch::SOLE, op }
 }
 
 /// Has a payload in every place that a frame can have one, and empty ones between them.
@@ -89,6 +89,7 @@ fn a_message_decodes_from_exactly_its_own_bytes() {
     check(Request {
         cluster: None,
         relay: false,
+        epoch: Epoch::NONE,
         id: 0,
         op: Op::Pull { shard: ShardId(0), claims: Default::default(), tables_version: 2, hedge: false, keys },
     });

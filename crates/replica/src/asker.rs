@@ -1,5 +1,7 @@
 //! Who has sent a request. Parts keep this while the request waits, and hand it back with their verdict.
 
+use embedps_protocol::Epoch;
+
 use crate::ConnectionId;
 
 /// What a queued request is charged besides its bytes, so that empty ones are bounded too.
@@ -11,6 +13,8 @@ pub(crate) struct Asker {
     pub(crate) connection: ConnectionId,
     pub(crate) id: u64,
     pub(crate) route: Route,
+    /// That of the request. It is [checked](crate::view::View::check_epoch) when that is served, however long it has waited.
+    pub(crate) epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    ClusterId, ClusterMap, Command, Durability, Entry, HistoryAge, Member, Membership, Placement, Position,
-    PushTag, ReplicaId, SessionId, Settings, ShardId, Time,
+    ClusterId, ClusterMap, Command, Durability, Entry, Epoch, HashRange, HistoryAge, Member, Membership,
+    Placement, Position, PushTag, Ranges, ReplicaId, SessionId, Settings, ShardId, Tenure, Time,
 };
 use embedps_table::{Init, Optimizer, Table, TableId, TableSet, TableSpec, batch};
 
@@ -77,6 +77,7 @@ impl Scene {
             },
             nodes: Default::default(),
             shards: vec![placement.clone()],
+            ranges: Ranges::even(1),
             catalog: placement,
             tables: tables.clone(),
         }));
@@ -127,6 +128,13 @@ impl Scene {
         let peer = self.peers.meet(ReplicaId(id), &member(id).node);
         (peer.heard, peer.standing, peer.prospects.can_write) = (Some(self.env.now), Standing::InGroup, true);
         peer
+    }
+
+    /// Gives half of the range to another shard, and returns the new epoch.
+    pub(crate) fn halve_range(&mut self) -> Epoch {
+        let halves = [0, 1 << 63].map(|first| Tenure::Owns(HashRange { first, last: first + u64::MAX / 2 }));
+        self.map_mut().ranges = Ranges::new(halves.into()).unwrap();
+        Epoch::of(self.view().range())
     }
 
     pub(crate) fn map_mut(&mut self) -> &mut ClusterMap {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_admin::Status;
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, Membership, NodeReport, NodeState, Op, Phase,
+    Address, Answer, ClusterId, ClusterMap, Decline, Epoch, Membership, NodeReport, NodeState, Op, Phase,
     ReplicaReport, Request, ShardId,
 };
 use embedps_table::batch;
@@ -133,12 +133,18 @@ impl World {
     pub fn tell(&mut self, node: usize, op: Op) {
         self.question = (self.question.0 + 1, None);
         let cluster = self.map().map(|map| map.cluster).filter(|_| !matches!(op, Op::Init { .. }));
-        self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, op });
+        let epoch = self.epoch_for(&op);
+        self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, epoch, op });
     }
 
     /// Sends a request that may ask to be relayed, and does not wait for the response.
     pub fn tell_as(&mut self, node: usize, relay: bool, op: Op) {
-        self.request(Host::Operator, node, Request { cluster: None, relay, id: 0, op });
+        let epoch = self.epoch_for(&op);
+        self.request(Host::Operator, node, Request { cluster: None, relay, id: 0, epoch, op });
+    }
+
+    fn epoch_for(&self, op: &Op) -> Epoch {
+        self.map().map_or(Epoch::NONE, |map| map.ranges.epoch_for(op))
     }
 
     /// `None` if no response comes.

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use embedps_client::{Client, Config, Gradients, Keys};
 use embedps_local::{Launch, LocalCluster};
 use embedps_net::{Callee, Connection, Credentials, Purpose, Sources};
-use embedps_protocol::{Address, Answer, Decline, NodeReport, Op, Phase, Request, Response, Role, ShardId};
+use embedps_protocol::{
+    Address, Answer, Decline, NodeReport, Op, Phase, Ranges, Request, Response, Role, ShardId,
+};
 use embedps_table::{Init, Optimizer, Table, TableSpec};
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -107,9 +109,12 @@ impl Cluster {
 
     pub(crate) async fn dial(&self, node: usize, role: Role) -> Raw {
         let credentials = Credentials::new(sources(role)).unwrap();
-        Raw(embedps_net::connect(&self.nodes.addresses()[node], Callee::Seed, Purpose::Client, &credentials)
-            .await
-            .unwrap())
+        Raw(
+            embedps_net::connect(&self.nodes.addresses()[node], Callee::Seed, Purpose::Client, &credentials)
+                .await
+                .unwrap(),
+            self.client.map().ranges.clone(),
+        )
     }
 
     pub(crate) async fn leader(&self, shard: ShardId) -> usize {
@@ -133,11 +138,12 @@ impl Cluster {
     pub(crate) async fn insist(&self, shard: ShardId, role: Role, mut ops: Vec<Op>) -> Vec<Answer> {
         let (began, mut answers) = (Instant::now(), Vec::new());
         while !ops.is_empty() {
-            let Connection { mut reader, mut writer, .. } = self.dial(self.leader(shard).await, role).await.0;
+            let Raw(Connection { mut reader, mut writer, .. }, ranges) =
+                self.dial(self.leader(shard).await, role).await;
             let mut is_answered = vec![false; ops.len()];
             let sending = async {
                 for (id, op) in (0..).zip(&ops) {
-                    writer.write(request(id, op.clone())).await.unwrap();
+                    writer.write(request(&ranges, id, op.clone())).await.unwrap();
                 }
             };
             let receiving = async {
@@ -162,16 +168,16 @@ fn run(nodes: &LocalCluster, line: &str) -> std::process::Output {
     Command::new(program()).args(line.split_whitespace()).envs(environment).output().unwrap()
 }
 
-fn request(id: u64, op: Op) -> Request {
-    Request { cluster: None, relay: false, id, op }
+fn request(ranges: &Ranges, id: u64, op: Op) -> Request {
+    Request { cluster: None, relay: false, id, epoch: ranges.epoch_for(&op), op }
 }
 
-pub(crate) struct Raw(Connection);
+pub(crate) struct Raw(Connection, Ranges);
 
 impl Raw {
     /// Says whether the node has kept the connection.
     pub(crate) async fn send(&mut self, op: Op) -> bool {
-        self.0.writer.write(request(0, op)).await.is_ok()
+        self.0.writer.write(request(&self.1, 0, op)).await.is_ok()
     }
 
     pub(crate) async fn receive(&mut self) -> Result<Answer, Decline> {

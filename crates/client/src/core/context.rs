@@ -104,7 +104,7 @@ impl Context {
             self.stats.bytes_sent += payload.len() as u64;
         }
         let cluster = self.map.current.as_ref().map(|map| map.cluster);
-        Request { cluster, id, relay, op }
+        Request { cluster, id, relay, epoch: self.map.epoch_for(&op), op }
     }
 
     /// Has the task run in the next poll.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Claim, ClusterMap, Decline, MapUpdate, Op, SignedClaim, Time, Verdict,
+    Address, Answer, Claim, ClusterMap, Decline, Epoch, MapUpdate, Op, Ranges, SignedClaim, Time, Verdict,
 };
 use embedps_table::Table;
 use rand::seq::IndexedRandom;
@@ -23,6 +23,8 @@ const MAX_CLAIMS: usize = 8;
 #[derive(Default)]
 pub(super) struct MapState {
     pub current: Option<Arc<ClusterMap>>,
+    /// Those of the first map. Parts under way are never divided anew, so no request may claim a later epoch.
+    first_ranges: Option<Ranges>,
     /// From the seeds, while there is no map.
     pub declines: BTreeMap<Address, Decline>,
     /// The tables as this client last changed them. Its requests wait for a shard to know as much.
@@ -59,6 +61,10 @@ impl MapState {
         let Some(map) = &self.current else { return };
         let is_open = |claim: &Claim| matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted);
         self.claims.retain(|it| it.claim == map.claim() || is_open(&it.claim));
+    }
+
+    pub(super) fn epoch_for(&self, op: &Op) -> Epoch {
+        self.first_ranges.as_ref().map_or(Epoch::NONE, |ranges| ranges.epoch_for(op))
     }
 
     /// The version to ask for changes from.
@@ -162,6 +168,7 @@ impl Context {
             (MapUpdate::Whole(new), Some(map)) if new.cluster != map.cluster => false,
             (MapUpdate::Whole(new), Some(map)) if new.version <= map.version => true,
             (MapUpdate::Whole(new), current) => {
+                self.map.first_ranges.get_or_insert_with(|| new.ranges.clone());
                 *current = Some(new);
                 true
             }

@@ -201,7 +201,7 @@ const REASONS: [&str; 7] =
 
 fn reason(decline: &Decline) -> &'static str {
     match decline {
-        Decline::NotHere | Decline::NotLeader => "wrong_node",
+        Decline::NotHere | Decline::NotLeader | Decline::WrongEpoch(_) => "wrong_node",
         Decline::Behind => "behind",
         Decline::NoMajority { .. } | Decline::TooFewReplicas(_) => "no_majority",
         Decline::Busy => "busy",
@@ -214,6 +214,7 @@ fn reason(decline: &Decline) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use embedps_protocol::Epoch;
 
     fn at(ms: u64) -> Time {
         Time::from_nanos(ms * 1_000_000)
@@ -232,7 +233,11 @@ mod tests {
                 hedge: id < 2,
                 keys,
             };
-            watch.request(at(100 * id), client, &Request { cluster: None, relay: false, id, op });
+            watch.request(
+                at(100 * id),
+                client,
+                &Request { cluster: None, relay: false, id, epoch: Epoch::SOLE, op },
+            );
             let rows = Response {
                 id,
                 leader: None,

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterId, ClusterMap, Lineage, Member, Membership, NodeInfo, Placement, ReplicaId, Settings,
+    Address, ClusterId, ClusterMap, Lineage, Member, Membership, NodeInfo, Placement, Ranges, ReplicaId,
+    Settings,
 };
 
 use super::placement;
@@ -39,6 +40,7 @@ pub(crate) fn first_map(
         settings,
         repairs_paused: false,
         nodes,
+        ranges: Ranges::even(settings.shards as usize),
         shards,
         catalog,
         tables: Default::default(),

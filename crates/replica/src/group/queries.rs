@@ -143,6 +143,9 @@ impl Replica {
         (key, index): (u64, u64),
         skip: u32,
     ) {
+        if let Err(decline) = self.view(cx).check_epoch(asker) {
+            return self.respond(cx, asker, Err(decline));
+        }
         if !self.view(cx).may_show(self.machine.last_visible().min(index)) {
             return self.respond(cx, asker, Err(Decline::Behind));
         }

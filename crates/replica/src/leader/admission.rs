@@ -53,6 +53,7 @@ impl Leader {
         tag: PushTag,
         bytes: u32,
     ) -> Result<(), Decline> {
+        view.check_epoch(asker)?;
         self.note_waiting_offer(view, tag);
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
         self.inbox.offer(view.env.now, offer, inbox_bounds(view.env)).then_some(()).ok_or(Decline::Busy)
@@ -129,7 +130,7 @@ impl Leader {
         };
         let (Next { asker, proposal, loan: _loan, crowding, ignored_by, .. }, mut logged) = (next, None);
         let (tag, waiter, saves) = (proposal.tag(), proposal.waiter(), proposal.saves());
-        let entry = self.vet(view, out, proposal, fit);
+        let entry = view.check_epoch(asker).and_then(|()| self.vet(view, out, proposal, fit));
         if let Ok(Vetted { before, command, payload }) = &entry {
             let index = view.log().last().index + 1 + u64::from(before.is_some());
             // The answers to all that is let in may be made at once.

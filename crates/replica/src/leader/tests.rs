@@ -1,5 +1,7 @@
 use bytes::Bytes;
-use embedps_protocol::{Answer, Command, Decline, HistoryAge, PushTag, Refusal, ReplicaId, SessionId};
+use embedps_protocol::{
+    Answer, Command, Decline, Epoch, HistoryAge, PushTag, Ranges, Refusal, ReplicaId, SessionId,
+};
 use embedps_table::{Growth, batch};
 
 use super::*;
@@ -13,7 +15,7 @@ use crate::testing::{Scene, gradient, member, tag};
 use crate::view::Standing;
 use crate::{ConnectionId, Output, RowJob};
 
-const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct };
+const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct, epoch: Epoch::SOLE };
 
 /// A push that deletes a row needs no memory.
 fn deletion() -> Bytes {
@@ -55,6 +57,17 @@ fn pushes_are_vetted_against_the_end_of_the_log() {
         entries,
         [Ok(Command::Push(first)), Ok(Command::Repeat(first)), Err(Decline::Gap), Ok(Command::Push(second))]
     );
+}
+
+#[test]
+fn a_push_that_queued_through_a_split_is_declined_and_keeps_its_sequence_number() {
+    let (mut scene, mut leader, session) = elected();
+    submit(&mut scene, &mut leader, tag(session, 0), deletion());
+    let epoch = scene.halve_range();
+    assert_eq!(admit(&mut scene, &mut leader), Some(Err(Decline::WrongEpoch(epoch))));
+    scene.map_mut().ranges = Ranges::even(1);
+    submit(&mut scene, &mut leader, tag(session, 0), deletion());
+    assert_eq!(admit(&mut scene, &mut leader), Some(Ok(Command::Push(tag(session, 0)))));
 }
 
 #[test]

@@ -293,7 +293,9 @@ pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
+    use embedps_protocol::{
+        ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Ranges, Settings,
+    };
 
     use super::*;
     use crate::disk::Found;
@@ -314,6 +316,7 @@ pub(super) mod tests {
             repairs_paused: false,
             nodes: Default::default(),
             shards: vec![placement.clone()],
+            ranges: Ranges::even(1),
             catalog: placement,
             tables: Default::default(),
         }

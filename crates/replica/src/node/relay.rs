@@ -9,7 +9,7 @@
 //! A relay is only part of the network. It may lose or delay what it carries, and it promises nothing.
 
 use embedps_protocol::peer::{Note, RelayedRequest};
-use embedps_protocol::{Address, Decline, Op, Response, ShardId};
+use embedps_protocol::{Address, Decline, Epoch, Op, Response, ShardId};
 
 use super::Node;
 use crate::ConnectionId;
@@ -41,18 +41,22 @@ impl Node {
 
     pub(super) fn relay(&mut self, asker: Asker, leader: &Address, op: Op) {
         let (process, connection) = (self.discovery.process, asker.connection.0);
-        self.cx.send(leader, Note::Relay(RelayedRequest { process, connection, id: asker.id, op }));
+        self.cx.send(
+            leader,
+            Note::Relay(RelayedRequest { process, connection, id: asker.id, epoch: asker.epoch, op }),
+        );
     }
 
     pub(super) fn handle_relay(&mut self, from: &Address, request: RelayedRequest) {
-        let RelayedRequest { process, connection, id, op } = request;
+        let RelayedRequest { process, connection, id, epoch, op } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
         let (Some(map), Some(_)) = (map, op.relayable_to()) else { return };
         if !self.cx.out.relays.contains_key(&process) {
             self.cx.out.relays.retain(|_, node| node != from);
             self.cx.out.relays.insert(process, from.clone());
         }
-        let asker = Asker { connection: ConnectionId(connection), id, route: Route::Relay { process } };
+        let asker =
+            Asker { connection: ConnectionId(connection), id, route: Route::Relay { process }, epoch };
         if let Some(result) = self.route(&map, asker, op, None) {
             self.cx.respond(asker, None, result);
         }
@@ -62,8 +66,12 @@ impl Node {
     pub(super) fn handle_relayed(&mut self, process: u64, connection: u64, response: Response) {
         if process == self.discovery.process {
             self.cx.cover("push answered through a relay");
-            let asker =
-                Asker { connection: ConnectionId(connection), id: response.id, route: Route::EntryNode };
+            let asker = Asker {
+                connection: ConnectionId(connection),
+                id: response.id,
+                route: Route::EntryNode,
+                epoch: Epoch::NONE,
+            };
             self.cx.respond_with_claim(asker, response.leader, response.map_claim, response.result);
         }
     }

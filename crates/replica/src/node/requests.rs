@@ -46,7 +46,7 @@ impl Node {
         screened: Option<Screened>,
     ) {
         self.set_time(now);
-        let asker = Asker { connection: from, id: request.id, route };
+        let asker = Asker { connection: from, id: request.id, route, epoch: request.epoch };
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
             let released = self.cx.out.bundles.add(now, from, request.id);
             self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
-use embedps_protocol::{Batch, ClusterMap, Op, Refusal, ShardId};
+use embedps_protocol::{Batch, ClusterMap, Op, Refusal, ShardId, routing_hash};
 use embedps_table::{Table, TableSet, batch};
 
 /// Proof that one batch is harmless to one shard, by one map.
@@ -27,7 +27,7 @@ impl Screened {
     }
 
     fn covers(&self, batch: &[u8], shard: ShardId, map: &ClusterMap) -> bool {
-        let sharding = |map: &ClusterMap| (map.seed, map.shards.len());
+        let sharding = |map: &ClusterMap| (map.seed, map.ranges.of(shard));
         std::ptr::eq(batch, &*self.batch) && shard == self.shard && sharding(map) == sharding(&self.map)
     }
 
@@ -98,7 +98,8 @@ pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refus
 /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
 fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refusal> {
     let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
-    let is_ours = |id: &u64| map.shard_of(*id) == shard;
+    let range = map.ranges.of(shard);
+    let is_ours = |id: &u64| range.is_some_and(|it| it.contains(routing_hash(map.seed, *id)));
     match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
         Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to shard {shard}"))),
         None => Ok(()),
@@ -107,7 +108,7 @@ fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refus
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings};
+    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, Ranges, SessionId, Settings};
     use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec, Wire};
 
     use super::*;
@@ -132,6 +133,7 @@ mod tests {
             },
             nodes: Default::default(),
             shards: vec![placement.clone(); 2],
+            ranges: Ranges::even(2),
             catalog: placement,
             tables: TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] },
         })

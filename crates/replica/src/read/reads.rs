@@ -98,6 +98,9 @@ impl Reads {
         reserve: &Reserve,
         pull: Pull,
     ) -> Option<Reply> {
+        if let Err(decline) = view.check_epoch(pull.asker) {
+            return Some(decline_pull(out, pull.asker, decline));
+        }
         let caught_up = pull.claims.iter().all(|signed| view.holds(&signed.claim))
             && view.machine.state().tables.version >= pull.tables_version;
         if !self.is_fresh(view, pull.arrived) || (!caught_up && !is_worth_waiting(view, &pull)) {
@@ -219,6 +222,8 @@ impl Reads {
         let may_show = view.shard() != ShardId::CATALOG || view.may_show(view.machine.last_visible());
         let result = if !leads {
             Err(Decline::NotLeader)
+        } else if let Err(decline) = view.check_epoch(asker) {
+            Err(decline)
         } else if self.proofs.has_proven(round) && may_show {
             Ok(match &view.machine.state().map {
                 Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),

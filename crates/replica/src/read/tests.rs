@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use embedps_protocol::{Answer, Command, Decline, ReplicaId};
+use embedps_protocol::{Answer, Command, Decline, Epoch, ReplicaId};
 use embedps_table::batch;
 
 use super::*;
@@ -8,7 +8,7 @@ use crate::reserve::Reserve;
 use crate::testing::{Scene, TABLE, position};
 use crate::{ConnectionId, Output, RowJob};
 
-const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct };
+const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct, epoch: Epoch::SOLE };
 
 /// Voter 2 answers the newest round.
 fn answer(scene: &mut Scene, reads: &mut Reads) {
@@ -49,6 +49,18 @@ fn a_pull_waits_for_its_clients_push_only_if_that_is_in_the_log() {
     scene.append(Command::Noop, Bytes::new());
     assert_eq!(pull(&mut scene, &mut reads, 2), None);
     assert!(scene.out.outputs.is_empty() && reads.take_waiting().len() == 1);
+}
+
+#[test]
+fn a_pull_for_another_range_is_declined_even_if_it_was_held_before_the_split() {
+    let (mut scene, mut reads) = fresh();
+    scene.append(Command::Noop, Bytes::new());
+    assert_eq!(pull(&mut scene, &mut reads, 2), None);
+    let declined = Decline::WrongEpoch(scene.halve_range());
+    assert_eq!(pull(&mut scene, &mut reads, 1), Some(declined.clone()));
+    scene.apply_next();
+    let ((view, out, _), held) = (scene.parts(), reads.take_waiting().remove(0));
+    assert_eq!(reads.serve_or_hold(&view, out, &Reserve::new(0), held).unwrap().1, Err(declined));
 }
 
 #[test]

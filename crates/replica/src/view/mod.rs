@@ -13,9 +13,12 @@ mod tests;
 
 use std::time::Duration;
 
-use embedps_protocol::{Address, LeaderHint, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{
+    Address, Decline, Epoch, HashRange, LeaderHint, Membership, Position, ReplicaId, ShardId,
+};
 
 pub(crate) use self::peers::{Peer, Peers, Standing};
+use crate::asker::Asker;
 use crate::consensus::{Engine, Log, Role, is_sound};
 use crate::context::{Disk, Env};
 use crate::disk::Meta;
@@ -38,6 +41,17 @@ pub(crate) struct View<'a> {
 impl<'a> View<'a> {
     pub(crate) fn shard(&self) -> ShardId {
         self.machine.shard()
+    }
+
+    /// The range that the shard owns.
+    pub(crate) fn range(&self) -> Option<HashRange> {
+        self.env.map.as_ref()?.ranges.of(self.shard())
+    }
+
+    /// Declines a request that was made for another range. It could name rows that are not here, or miss some that are.
+    pub(crate) fn check_epoch(&self, asker: Asker) -> Result<(), Decline> {
+        let epoch = Epoch::of(self.range());
+        if asker.epoch == epoch { Ok(()) } else { Err(Decline::WrongEpoch(epoch)) }
     }
 
     pub(crate) fn log(&self) -> &'a Log {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use embedps_protocol::disk::{Damaged, DiskEvent, Found, LogOp, Meta, Record, Ticket, Trust};
 use embedps_protocol::{
-    ClusterId, ClusterMap, Command, Durability, Entry, Membership, Placement, Position, ReplicaId, Settings,
-    ShardId,
+    ClusterId, ClusterMap, Command, Durability, Entry, Membership, Placement, Position, Ranges, ReplicaId,
+    Settings, ShardId,
 };
 use tempfile::TempDir;
 
@@ -266,6 +266,7 @@ fn map(version: u64) -> Record {
         settings: Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
         nodes: BTreeMap::new(),
         shards: Vec::new(),
+        ranges: Ranges::even(0),
         catalog: Placement { members: Membership::default(), target: Vec::new() },
         tables: Default::default(),
     }))

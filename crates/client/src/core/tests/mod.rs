@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{
     Claim, ClusterId, Durability, HistoryId, LeaderHint, MapUpdate, Member, Membership, Op, Placement,
-    Position, Reign, ReplicaId, Settings, SignedClaim,
+    Position, Ranges, Reign, ReplicaId, Settings, SignedClaim,
 };
 use embedps_table::{Init, Optimizer, TableId, TableSet, TableSpec};
 
@@ -44,6 +44,7 @@ pub(crate) fn map(shards: u32) -> ClusterMap {
         settings: Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
         nodes: BTreeMap::new(),
         shards: vec![placement.clone(); shards as usize],
+        ranges: Ranges::even(shards as usize),
         catalog: placement,
         tables: TableSet { version: 1, tables: vec![table(1, 1)] },
     }

@@ -1,5 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use embedps_protocol::Ranges;
 use embedps_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -70,6 +71,7 @@ impl Cluster {
             },
             nodes,
             shards: targets.into_iter().map(placement).collect(),
+            ranges: Ranges::even(shards as usize),
             catalog: placement(catalog),
             tables: Default::default(),
         };

@@ -1,0 +1,110 @@
+//! How a [`ClusterMap`] is encoded, so that it can gain fields while logs and checkpoints of earlier releases still open.
+//!
+//! Postcard has no field tags. Those releases wrote a `bool` where [`Flags`] is now, whose first two variants have the same
+//! bytes. A new field is a new variant of [`Addition`]. It is written only when it differs from its default, so a program of
+//! the level before reads every map that does not use it.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use embedps_table::TableSet;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Address, ClusterId, ClusterMap, Lineage, NodeInfo, Placement, Ranges, Settings};
+
+#[derive(Serialize, Deserialize)]
+struct Encoded<'a> {
+    cluster: ClusterId,
+    version: u64,
+    lineage: Cow<'a, Lineage>,
+    seed: u64,
+    settings: Settings,
+    flags: Flags,
+    nodes: Cow<'a, BTreeMap<Address, NodeInfo>>,
+    shards: Cow<'a, [Placement]>,
+    catalog: Cow<'a, Placement>,
+    tables: Cow<'a, TableSet>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Flags {
+    None,
+    RepairsPaused,
+    Listed(Vec<Addition>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Addition {
+    RepairsPaused,
+    Ranges(Ranges),
+}
+
+impl Serialize for ClusterMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self {
+            cluster,
+            version,
+            lineage,
+            seed,
+            settings,
+            repairs_paused,
+            nodes,
+            shards,
+            ranges,
+            catalog,
+            tables,
+        } = self;
+        let additions = [
+            repairs_paused.then_some(Addition::RepairsPaused),
+            (!ranges.is_even()).then(|| Addition::Ranges(ranges.clone())),
+        ];
+        let additions = Vec::from_iter(additions.into_iter().flatten());
+        let encoded = Encoded {
+            cluster: *cluster,
+            version: *version,
+            lineage: Cow::Borrowed(lineage),
+            seed: *seed,
+            settings: *settings,
+            flags: if additions.is_empty() { Flags::None } else { Flags::Listed(additions) },
+            nodes: Cow::Borrowed(nodes),
+            shards: Cow::Borrowed(shards),
+            catalog: Cow::Borrowed(catalog),
+            tables: Cow::Borrowed(tables),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ClusterMap {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Encoded { cluster, version, lineage, seed, settings, flags, nodes, shards, catalog, tables } =
+            Encoded::deserialize(deserializer)?;
+        let mut map = Self {
+            cluster,
+            version,
+            lineage: lineage.into_owned(),
+            seed,
+            settings,
+            repairs_paused: false,
+            nodes: nodes.into_owned(),
+            ranges: Ranges::even(shards.len()),
+            shards: shards.into_owned(),
+            catalog: catalog.into_owned(),
+            tables: tables.into_owned(),
+        };
+        let additions = match flags {
+            Flags::None => Vec::new(),
+            Flags::RepairsPaused => vec![Addition::RepairsPaused],
+            Flags::Listed(additions) => additions,
+        };
+        for addition in additions {
+            match addition {
+                Addition::RepairsPaused => map.repairs_paused = true,
+                Addition::Ranges(ranges) => map.ranges = ranges,
+            }
+        }
+        let fits = map.ranges.tenures().len() == map.shards.len();
+        fits.then_some(map).ok_or_else(|| D::Error::custom("the shards and their ranges differ in number"))
+    }
+}

@@ -70,6 +70,10 @@ class Batches:
         self.resumes += 1
         self._resumed.update(tables)
 
+    def note_rename(self, old: str, new: str) -> None:
+        if old in self._resumed:
+            self._resumed.add(new)
+
     @contextlib.contextmanager
     def block(self, number: int | None) -> Iterator[None]:
         self._has_had_block = True

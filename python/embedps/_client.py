@@ -14,15 +14,23 @@ from typing import Any
 from numpy.typing import ArrayLike
 
 from embedps import _native
-from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
+from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection
-from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
+from embedps._definitions import (
+    Definition,
+    Initializer,
+    Lifetime,
+    Optimizer,
+    Storage,
+    Wire,
+    check_name,
+    given_parts,
+)
 from embedps._errors import ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location, cut, restore, snapshot, write_part
-from embedps._table import Pull, Table, _native_table, push, renew
+from embedps._table import Pull, Table, _native_table, follow_renames, push, renew
 
-MAX_DIM = 1024
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
 INTERRUPTED_CLOSE_S = 1.0
 
@@ -102,8 +110,9 @@ class Client:
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
 
-        What you give must match an existing table. What you leave out is not compared. The learning rate
-        to give is the one that the table was created with, whatever `Table.set_lr` has made of it since.
+        What you give must match an existing table. What you leave out is not compared, nor is what
+        `Table.alter` has changed. The learning rate to give is the one that the table was created with,
+        whatever `Table.set_lr` has made of it since.
 
         Args:
             dim: Floats in a row, from 1 to 1024.
@@ -122,17 +131,10 @@ class Client:
         """
         deadline = time.monotonic() + as_seconds(timeout)
         native, _ = self._connection.within(as_seconds(timeout))
-        _check_definition(name, dim, optimizer, init, seed, lifetime)
-        arguments = {
-            "dim": dim,
-            "optimizer": optimizer,
-            "init": init,
-            "seed": seed,
-            "lifetime": lifetime,
-            "wire": wire,
-            "storage": storage,
-        }
-        given: dict[str, Any] = {key: value for key, value in arguments.items() if value is not None}
+        check_name(name)
+        given = given_parts(
+            dim=dim, optimizer=optimizer, init=init, seed=seed, lifetime=lifetime, wire=wire, storage=storage
+        )
 
         def left_s() -> float:
             return max(0.0, deadline - time.monotonic())
@@ -165,7 +167,33 @@ class Client:
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""
         native, left_s = self._connection.within(as_seconds(timeout))
-        return {table.name: Table(self._connection, table) for table in native.tables(left_s)}
+        tables = native.tables(left_s)
+        follow_renames(self._connection)
+        return {table.name: Table(self._connection, table) for table in tables}
+
+    def rename_table(
+        self, name: str, new_name: str, *, swap: bool = False, timeout: float = DEFAULT_TIMEOUT_S
+    ) -> Table:
+        """Gives a table another name, and returns it. Workers that have it open go on with it.
+
+        The old name stays reserved, so that a worker that restarts does not create it anew, but fails.
+        `drop_table` frees it, and a rename, a clone or a restore may take it.
+
+        Args:
+            swap: The table that has `new_name` gets `name`, in the same step.
+
+        Raises:
+            TableNotFound: There is no table `name`.
+            TableConflict: Another table has `new_name`, and `swap` is false.
+        """
+        check_name(name)
+        check_name(new_name)
+        deadline = time.monotonic() + as_seconds(timeout)
+        native, left_s = self._connection.within(as_seconds(timeout))
+        table = native.open_table(name, left_s)
+        renamed = native.rename_table(table, new_name, swap, max(0.0, deadline - time.monotonic()))
+        follow_renames(self._connection)
+        return Table(self._connection, renamed)
 
     def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Deletes a table and its rows. A new table of the same name receives none of its pushes."""
@@ -191,6 +219,20 @@ class Client:
         """As `Table.prefetch` for several tables, with one request to each shard."""
         pull = Pull(self._connection, ids, as_seconds(timeout, math.inf))
         return Handle(self._connection, pull.native, pull.rows)
+
+    def lookup_many(
+        self, ids: Mapping[Table, ArrayLike], timeout: float = DEFAULT_TIMEOUT_S
+    ) -> dict[Table, tuple[Rows, Mask]]:
+        """As `Table.lookup` for several tables, with one request to each shard."""
+        return Pull(self._connection, ids, as_seconds(timeout), lookup=True).found()
+
+    def lookup_many_available(
+        self, ids: Mapping[Table, ArrayLike], timeout: float = DEFAULT_TIMEOUT_S
+    ) -> dict[Table, tuple[Rows, Mask, Mask]]:
+        """As `Table.lookup_available` for several tables, with one request to each shard."""
+        return Pull(
+            self._connection, ids, as_seconds(timeout), partial=True, lookup=True
+        ).found_and_available()
 
     def push_many(
         self,
@@ -413,23 +455,6 @@ class Client:
         else:
             timeout = INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S
             self._connection.close_after(value, timeout)
-
-
-def _check_definition(
-    name: object, dim: int | None, optimizer: object, init: object, seed: int | None, lifetime: object
-) -> None:
-    if not isinstance(name, str):
-        raise TypeError(f"a table's name must be a string, not {name!r}")
-    if dim is not None and not 1 <= operator.index(dim) <= MAX_DIM:
-        raise ValueError(f"dim must be from 1 to {MAX_DIM}, not {dim}")
-    if not isinstance(optimizer, Optimizer | None):
-        raise TypeError(f"optimizer must be embedps.SGD(...), .Adagrad(...) or the like, not {optimizer!r}")
-    if not isinstance(init, Initializer | None):
-        raise TypeError(f"init must be embedps.Zeros(), .Uniform(...) or .Normal(...), not {init!r}")
-    if seed is not None and not 0 <= operator.index(seed) < 2**64:
-        raise ValueError(f"seed must be from 0 to 2**64 - 1, not {seed}")
-    if not isinstance(lifetime, Lifetime | None):
-        raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
 
 
 def _seed_of(name: str) -> int:

@@ -4,7 +4,9 @@ import math
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
+
+MAX_DIM = 1024
 
 Wire = Literal["float32", "bfloat16", "int8"]
 Storage = Literal["float32", "float16"]
@@ -143,3 +145,24 @@ OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     kind.__name__: kind for kind in (SGD, RowwiseAdagrad, Adagrad, Adam, FTRL)
 }
 INITIALIZERS: dict[str, type[Initializer]] = {"Zeros": Zeros, "Uniform": Uniform, "Normal": Normal}
+
+
+def check_name(name: object) -> None:
+    if not isinstance(name, str):
+        raise TypeError(f"a table's name must be a string, not {name!r}")
+
+
+def given_parts(**parts: Any) -> dict[str, Any]:
+    """Checks arguments that are named as the fields of a `Definition`, and returns those that are given."""
+    dim, optimizer, init, seed, lifetime = map(parts.get, ("dim", "optimizer", "init", "seed", "lifetime"))
+    if dim is not None and not 1 <= operator.index(dim) <= MAX_DIM:
+        raise ValueError(f"dim must be from 1 to {MAX_DIM}, not {dim}")
+    if not isinstance(optimizer, Optimizer | None):
+        raise TypeError(f"optimizer must be embedps.SGD(...), .Adagrad(...) or the like, not {optimizer!r}")
+    if not isinstance(init, Initializer | None):
+        raise TypeError(f"init must be embedps.Zeros(), .Uniform(...) or .Normal(...), not {init!r}")
+    if seed is not None and not 0 <= operator.index(seed) < 2**64:
+        raise ValueError(f"seed must be from 0 to 2**64 - 1, not {seed}")
+    if not isinstance(lifetime, Lifetime | None):
+        raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
+    return {key: value for key, value in parts.items() if value is not None}

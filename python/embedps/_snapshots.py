@@ -12,7 +12,7 @@ from embedps import _ending, _exit_code, _native
 from embedps._connection import Connection
 from embedps._errors import Error
 from embedps._handles import Handle
-from embedps._table import Table, renew
+from embedps._table import Table, follow_renames, renew
 
 # As for the commands: time enough for a shard to be rebuilt.
 PATIENCE_S = 120.0
@@ -24,10 +24,17 @@ Location = str | os.PathLike[str]
 Contents = tuple[list[str] | None, str, str | None]
 
 
-def names_of(tables: Iterable[Table | str]) -> list[str]:
+def names_of(tables: Iterable[Table | str], timeout: float = PATIENCE_S) -> list[str]:
+    """As they are now. After a rename, the name that an object was opened by may be another table's."""
     if isinstance(tables, str):
         raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
-    return [it.name if isinstance(it, Table) else it for it in tables]
+    given = list(tables)
+    for connection in {
+        it._connection for it in given if isinstance(it, Table) and not it._connection._closed
+    }:
+        connection.native.tables(timeout)
+        follow_renames(connection)
+    return [it.name if isinstance(it, Table) else it for it in given]
 
 
 def cut(
@@ -37,7 +44,7 @@ def cut(
     timeout: float,
     dense: str | None = None,
 ) -> str:
-    contents = _contents(metadata, tables, dense)
+    contents = _contents(metadata, tables, dense, timeout)
     connection.flush(timeout)
     with _interruptible(connection.native.cut(contents, min(timeout, MAX_PATIENCE_S))) as transfer:
         return transfer.ticket()
@@ -50,14 +57,16 @@ def snapshot(
     tables: Iterable[Table | str] | None,
     timeout: float,
 ) -> Handle[None]:
-    contents = _contents(metadata, tables, None)
+    contents = _contents(metadata, tables, None, timeout)
     connection.flush(timeout)
     return write_part(connection, path, contents, (0, 1), timeout)
 
 
-def _contents(metadata: Any, tables: Iterable[Table | str] | None, dense: str | None) -> Contents:
+def _contents(
+    metadata: Any, tables: Iterable[Table | str] | None, dense: str | None, timeout: float
+) -> Contents:
     text = json.dumps({} if metadata is None else metadata, allow_nan=False)
-    return None if tables is None else names_of(tables), text, dense
+    return None if tables is None else names_of(tables, timeout), text, dense
 
 
 @contextmanager
@@ -100,7 +109,7 @@ def _see_through(transfer: _native.Transfer, location: str, failure: _native.Fai
 def restore(
     connection: Connection, path: Location, timeout: float, tables: Iterable[Table | str] | None = None
 ) -> Any:
-    location, names = os.fspath(path), None if tables is None else names_of(tables)
+    location, names = os.fspath(path), None if tables is None else names_of(tables, timeout)
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)

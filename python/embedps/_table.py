@@ -4,6 +4,7 @@ import math
 import warnings
 import weakref
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -22,8 +23,9 @@ from embedps._definitions import (
     Optimizer,
     Storage,
     Wire,
+    given_parts,
 )
-from embedps._errors import HugeGradient
+from embedps._errors import HugeGradient, TableNotFound
 from embedps._handles import Handle
 
 # What `load` sends in one call.
@@ -42,13 +44,15 @@ class Table:
     def __init__(self, connection: Connection, native: _native.Table) -> None:
         self._connection = connection
         self._native = native
+        self._name = native.name
         # Which of "optimizer" and "init" a call that could have created the table did not give.
         self._left_out: frozenset[str] = frozenset()
         connection.tables.add(weakref.ref(self, connection.tables.discard))
 
     @property
     def name(self) -> str:
-        return self._native.name
+        """The object stays with its table through a rename, though this may not show another client's yet."""
+        return self._name
 
     @property
     def dim(self) -> int:
@@ -56,7 +60,7 @@ class Table:
 
     @property
     def optimizer(self) -> Optimizer:
-        """As the table was created."""
+        """As the table was created or last altered. `set_lr` does not show here."""
         kind, fields = self._native.optimizer
         return OPTIMIZERS[kind](**fields)
 
@@ -125,6 +129,28 @@ class Table:
         pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True)
         return pull.rows()[self], pull.native.available(0)
 
+    def lookup(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
+        """As `pull`, for serving. Returns `(rows, found)`, with zeros and `False` for an ID without a row.
+
+        That is an ID that was never pushed, awaits admission, or whose row is deleted, expired or evicted.
+
+        Examples:
+            >>> users = client.table("users", dim=2, init=embedps.Normal())
+            >>> users.assign([7], np.ones((1, 2), np.float32)).result()
+            >>> rows, found = users.lookup([7, 8])
+            >>> rows.tolist(), found.tolist()
+            ([[1.0, 1.0], [0.0, 0.0]], [True, False])
+        """
+        return Pull(self._connection, {self: ids}, as_seconds(timeout), lookup=True).found()[self]
+
+    def lookup_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask, Mask]:
+        """As `lookup`, but returns `(rows, found, ok)`, and leaves out shards as `pull_available` does.
+
+        Where `ok` is false, nobody knows whether the ID has a row: `found` is false, and the row is NaN.
+        """
+        pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True, lookup=True)
+        return pull.found_and_available()[self]
+
     def push(
         self,
         ids: ArrayLike,
@@ -174,6 +200,39 @@ class Table:
         """
         native, left_s = self._connection.in_order(as_seconds(timeout))
         self._native = native.set_lr(self._native, lr, left_s)
+
+    def alter(
+        self,
+        *,
+        optimizer: Optimizer | None = None,
+        lifetime: Lifetime | None = None,
+        wire: Wire | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        """Replaces what is given, for all workers and while they train. It takes effect as `set_lr` does.
+
+        Workers that restart with an earlier definition open the table as it now is, and undo nothing.
+
+        Args:
+            optimizer: Of the table's own kind. The state stays, and its `lr` becomes the learning rate.
+            lifetime: It replaces the whole lifetime. Rows that are too old or too many for it are deleted.
+
+        Raises:
+            ValueError: The optimizer is of another kind, for which there is `Client.clone_table`.
+            Error: The nodes have no room for the new `max_rows` or `candidates`. Nothing has changed.
+
+        Examples:
+            >>> users = client.table("users", dim=4)
+            >>> users.alter(lifetime=embedps.Lifetime(expire_after=86_400), wire="bfloat16")
+            >>> client.table("users", dim=4, wire="float32").wire
+            'bfloat16'
+        """
+        arguments = {"optimizer": optimizer, "lifetime": lifetime, "wire": wire}
+        if not (given := given_parts(**arguments)):
+            raise TypeError("alter() needs at least one of optimizer=, lifetime= and wire=")
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        model, aspects = replace(self._definition(), **given), tuple(key in given for key in arguments)
+        self._native = native.alter_table(self._native, model, aspects, left_s)
 
     def assign(
         self,
@@ -239,7 +298,7 @@ class Table:
 
         Without a cursor, this call and the next ones return every row. Unless the result says `more`, it
         holds every push that was acknowledged before the call. It does not wait for changes. A cursor can
-        be used again, and by any process. It follows the table's name, through a `restore` too.
+        be used again, and by any process. It follows the table's name, through a restore or a swap too.
 
         Args:
             wire: The form in which the rows travel. They are float32 again when they are returned.
@@ -248,7 +307,11 @@ class Table:
             ShardUnavailable: Some shards did not answer within `timeout` seconds. The cursor stays good.
         """
         native, left_s = self._connection.within(as_seconds(timeout))
-        return Changes(**native.changes(self.name, cursor, wire, left_s))
+        try:
+            return Changes(**native.changes(self._native.name, cursor, wire, left_s))
+        except TableNotFound:
+            # It may have been renamed, with no other table in its place.
+            return Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
@@ -264,20 +327,42 @@ def renew(connection: Connection, native: _native.Table) -> Table:
     return Table(connection, native)
 
 
+def follow_renames(connection: Connection) -> None:
+    """Gives the client's objects the names that their tables have in its map."""
+    for reference in connection.tables.copy():
+        if (table := reference()) is not None:
+            old, table._name = table._name, connection.native.present_name(table._native)
+            connection.batches.note_rename(old, table._name)
+
+
 class Pull:
     """A pull from one or more tables that has been started."""
 
     def __init__(
-        self, connection: Connection, ids: Mapping[Table, ArrayLike], timeout: float, partial: bool = False
+        self,
+        connection: Connection,
+        ids: Mapping[Table, ArrayLike],
+        timeout: float,
+        partial: bool = False,
+        lookup: bool = False,
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
         native, left_s = connection.within(timeout)
-        self.native = native.pull(batches, partial, False, left_s)
+        self.native = native.pull(batches, partial, False, left_s, lookup)
 
     def rows(self) -> dict[Table, Rows]:
         arrays = zip(self._tables, self.native.rows(), strict=True)
         return {table: rows.reshape(-1, table.dim) for table, rows in arrays}
+
+    def found(self) -> dict[Table, tuple[Rows, Mask]]:
+        return {
+            table: (rows, self.native.found(nth)) for nth, (table, rows) in enumerate(self.rows().items())
+        }
+
+    def found_and_available(self) -> dict[Table, tuple[Rows, Mask, Mask]]:
+        pairs = enumerate(self.found().items())
+        return {table: (*pair, self.native.available(nth)) for nth, (table, pair) in pairs}
 
 
 def push(

@@ -8,7 +8,7 @@ use embedps_client::{
     CallId, Config, Edit, GradientMatrix, Gradients, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
-use embedps_table::Rate;
+use embedps_table::{Alteration, Aspects, Rate};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -106,6 +106,41 @@ impl Client {
             .map_err(exception)
     }
 
+    /// Takes from `model` the optimizer, the lifetime and the wire, where the three flags say so.
+    fn alter_table(
+        &self,
+        py: Python,
+        table: &Table,
+        model: Definition,
+        aspects: (bool, bool, bool),
+        timeout: f64,
+    ) -> PyResult<Table> {
+        let (optimizer, lifetime, wire) = aspects;
+        let alteration = Alteration { aspects: Aspects { optimizer, lifetime, wire }, model: model.spec()? };
+        block_on(py, self.client.get()?.alter_table(&table.0, alteration, seconds(timeout)))?
+            .map(Table)
+            .map_err(exception)
+    }
+
+    fn rename_table(
+        &self,
+        py: Python,
+        table: &Table,
+        name: &str,
+        swap: bool,
+        timeout: f64,
+    ) -> PyResult<Table> {
+        block_on(py, self.client.get()?.rename_table(&table.0, name, swap, seconds(timeout)))?
+            .map(Table)
+            .map_err(exception)
+    }
+
+    /// What the table, or the one that a restore has put in its place, is called in the client's map.
+    fn present_name(&self, table: &Table) -> PyResult<String> {
+        let known = &self.client.get()?.map().tables;
+        Ok(known.successor(&table.0).unwrap_or(known.latest(&table.0)).name.clone())
+    }
+
     /// Assigns weights or whole rows, as their width says, or without them deletes.
     fn edit(
         &self,
@@ -163,6 +198,7 @@ impl Client {
     }
 
     /// With `packed`, nobody will ask for the rows in order.
+    #[pyo3(signature = (batches, partial, packed, timeout, lookup = false))]
     fn pull(
         &self,
         py: Python,
@@ -170,13 +206,16 @@ impl Client {
         partial: bool,
         packed: bool,
         timeout: f64,
+        lookup: bool,
     ) -> PyResult<Pull> {
         let keys =
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
         self.check_pushes(py, partial)?;
+        let start =
+            if lookup { embedps_client::Client::lookup_many } else { embedps_client::Client::prefetch };
         let prefetch =
-            self.pull_wait.time(|| detach(py, || client.prefetch(&keys, skip(partial), seconds(timeout))))?;
+            self.pull_wait.time(|| detach(py, || start(client, &keys, skip(partial), seconds(timeout))))?;
         let floats = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).sum();
         Ok(Pull::new(
             Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats, packed),
@@ -240,15 +279,25 @@ impl Client {
 
     /// Fills each array with its layout's rows in the wire's form. Nothing writes there once this has returned or raised.
     #[allow(unsafe_code)]
-    fn pull_into(&self, py: Python, mut wanted: Vec<Wanted>, timeout: f64) -> PyResult<()> {
+    #[pyo3(signature = (wanted, timeout, lookup = false))]
+    fn pull_into(&self, py: Python, mut wanted: Vec<Wanted>, timeout: f64, lookup: bool) -> PyResult<()> {
         let client = self.client.get()?;
         let tables: Vec<_> = wanted.iter().map(|(tables, ..)| matrices::tables(tables)).collect();
         let outs = tables.iter().zip(&mut wanted).map(|(tables, (_, layout, out))| {
             Ok(RowMatrix { tables, layout: &layout.get().0, out: out.as_slice_mut()? })
         });
         self.check_pushes(py, false)?;
-        // SAFETY: `block_on` ends the future or drops it.
-        let pulling = unsafe { client.pull_into(outs.collect::<PyResult<_>>()?, seconds(timeout)) };
+        let (outs, timeout) = (outs.collect::<PyResult<_>>()?, seconds(timeout));
+        let pulling = async {
+            // SAFETY: `block_on` ends the future or drops it.
+            unsafe {
+                if lookup {
+                    client.lookup_into(outs, timeout).await
+                } else {
+                    client.pull_into(outs, timeout).await
+                }
+            }
+        };
         let pulled = self.pull_wait.time(|| block_on(py, pulling))?;
         matrices::give_back(py);
         losses::warn(py, &client.losses())?;

@@ -75,6 +75,10 @@ impl Pull {
         Ok(detach(py, || rows.packed(nth).try_for_each(|part| out.write_all(part)).map(|()| out.fill(0)))??)
     }
 
+    fn found<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
+        Ok(PyArray1::from_vec(py, self.outcome(py)?.found(nth)))
+    }
+
     fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
         Ok(PyArray1::from_vec(py, self.outcome(py)?.available(nth)))
     }

@@ -25,6 +25,7 @@ pub struct PullPlan {
     /// Each shard's keys, and the size that its answer must have.
     pub(crate) parts: Vec<(ShardId, Bytes, usize)>,
     layout: Layout,
+    is_lookup: bool,
 }
 
 /// The shards' answers to a pull. Each shard that was asked has rows or an outage.
@@ -38,11 +39,21 @@ pub struct Pulled {
 impl PullPlan {
     /// Deduplicates the IDs and splits them by shard.
     pub fn new(map: &ClusterMap, keys: &[Keys]) -> Result<Self, Error> {
-        let tables = keys.iter().map(|keys| keys.table.clone()).collect();
-        Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?)
+        Self::of_keys(map, keys, false)
     }
 
-    pub(crate) fn laid_out(tables: Arc<[Table]>, layout: Layout) -> Result<Self, Error> {
+    /// As [`Self::new`], but an ID without a row gets zeros in place of its initial value, and is not [found](Rows::found).
+    pub fn lookup(map: &ClusterMap, keys: &[Keys]) -> Result<Self, Error> {
+        Self::of_keys(map, keys, true)
+    }
+
+    fn of_keys(map: &ClusterMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
+        // A table's wire may have been altered since it was opened.
+        let tables = keys.iter().map(|keys| map.tables.latest(keys.table).clone()).collect();
+        Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?, is_lookup)
+    }
+
+    pub(crate) fn laid_out(tables: Arc<[Table]>, layout: Layout, is_lookup: bool) -> Result<Self, Error> {
         let key_sizes = layout.sum_by_shard(|_| |count| section_bytes(count, 0));
         let answer_sizes = layout.sum_by_shard(|nth| {
             let row_bytes = row_bytes(&tables[nth]);
@@ -52,12 +63,12 @@ impl PullPlan {
         for (shard, key_bytes) in key_sizes.into_iter().enumerate().filter(|(_, bytes)| *bytes > 0) {
             let mut keys = Vec::with_capacity(check_size(shard, key_bytes)?);
             for (nth, ids) in layout.sections(shard) {
-                keys.extend_from_slice(&batch::keys_header(&tables[nth], ids.len() as u32, false));
+                keys.extend_from_slice(&batch::keys_header(&tables[nth], ids.len() as u32, is_lookup));
                 keys.extend_from_slice(bytemuck::cast_slice(ids));
             }
             parts.push((ShardId(shard as u32), keys.into(), check_size(shard, answer_sizes[shard])?));
         }
-        Ok(Self { tables, parts, layout })
+        Ok(Self { tables, parts, layout, is_lookup })
     }
 
     /// Over all its tables.
@@ -75,7 +86,8 @@ impl PullPlan {
             let new = known.successor(old).unwrap_or(old);
             Table { spec: TableSpec { wire: old.spec.wire, ..new.spec }, ..new.clone() }
         };
-        let renewed = Self::laid_out(self.tables.iter().map(renew).collect(), self.layout.clone());
+        let renewed =
+            Self::laid_out(self.tables.iter().map(renew).collect(), self.layout.clone(), self.is_lookup);
         *self = renewed.expect("a successor has rows of the same size");
         true
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::ShardId;
 use embedps_table::Table;
+use embedps_table::batch::ABSENT;
 use embedps_table::cpu::{prefetch_unaligned, vectorized};
 
 use super::split::Place;
@@ -106,22 +107,28 @@ impl Rows {
         });
     }
 
+    /// Finds one of the table's IDs in its shard's answer, if there is one.
     #[inline(always)]
-    fn scatter<T>(&self, nth: usize, places: &[Place], out: &mut [T], wrap: impl Fn(f32) -> T) {
-        let (spec, rows) = (&self.tables[nth].spec, &self.layout.splits[nth].rows);
-        let (dim, words, origins) =
-            (spec.dim as usize, spec.wire_words(), &self.origins[nth * self.layout.shards..]);
-        let find = |&Place { shard, turn }: &Place| {
+    fn finder<'a>(&'a self, nth: usize) -> impl Fn(&Place) -> Option<&'a [[u8; 4]]> {
+        let (words, rows) = (self.tables[nth].spec.wire_words(), &self.layout.splits[nth].rows);
+        let origins = &self.origins[nth * self.layout.shards..];
+        move |&Place { shard, turn }: &Place| {
             let at = origins[shard as usize].wrapping_add(rows[turn as usize].wrapping_mul(words)) as usize;
             self.answers[shard as usize].as_chunks::<4>().0.get(at..at + words as usize)
-        };
+        }
+    }
+
+    #[inline(always)]
+    fn scatter<T>(&self, nth: usize, places: &[Place], out: &mut [T], wrap: impl Fn(f32) -> T) {
+        let (spec, find) = (&self.tables[nth].spec, self.finder(nth));
         // In a loop of their own, these lookups miss the cache side by side.
         let found: Vec<_> = places.iter().map(find).collect();
-        for (at, (packed, row)) in found.iter().zip(out.chunks_exact_mut(dim)).enumerate() {
+        for (at, (packed, row)) in found.iter().zip(out.chunks_exact_mut(spec.dim as usize)).enumerate() {
             if let Some(Some(ahead)) = found.get(at + AHEAD_ROWS) {
                 prefetch_unaligned(ahead);
             }
             match packed {
+                Some([ABSENT, ..]) => row.fill_with(|| wrap(0.0)),
                 Some(packed) => spec.wire.unpack(packed, row, &wrap),
                 None => row.fill_with(|| wrap(f32::NAN)),
             }
@@ -149,6 +156,12 @@ impl Rows {
     pub fn available(&self, nth_keys: usize) -> Vec<bool> {
         let places = self.layout.splits[nth_keys].places.iter();
         places.map(|place| !self.answers[place.shard as usize].is_empty()).collect()
+    }
+
+    /// For each ID of a lookup, whether its shard answered and has a row for it.
+    pub fn found(&self, nth_keys: usize) -> Vec<bool> {
+        let rows = self.layout.splits[nth_keys].places.iter().map(self.finder(nth_keys));
+        rows.map(|row| row.is_some_and(|row| row[0] != ABSENT)).collect()
     }
 
     /// The shards that did not answer.

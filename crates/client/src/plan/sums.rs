@@ -47,6 +47,10 @@ impl PushPlan {
                 )));
             }
         }
+        // A table's wire may have been altered since it was opened.
+        let gradients = &Vec::from_iter(
+            gradients.iter().map(|it| Gradients { table: map.tables.latest(it.table), ..*it }),
+        );
         let layout = &Layout::of(map, gradients.iter().map(|it| it.ids))?;
         let sums =
             Sums { gradients, layout, repeats: layout.splits.iter().map(|split| split.repeats()).collect() };

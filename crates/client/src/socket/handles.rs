@@ -20,6 +20,7 @@ pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sy
 impl Prefetch {
     /// If a restore replaces one of its tables meanwhile, all of it is asked for again.
     pub(super) fn start(driver: Arc<Driver>, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Self {
+        plan.follow_restores(&driver.map().tables);
         let (started, mut pulling) = (Instant::now(), driver.pull(&plan, Rooms::new(), skip, timeout));
         Self(Box::pin(async move {
             let left = || timeout.saturating_sub(started.elapsed());

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use embedps_net::Landing;
 use embedps_protocol::ShardId;
 use embedps_table::Table;
+use embedps_table::batch::ABSENT;
 
 use super::{Ack, Client};
 use crate::plan::row_bytes;
@@ -71,12 +72,43 @@ impl Client {
         matrices: Vec<RowMatrix<'_>>,
         timeout: Duration,
     ) -> Result<(), Error> {
+        // SAFETY: The caller promises the same.
+        unsafe { self.read_into(matrices, false, timeout) }.await
+    }
+
+    /// As [`Client::pull_into`], but an ID without a row gets zero bytes, which are zeros in every wire form.
+    ///
+    /// # Safety
+    /// The future must be run to its end or dropped, and not leaked.
+    #[allow(unsafe_code)]
+    pub async unsafe fn lookup_into(
+        &self,
+        mut matrices: Vec<RowMatrix<'_>>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let lent = matrices.iter_mut().map(|it| RowMatrix { out: it.out, ..*it }).collect();
+        // SAFETY: The caller promises the same.
+        unsafe { self.read_into(lent, true, timeout) }.await?;
+        for RowMatrix { tables, out, .. } in matrices {
+            let rows = out.chunks_exact_mut(tables.first().map_or(1, row_bytes));
+            rows.filter(|row| row.starts_with(&ABSENT)).for_each(|row| row.fill(0));
+        }
+        Ok(())
+    }
+
+    #[allow(unsafe_code)]
+    async unsafe fn read_into(
+        &self,
+        matrices: Vec<RowMatrix<'_>>,
+        is_lookup: bool,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let (started, driver) = (Instant::now(), self.driver());
         let left = || timeout.saturating_sub(started.elapsed());
         let tables = matrices.iter().flat_map(|it| it.tables).cloned().collect();
         let layout = Layout::join(matrices.iter().map(|it| it.layout))?;
         let mut pieces = pieces_by_shard(matrices)?;
-        let mut plan = PullPlan::laid_out(tables, layout)?;
+        let mut plan = PullPlan::laid_out(tables, layout, is_lookup)?;
         plan.follow_restores(&self.map().tables);
         let mut pulled = loop {
             // SAFETY: `open` takes the pieces back before they are used again, or their borrow ends.

@@ -192,10 +192,12 @@ impl Client {
     ///
     /// A table that has been restored since it was opened is read as it now is.
     pub fn prefetch(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        let map = self.map();
-        let mut plan = PullPlan::new(&map, keys)?;
-        plan.follow_restores(&map.tables);
-        Ok(Prefetch::start(self.driver().clone(), plan, skip, timeout))
+        Ok(Prefetch::start(self.driver().clone(), PullPlan::new(&self.map(), keys)?, skip, timeout))
+    }
+
+    /// As [`Client::prefetch`], for serving: an ID without a row gets zeros, and is not [found](Rows::found).
+    pub fn lookup_many(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
+        Ok(Prefetch::start(self.driver().clone(), PullPlan::lookup(&self.map(), keys)?, skip, timeout))
     }
 
     /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.

@@ -1,0 +1,47 @@
+//! Turns the rows of one table into those of a clone with another width or optimizer.
+//!
+//! Further columns start from their initial values, and surplus ones are cut off. State is kept only by an optimizer of the same
+//! kind, since it means nothing to another.
+
+use std::mem::discriminant;
+
+use crate::batch::Section;
+use crate::{TableSpec, initial_row};
+
+/// From one valid definition to another.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Conversion<'a> {
+    pub from: &'a TableSpec,
+    pub to: &'a TableSpec,
+}
+
+impl Conversion<'_> {
+    /// Whether it yields [whole rows](TableSpec::whole_row_floats), and not weights alone.
+    pub fn keeps_state(&self) -> bool {
+        discriminant(&self.from.optimizer) == discriminant(&self.to.optimizer)
+    }
+
+    /// The values to assign in place of these whole rows.
+    pub fn apply(&self, rows: &Section) -> Vec<f32> {
+        let (old_dim, dim) = (self.from.dim as usize, self.to.dim as usize);
+        let (width, runs) = match self.keeps_state() {
+            true => (self.to.whole_row_floats() as usize, 1 + self.to.optimizer.state_per_weight()),
+            false => (dim, 1),
+        };
+        let copy = |old: &[[u8; 4]], new: &mut [f32]| {
+            new.iter_mut().zip(old).for_each(|(new, old)| *new = f32::from_le_bytes(*old));
+        };
+        let mut values = vec![0.0; rows.ids.len() * width];
+        for ((position, id), new) in (0..).zip(rows.ids).zip(values.chunks_exact_mut(width)) {
+            if dim > old_dim {
+                initial_row(self.to, u64::from_le_bytes(*id), &mut new[..dim]);
+            }
+            let (old_runs, old_rest) = rows.row(position).split_at(runs * old_dim);
+            let (new_runs, new_rest) = new.split_at_mut(runs * dim);
+            old_runs.chunks(old_dim).zip(new_runs.chunks_mut(dim)).for_each(|(old, new)| copy(old, new));
+            copy(old_rest, new_rest);
+        }
+        values
+    }
+}

@@ -22,6 +22,7 @@ mod preload;
 mod record;
 mod report;
 mod run;
+mod stub;
 mod surge;
 mod table;
 mod tables;
@@ -64,6 +65,7 @@ pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
         Some(Action::Preload { address, rows, wire, workload, model, part }) => {
             preload(&Cluster::given(address)?, *workload, *model, *rows, *wire, *part).map(|()| true)
         }
+        Some(Action::Stub(options)) => stub::run(options).map(|()| true),
         Some(Action::Floor { data, seconds, json }) => {
             print(&Floor::measure(data.as_deref(), *seconds)?, *json).map(|()| true)
         }

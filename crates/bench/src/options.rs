@@ -12,6 +12,8 @@ use embedps_table::Wire;
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
+use crate::stub::StubOptions;
+
 /// The options of `embedps bench`.
 #[derive(Args, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -56,6 +58,8 @@ pub(crate) enum Action {
         #[arg(long)]
         json: bool,
     },
+    /// Stand in for many nodes, which hold no rows, so that a worker can be measured by itself
+    Stub(StubOptions),
     /// Measure the least that this machine can spend on a row
     Floor {
         /// A folder on the disk to measure [default: the temporary folder]

@@ -256,6 +256,7 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
 
 async fn dial(to: SocketAddr, purpose: Purpose) -> Result<TcpStream, Error> {
     let socket = socket_for(to)?;
+    let socket = if purpose == Purpose::Client { crate::descriptors::move_up(socket)? } else { socket };
     if purpose == Purpose::Peer(Lane::Control) {
         // Set before the connection is made, it holds for both ways.
         let _ = SockRef::from(&socket).set_tcp_mss(CONTROL_SEGMENT_BYTES);

@@ -11,6 +11,7 @@ mod chunk;
 mod connection;
 mod credentials;
 mod default_secret;
+mod descriptors;
 mod handshake;
 mod identity;
 mod landing;
@@ -34,6 +35,7 @@ pub use connection::{
     Backlog, Connection, accept, accept_anybody, connect, meet, meet_by_address, socket_for,
 };
 pub use credentials::{Credentials, Pass, Reloaded};
+pub use descriptors::{descriptor_limit, raise_descriptor_limit};
 pub use handshake::Purpose;
 pub use identity::{Callee, TwoClusters};
 pub use landing::{Landing, LandingReader};

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
+pub(crate) use embedps_net::descriptor_limit;
+pub use embedps_net::raise_descriptor_limit;
 use embedps_protocol::Counters;
 use embedps_replica::CpuTimes;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 /// The filesystem that holds a folder.
@@ -39,17 +40,6 @@ fn group_limit(root: &str, group: &str, file: &str) -> Option<u64> {
     let read =
         |group: &Path| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
     Path::new(group.trim_start_matches('/')).ancestors().filter_map(read).min()
-}
-
-/// Allows the process as many descriptors as it may have: the usual 1,024 are too few for a job's workers.
-pub fn raise_descriptor_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    // If it fails, the old limit may still be enough.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-}
-
-pub(crate) fn descriptor_limit() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 fn used_cpu() -> Duration {

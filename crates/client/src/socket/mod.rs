@@ -94,6 +94,7 @@ impl Client {
         if seeds.is_empty() {
             return Err(Error::Invalid("no address was given".into()));
         }
+        embedps_net::raise_descriptor_limit();
         // All the workers of a job are given the same list, and must not all ask its first node for the whole map.
         config.addresses.rotate_left(embedps_net::random() as usize % seeds.len());
         let credentials = Credentials::new(config.credentials.clone());

@@ -1,4 +1,4 @@
-"""One case of real_step.py. For each number that it reads it takes so many steps, and prints what they cost."""
+"""One case of real_step.py. For each number that it reads it takes so many steps, and prints their cost."""
 
 import itertools
 import json

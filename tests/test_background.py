@@ -2,9 +2,11 @@
 
 import threading
 
+import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, eventually
+import embedps
+from cluster import PATIENCE_S, StartCluster, eventually
 from embedps import _background
 from embedps._background import Background
 
@@ -31,3 +33,22 @@ def test_jobs_run_side_by_side(monkeypatch: pytest.MonkeyPatch, idle_s: float) -
         together = threading.Barrier(1 + nth % 4, timeout=PATIENCE_S)
         for job in [background.pull(together.wait) for _ in range(together.parties)]:
             job.result(PATIENCE_S)
+
+
+def test_a_pull_waits_for_an_unsent_push_only_at_the_bound_on_lag(start_cluster: StartCluster) -> None:
+    cluster, may_send = start_cluster(1, shards=1, replicas=1), threading.Event()
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=2) as client:
+        table, background = client.table("t", 1), client._connection.background
+
+        def send() -> None:
+            may_send.wait()
+
+        cluster.nodes[0].pause()
+        for unanswered in (1, 2):
+            table.push([7], np.ones((1, 1), np.float32))
+            may_send.clear()
+            client._connection.push_in_background(send, PATIENCE_S)
+            error = background.pull(lambda: None, timeout=0).exception(PATIENCE_S)
+            may_send.set()
+            assert isinstance(error, embedps.ShardUnavailable) if unanswered == 2 else error is None
+        cluster.nodes[0].resume()

@@ -79,7 +79,8 @@ def still_unsent(timeout: float) -> ShardUnavailable:
 class Background:
     """One client's, in one process."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_at_lag_bound: Callable[[], bool] = lambda: True) -> None:
+        self._is_at_lag_bound = is_at_lag_bound
         # For how long callers have waited for these threads.
         self.pull_wait_s = self.push_wait_s = 0.0
         self._push: Future[None] | None = None
@@ -113,11 +114,14 @@ class Background:
         return max(0.0, timeout - waited_s) if ended else None
 
     def pull(self, job: Callable[[], T], timeout: float = math.inf) -> Future[T]:
-        """Starts it after the push so far, so that `max_unacknowledged` still bounds what the rows lack."""
+        """Starts it beside the push so far, unless its rows could then lack over `max_unacknowledged` pushes.
+
+        Waiting for a large push would put the two in series, and the rows would mostly lack it anyway.
+        """
         earlier = self._push
 
         def in_order() -> T:
-            if earlier is not None and not _ends_within(earlier, timeout):
+            if earlier is not None and self._is_at_lag_bound() and not _ends_within(earlier, timeout):
                 raise still_unsent(timeout)
             return job()
 

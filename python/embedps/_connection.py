@@ -39,7 +39,7 @@ class _Own:
     """What a connection has in one process."""
 
     native: _native.Client
-    background: Background = field(default_factory=Background)
+    background: Background
     # A thread has at most one, since its next push raises it.
     late: MutableMapping[Thread, Late] = field(default_factory=weakref.WeakKeyDictionary)
 
@@ -178,7 +178,7 @@ class Connection:
         return own, max(0.0, deadline - time.monotonic())
 
     def _adopt(self, native: _native.Client) -> _Own:
-        own = _Own(native)
+        own = _Own(native, Background(native.is_at_lag_bound))
         _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)

@@ -403,6 +403,12 @@ impl Client {
         Transfer::restore(self.config.clone(), location, names, seconds(timeout))
     }
 
+    /// Whether one more push might be more than `max_unacknowledged` for some shard and table.
+    fn is_at_lag_bound(&self, py: Python) -> PyResult<bool> {
+        let client = self.client.get()?;
+        Ok(py.detach(|| client.stats()).unacknowledged_pushes >= self.config.limits.max_unacknowledged as u64)
+    }
+
     /// What the pushes that are unanswered wait for.
     fn unanswered(&self) -> PyResult<String> {
         Ok(abridge(&self.client.get()?.unanswered()))

@@ -1,7 +1,6 @@
 """Requests that a token may send and no honest client would. None may stop or swell a node."""
 
 import secrets
-import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -126,7 +125,7 @@ def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
     def ask(shard: int) -> None:
         with Raw(node, read, AS_READER) as reader:
             tiny = section(reader.table_id("narrow"), np.arange(ids))
-            request = pull(shard, tiny * (5 * MIB // len(tiny)))
+            request = pull(shard, tiny * (5 * MIB // len(tiny)), shards=8)
             for _ in range(20):
                 reader.ask(request)
 
@@ -213,7 +212,7 @@ def test_a_read_token_does_not_stop_training(
             pool.submit(lambda: all(iter(lambda: reader.socket.recv_into(buffer), 0)))
             with suppress(OSError):
                 while time.monotonic() < end:
-                    reader.socket.sendall(frame(op) * 2000)
+                    reader.socket.sendall(frame(op, shards=24) * 2000)
                     time.sleep(0.1)
             with suppress(OSError):
                 reader.socket.shutdown(2)
@@ -234,7 +233,7 @@ def test_a_read_token_does_not_stop_training_from_many_connections(
 ) -> None:
     """A reader keeps 100 connections full of empty pulls. A worker must keep a tenth of its steps."""
     cluster = one_node(start_cluster, monkeypatch, 4096, shards=24)
-    read, burst, buffer = token(cluster, "read"), pull(0, b"") * 2000, bytearray(MIB)
+    read, burst, buffer = token(cluster, "read"), pull(0, b"", shards=24) * 2000, bytearray(MIB)
 
     def flood(readers: list[Raw], end: float) -> None:
         unsent = dict.fromkeys(readers, b"")
@@ -305,8 +304,8 @@ def test_made_up_offers_do_not_stop_expiry(
     No push waits, so rows with `expire_after=2` must be gone long before 25 s have passed."""
     cluster = start_cluster(1, shards=1, replicas=1, token=secrets.token_hex(32))
     monkeypatch.setenv("EMBEDPS_TOKEN", trainer := token(cluster, "train"))
-    # No cluster, an ID and no relay. Then `Op::Offer` for shard 0, with a session, a sequence and a size.
-    head = bytes([0, 1, 0, 23, 0, 99, *b"made up!", 0, 0, 100, 0])
+    # `Op::Offer` for shard 0, with a session, a sequence and a size.
+    offer = frame(var(23, 0, 99) + b"made up!" + var(0, 0, 100))
     with cluster.connect() as client, cluster.nodes[0].dial() as connection:
         assert prove(connection, trainer, AS_TRAINER)
         table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
@@ -314,7 +313,7 @@ def test_made_up_offers_do_not_stop_expiry(
         time.sleep(0.5)
         for _ in range(5):
             if offers:
-                connection.sendall(struct.pack("<II", 4 + len(head), len(head)) + head)
+                connection.sendall(offer)
                 assert connection.recv(1 << 16)
             time.sleep(5)
         assert not table.pull(IDS).any()
@@ -373,7 +372,7 @@ def test_a_read_tokens_pulls_of_empty_sections_stay_within_the_memory_limit(
     def ask(shard: int) -> None:
         with suppress(OSError), Raw(node, read, AS_READER) as reader:
             for _ in range(10):
-                reader.socket.sendall(pull(shard, keys))
+                reader.socket.sendall(pull(shard, keys, shards))
                 reader.receive()
 
     with ThreadPoolExecutor(shards) as pool:
@@ -459,7 +458,7 @@ def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
 
     def scan(nth: int) -> None:
         with Raw(node, read, AS_READER) as reader:
-            first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0)) * 8
+            first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0), shards=2) * 8
             for _ in range(5):
                 reader.socket.sendall(first_pages)
                 time.sleep(0.3)

@@ -183,7 +183,7 @@ def test_a_writer_that_only_some_shards_have_forgotten_stays_stopped(
     new.run("restore", str(tmp_path / "first"))
     with Raw(new.nodes[0], new.secret, AS_OWNER) as raw:
         # `WriterOp::Forget`, for shard 0 alone.
-        assert raw.ask(frame(var(25, 0, 3) + text("torn") + var(2**60))).kind != REFUSED
+        assert raw.ask(frame(var(25, 0, 3) + text("torn") + var(2**60), shards=2)).kind != REFUSED
     new.run("snapshot", str(tmp_path / "second"))
     (manifest,) = (tmp_path / "second").glob("_manifest-*")
     assert len(json.loads(manifest.read_text())["writers"]) == 2, "the shards differ"

@@ -7,9 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Error, PULSE_BYTES, Purpose};
-use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, Epoch, Identity, Op, Request, Response,
-};
+use embedps_protocol::{Address, Answer, ClusterId, Decline, Epoch, Identity, Op, Ranges, Request, Response};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -39,9 +37,9 @@ pub(crate) struct Question {
 }
 
 impl Question {
-    /// For a shard as it is in this map.
-    pub(crate) fn new(map: &ClusterMap, op: Op) -> Self {
-        Self { epoch: map.ranges.epoch_for(&op), op }
+    /// For a shard that owns what these say.
+    pub(crate) fn new(ranges: &Ranges, op: Op) -> Self {
+        Self { epoch: ranges.epoch_for(&op), op }
     }
 }
 
@@ -238,7 +236,7 @@ impl Links {
             }
         };
         let question = op.into();
-        let is_shared = matches!(question.op, Op::Map { .. } | Op::Inspect);
+        let is_shared = matches!(question.op, Op::Map { .. } | Op::WorkerMap { .. } | Op::Inspect);
         let mut reply = Err(Error::TimedOut);
         let asking = async {
             loop {

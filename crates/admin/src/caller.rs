@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, Op, ShardId, WorkerMap};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
@@ -26,7 +26,7 @@ const PAGE_LATE_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Caller<'a> {
     admin: &'a Admin,
-    map: Arc<ClusterMap>,
+    map: Arc<WorkerMap>,
     pub(crate) shard: ShardId,
     /// For each request. Every voter is asked once, however short it is.
     patience: Duration,
@@ -38,10 +38,25 @@ pub(crate) struct Caller<'a> {
     map_turn: usize,
 }
 
+/// What a [`Caller`] needs of the map.
+pub(crate) fn routes(map: &ClusterMap) -> Result<Arc<WorkerMap>, Error> {
+    WorkerMap::of(map).ok_or_else(|| Error::Invalid("a node has sent a map without shards".into()))
+}
+
+impl Admin {
+    async fn update_map(&self, node: &Address, known: &Arc<WorkerMap>) -> Option<Arc<WorkerMap>> {
+        let op = Op::WorkerMap { known: Some(known.known()), claims: Default::default() };
+        match self.links.ask(node, Some(known.cluster), op, self.links.quick()).await {
+            Ok(Ok(Answer::WorkerMap(update))) => update.apply(Some(known)),
+            _ => None,
+        }
+    }
+}
+
 impl<'a> Caller<'a> {
     /// It begins with the voter that should lead.
-    pub(crate) fn new(admin: &'a Admin, map: Arc<ClusterMap>, shard: ShardId, patience: Duration) -> Self {
-        let leader = map.placement(shard).and_then(|placement| placement.target.first()).cloned();
+    pub(crate) fn new(admin: &'a Admin, map: Arc<WorkerMap>, shard: ShardId, patience: Duration) -> Self {
+        let leader = map.location(shard).and_then(|location| location.leader.clone());
         let limit = patience.max(MIN_PATIENCE);
         let mut caller = Self { admin, map, shard, patience, limit, turn: 0, map_turn: 0 };
         caller.turn = caller.voters().iter().position(|voter| Some(voter) == leader.as_ref()).unwrap_or(0);
@@ -79,7 +94,7 @@ impl<'a> Caller<'a> {
         let late_after = if matches!(op, Op::Scan { .. }) { PAGE_LATE_AFTER } else { LATE_AFTER };
         // A silent minority must not use up the time of the others.
         let late_after = late_after.min(self.limit / 4);
-        let question = Question::new(&self.map, op.clone());
+        let question = Question::new(&self.map.ranges, op.clone());
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         let mut maps = FuturesUnordered::new();
         // Of each voter's last reply, and whether that said that it lacks the cut.
@@ -111,8 +126,8 @@ impl<'a> Caller<'a> {
                     && let Some(node) = self.next_to_ask_for_map(&awaited)
                 {
                     // The shard may have moved.
-                    let (admin, callee) = (self.admin, Callee::Member(Some(self.map.cluster)));
-                    maps.push(async move { admin.map_of(&node, callee).await });
+                    let (admin, known) = (self.admin, self.map.clone());
+                    maps.push(async move { admin.update_map(&node, &known).await });
                 }
                 if step == voters.len()
                     && may_ask
@@ -136,7 +151,7 @@ impl<'a> Caller<'a> {
                         },
                         Some(map) = maps.next() => {
                             // A caller that goes through the shards would miss the rows that a split has taken from this one.
-                            if let Ok(map) = map && map.version > self.map.version && map.ranges.of(shard) == self.map.ranges.of(shard) {
+                            if let Some(map) = map && map.version > self.map.version && map.ranges.of(shard) == self.map.ranges.of(shard) {
                                 self.map = map;
                             }
                             continue;
@@ -185,9 +200,7 @@ impl<'a> Caller<'a> {
     }
 
     fn voters(&self) -> Vec<Address> {
-        let voters =
-            self.map.placement(self.shard).into_iter().flat_map(|placement| &placement.members.voters);
-        voters.map(|voter| voter.node.clone()).collect()
+        self.map.location(self.shard).map_or(Vec::new(), |location| location.voters.to_vec())
     }
 
     fn next_to_ask_for_map(&mut self, silent: &BTreeSet<Address>) -> Option<Address> {

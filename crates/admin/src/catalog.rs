@@ -7,7 +7,7 @@ use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op, Sh
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ask::{SLOW, excuse};
-use crate::caller::Caller;
+use crate::caller::{Caller, routes};
 use crate::text::listed;
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 
@@ -178,7 +178,7 @@ impl Admin {
     /// A survey works however old the map is, and through a `recover`. But it waits for every node that hangs, so the
     /// map's voters are asked meanwhile for what only a leader answers.
     async fn catalog_leader(&self, map: &mut Arc<ClusterMap>) -> Option<Address> {
-        let mut caller = Caller::new(self, map.clone(), ShardId::CATALOG, SLOW);
+        let mut caller = Caller::new(self, routes(map).ok()?, ShardId::CATALOG, SLOW);
         let probe = Op::LatestMap { have: map.version };
         let surveying = async {
             // Mostly the leader has answered by then.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Answer, ClaimFate, ClusterMap, Decline, Op, ShardId, SignedClaim};
+use embedps_protocol::{Address, Answer, ClaimFate, Decline, Op, ShardId, SignedClaim, WorkerMap};
 use embedps_table::{Bookmark, ChangePage, ChangeQuery, TableId, Wire};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -79,7 +79,7 @@ impl Feed {
     pub async fn read(
         mut self,
         admin: &Arc<Admin>,
-        map: impl Fn() -> Arc<ClusterMap>,
+        map: impl Fn() -> Arc<WorkerMap>,
         request: &FeedRequest,
         patience: Duration,
     ) -> Result<FeedPage, Error> {
@@ -94,8 +94,7 @@ impl Feed {
             let mut may_ask = true;
             loop {
                 let map = map();
-                let voters = map.placement(shard).into_iter().flat_map(|placement| &placement.members.voters);
-                let voters: Vec<_> = voters.map(|voter| voter.node.clone()).collect();
+                let voters = map.location(shard).map_or(Vec::new(), |location| location.voters.to_vec());
                 if request.is_exact && barrier.is_none() {
                     let patience = patience.saturating_sub(began.elapsed()).min(QUICK);
                     let found = barrier_of(admin, &map, shard, &voters, patience).await;
@@ -117,7 +116,8 @@ impl Feed {
                         awaited.insert(node.clone(), pulse.clone());
                         let (claims, query) =
                             (self.seen.into_iter().chain(barrier).collect(), self.query(request));
-                        let op = Question::new(&map, Op::Changes { shard, claims, query: query.into() });
+                        let op =
+                            Question::new(&map.ranges, Op::Changes { shard, claims, query: query.into() });
                         let (node, cluster, pulse) = (node.clone(), map.cluster, pulse.clone());
                         requests.push(async move {
                             (links.ask_in_turn((&node, cluster), (op, false), &pulse, silence).await, node)
@@ -246,14 +246,14 @@ fn unserved(shard: ShardId, excuses: impl IntoIterator<Item = String>) -> Error 
 /// pass it on, since the leader may be out of this caller's reach alone.
 async fn barrier_of(
     admin: &Admin,
-    map: &ClusterMap,
+    map: &WorkerMap,
     shard: ShardId,
     voters: &[Address],
     patience: Duration,
 ) -> Result<SignedClaim, BTreeMap<Address, String>> {
     let (began, links) = (Instant::now(), &admin.links);
     let ask = async |node: &Address, relay: bool, silence| {
-        let (op, pulse) = (Question::new(map, Op::Barrier { shard }), Pulse::new());
+        let (op, pulse) = (Question::new(&map.ranges, Op::Barrier { shard }), Pulse::new());
         let mut asking = pin!(links.ask_in_turn((node, map.cluster), (op, relay), &pulse, silence));
         let reply = tokio::select! {
             biased;
@@ -304,13 +304,14 @@ async fn barrier_of(
 /// Has these voters keep the table's changes, by asking for the smallest page there is.
 fn remind<'a>(
     admin: &Arc<Admin>,
-    map: &ClusterMap,
+    map: &WorkerMap,
     &FeedRequest { shard, table, wire, .. }: &FeedRequest,
     voters: impl Iterator<Item = &'a Address>,
 ) {
     for node in voters {
         let query = ChangeQuery { table, after: None, wire, max_bytes: 0, to_check: Bytes::new() };
-        let op = Question::new(map, Op::Changes { shard, claims: Arc::default(), query: query.into() });
+        let op =
+            Question::new(&map.ranges, Op::Changes { shard, claims: Arc::default(), query: query.into() });
         let (admin, node, cluster) = (admin.clone(), node.clone(), map.cluster);
         tokio::spawn(async move {
             let pulse = Pulse::new();

@@ -5,20 +5,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{ClusterMap, HistoryId};
+use embedps_protocol::{HistoryId, WorkerMap};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{Admin, Error, PARALLEL_REQUESTS};
 
 /// Each shard's history, as it once was.
 pub struct Histories {
-    map: Arc<ClusterMap>,
+    map: Arc<WorkerMap>,
     by_shard: Vec<HistoryId>,
 }
 
 impl Admin {
     /// Asks the shards, because one that has been recovered serves before the map says so.
-    pub async fn histories(&self, map: Arc<ClusterMap>, patience: Duration) -> Result<Histories, Error> {
+    pub async fn histories(&self, map: Arc<WorkerMap>, patience: Duration) -> Result<Histories, Error> {
         let asks = stream::iter(map.shard_ids())
             .map(async |shard| Ok::<_, Error>(self.scan(map.clone(), shard, patience).await?.history()));
         let by_shard = asks.buffered(PARALLEL_REQUESTS).try_collect().await?;

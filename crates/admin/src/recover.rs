@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, ClusterMap, HistoryId, MAX_STALENESS, NodeState, Op, ShardId, Source};
+use embedps_protocol::{
+    Address, ClusterMap, HistoryId, MAX_STALENESS, NodeState, Op, ShardId, Source, WorkerMap,
+};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
@@ -228,8 +230,9 @@ impl Admin {
     /// One that can save nothing now is no reason to fail: it takes them before its next push.
     async fn spread_tables(&self, map: &Arc<ClusterMap>, status: &Status) {
         let shards = status.shards.iter().filter(|it| it.takes_pushes || it.healthy);
+        let Some(routes) = WorkerMap::of(map) else { return };
         let ask = async |shard: &GroupStatus| {
-            _ = Caller::new(self, map.clone(), shard.id, MAX_STANDSTILL)
+            _ = Caller::new(self, routes.clone(), shard.id, MAX_STANDSTILL)
                 .await_tables(map.tables.version)
                 .await;
         };

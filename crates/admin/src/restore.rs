@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    ClusterMap, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, WriterOp, WriterState, load_limit_bytes,
+    ClusterMap, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, WorkerMap, WriterOp, WriterState,
+    load_limit_bytes,
 };
 use embedps_table::{Rate, Table, TableId, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::SLOW;
-use crate::caller::Caller;
+use crate::caller::{Caller, routes};
 use crate::scan::writer_page;
 use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS};
 
@@ -31,6 +32,7 @@ pub struct Staged<'a> {
     admin: &'a Admin,
     key: u64,
     map: Arc<ClusterMap>,
+    routes: Arc<WorkerMap>,
     /// Before anything was loaded.
     histories: Histories,
     patience: Duration,
@@ -41,14 +43,15 @@ impl Admin {
     /// `known` is any map of the cluster.
     pub async fn stage(
         &self,
-        known: Arc<ClusterMap>,
+        known: Arc<WorkerMap>,
         tables: Vec<(String, TableSpec, Rate)>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
-        let map = self.latest_map_within(known, patience).await?;
-        let histories = self.histories(map.clone(), patience).await?;
+        let map = self.latest_map_within(self.map_behind(&known, patience).await?, patience).await?;
+        let routes = routes(&map)?;
+        let histories = self.histories(routes.clone(), patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
-        let mut staged = Staged { admin: self, key, map, histories, patience };
+        let mut staged = Staged { admin: self, key, map, routes, histories, patience };
         while staged.tables().next().is_none() {
             if Instant::now() > deadline {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
@@ -85,7 +88,7 @@ impl Staged<'_> {
         has_memory: bool,
     ) -> Result<BTreeSet<TableId>, Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
-            let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
+            let mut caller = Caller::new(self.admin, self.routes.clone(), shard, self.patience);
             let mut raise = async |writers| {
                 caller.insist(Op::Writers { shard, op: WriterOp::Raise { writers } }, writer_page).await
             };
@@ -165,7 +168,9 @@ impl Staged<'_> {
 
     async fn await_version(&self, tables_version: u64) -> Result<(), Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
-            Caller::new(self.admin, self.map.clone(), shard, self.patience).await_tables(tables_version).await
+            Caller::new(self.admin, self.routes.clone(), shard, self.patience)
+                .await_tables(tables_version)
+                .await
         });
         asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WriterOp, WriterState};
 use embedps_table::{TableId, TableSet};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, routes};
 use crate::group::groups;
 use crate::orders::MAX_SILENCE;
 use crate::scan::writer_page;
@@ -76,7 +76,8 @@ fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
 }
 
 async fn writers(admin: &Admin, map: Arc<ClusterMap>, shard: ShardId) -> Result<Vec<WriterState>, Error> {
-    let (mut caller, mut writers) = (Caller::new(admin, map, shard, MAX_SILENCE), Vec::<WriterState>::new());
+    let (mut caller, mut writers) =
+        (Caller::new(admin, routes(&map)?, shard, MAX_SILENCE), Vec::<WriterState>::new());
     loop {
         let after = writers.last().map(|last| last.name.clone()).unwrap_or_default();
         let page = caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;

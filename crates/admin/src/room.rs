@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{
-    Address, ClusterMap, NodeState, ReplicaReport, ShardId, load_limit_bytes, max_push_bytes,
-};
+use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, load_limit_bytes};
 use embedps_table::{TableId, TableSpec};
 use tokio::time::sleep;
 
@@ -35,9 +33,8 @@ impl Shortage {
 }
 
 /// How many of such a table's rows a load may have under way, so that on any node they leave others some room.
-pub fn flight_rows(map: &ClusterMap, spec: &TableSpec) -> usize {
-    let living = map.nodes.values().filter(|info| info.state != NodeState::Dead);
-    let bytes = living.map(|info| max_push_bytes(info.limit_bytes) / 2).min().unwrap_or(u64::MAX);
+pub fn flight_rows(map: &WorkerMap, spec: &TableSpec) -> usize {
+    let bytes = map.nodes.values().flatten().min().map_or(u64::MAX, |max_push_bytes| max_push_bytes / 2);
     (bytes / spec.row_memory_bytes()) as usize
 }
 
@@ -45,7 +42,7 @@ impl Admin {
     /// Fails if a table cannot have so many rows. Those that it has, if it exists, may be among them.
     pub async fn check_room_for_import(
         &self,
-        map: &Arc<ClusterMap>,
+        map: &WorkerMap,
         existing: Option<TableId>,
         spec: &TableSpec,
         rows: u64,
@@ -56,7 +53,8 @@ impl Admin {
                 .saturating_sub(held)
                 .saturating_mul(spec.least_row_memory_bytes())
         };
-        match self.find_shortage(map, load_limit_bytes, needed_bytes).await {
+        let Ok(whole) = self.map_behind(map, Duration::ZERO).await else { return Ok(()) };
+        match self.find_shortage(&whole, load_limit_bytes, needed_bytes).await {
             None => Ok(()),
             Some(shortage) => Err(Error::Invalid(format!(
                 "{}; drop a table, add nodes or raise --memory-limit",

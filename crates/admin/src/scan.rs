@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, ClusterMap, CutStep, HistoryId, Op, ShardId, SignedClaim, WriterPage, WriterState,
+    Answer, CutStep, HistoryId, Op, ShardId, SignedClaim, WorkerMap, WriterPage, WriterState,
 };
 use embedps_table::{Cursor, TableId};
 
@@ -45,7 +45,7 @@ impl Admin {
     /// Begins a scan of rows that go on changing. It and each of its pages fail after `patience` without an answer.
     pub async fn scan(
         &self,
-        map: Arc<ClusterMap>,
+        map: Arc<WorkerMap>,
         shard: ShardId,
         patience: Duration,
     ) -> Result<Scan<'_>, Error> {
@@ -57,7 +57,7 @@ impl Admin {
     /// Begins a scan of the rows as they were at a [cut](Self::cut). Its pages fail if no replica has that any longer.
     pub fn scan_cut(
         &self,
-        map: Arc<ClusterMap>,
+        map: Arc<WorkerMap>,
         shard: ShardId,
         cut: SignedClaim,
         patience: Duration,
@@ -68,7 +68,7 @@ impl Admin {
     /// Has the shard keep these tables as they are now, and says at which entry. The cut needs a [`CutLease`] with its key.
     pub async fn cut(
         &self,
-        map: Arc<ClusterMap>,
+        map: Arc<WorkerMap>,
         shard: ShardId,
         key: u64,
         tables: Vec<TableId>,
@@ -79,7 +79,7 @@ impl Admin {
     }
 
     /// It may be used before the cut is taken.
-    pub fn cut_lease(&self, map: Arc<ClusterMap>, shard: ShardId, key: u64) -> CutLease<'_> {
+    pub fn cut_lease(&self, map: Arc<WorkerMap>, shard: ShardId, key: u64) -> CutLease<'_> {
         CutLease { caller: Caller::new(self, map, shard, RENEWAL_PATIENCE).hearing_all_out(), key }
     }
 }

@@ -5,15 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Callee, TwoClusters};
-use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
-use futures_util::future::join;
+use embedps_protocol::{
+    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op, WorkerMap,
+};
+use futures_util::future::{join, select_ok};
 use futures_util::stream::{self, StreamExt};
+use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
-use crate::{Admin, Error, Reports, Status};
+use crate::{Admin, Error, RETRY_PAUSE, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
 const PARALLEL_NODES: usize = 256;
+/// A map may take megabytes, and one is enough.
+const MAPS_AT_ONCE: usize = 6;
 
 /// The cluster as its nodes see it.
 #[derive(Clone, Debug)]
@@ -116,6 +121,28 @@ impl Admin {
         }
         excuses.truncate(3);
         Err(telling.unwrap_or_else(|| Error::Unreachable(excuses.join("; "))))
+    }
+
+    /// The whole map, from any node that a worker knows. The given addresses may be long gone.
+    pub(crate) async fn map_behind(
+        &self,
+        known: &WorkerMap,
+        patience: Duration,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        let (began, callee) = (Instant::now(), Callee::Member(Some(known.cluster)));
+        let nodes = Vec::from_iter(known.catalog.voters.iter().chain(known.nodes.keys()));
+        let mut failure = Error::Unreachable("the map lists none".into());
+        for few in nodes.chunks(MAPS_AT_ONCE).cycle() {
+            match select_ok(few.iter().map(|node| Box::pin(self.map_of(node, callee)))).await {
+                Ok((map, _)) => return Ok(map),
+                Err(error) => failure = error,
+            }
+            if began.elapsed() >= patience {
+                break;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(failure)
     }
 
     pub(crate) async fn map_of(&self, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {

@@ -87,7 +87,7 @@ impl Admin {
             (walk.voters, walk.next, walk.rows) = (voters.clone(), Cursor::START, 0);
         }
         while walk.next != Cursor::END {
-            let op = Question::new(map, Op::StartDigest { shard, from: walk.next });
+            let op = Question::new(&map.ranges, Op::StartDigest { shard, from: walk.next });
             let index = match self.links.ask(leader, Some(map.cluster), op, SLOW).await {
                 Ok(Ok(Answer::Saved { claim, .. })) => claim.claim.position.index,
                 other => return Err(excuse(leader, other)),

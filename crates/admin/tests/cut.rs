@@ -42,7 +42,10 @@ async fn the_others_are_asked_while_the_leader_is_silent_and_its_late_answer_cou
         declines.fetch_add(1, SeqCst);
         Err(Decline::NotLeader)
     };
-    let map = Arc::new(fixtures::map([&leader, &voter(decline.clone()), &voter(decline)].map(|it| &**it)));
+    let map = embedps_protocol::WorkerMap::of(&fixtures::map(
+        [&leader, &voter(decline.clone()), &voter(decline)].map(|it| &**it),
+    ))
+    .unwrap();
     let admin = Admin::new(Vec::new(), Credentials::default());
     admin.cut(map, fixtures::SHARD, 0, Vec::new(), Duration::from_secs(60)).await.unwrap();
     assert_eq!(cuts.load(SeqCst), 1, "the others were asked only after a timeout");

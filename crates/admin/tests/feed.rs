@@ -61,7 +61,7 @@ async fn read(voters: [Voter; 3]) -> FeedPage {
             })
         }));
     }
-    let map = Arc::new(fixtures::map([0, 1, 2].map(|nth| &*names[nth])));
+    let map = embedps_protocol::WorkerMap::of(&fixtures::map([0, 1, 2].map(|nth| &*names[nth]))).unwrap();
     let admin = Arc::new(Admin::new(Vec::new(), Credentials::default()));
     let (shard, wire, to_check) = (fixtures::SHARD, Wire::Float32, Default::default());
     let request = FeedRequest { shard, table: TABLE, wire, max_bytes: 0, to_check, is_exact: false };
@@ -93,7 +93,7 @@ async fn many_barriers_wait_at_a_node_together() {
     const FEEDS: usize = 32;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let name = listener.local_addr().unwrap().to_string();
-    let map = Arc::new(fixtures::map([&name, "127.0.0.1:1", "127.0.0.1:2"]));
+    let map = embedps_protocol::WorkerMap::of(&fixtures::map([&name, "127.0.0.1:1", "127.0.0.1:2"])).unwrap();
     let admin = Arc::new(Admin::new(Vec::new(), Credentials::default()));
     let (shard, wire, to_check) = (fixtures::SHARD, Wire::Float32, Default::default());
     let request = FeedRequest { shard, table: TABLE, wire, max_bytes: 0, to_check, is_exact: true };

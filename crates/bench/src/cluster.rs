@@ -136,10 +136,16 @@ impl Cluster {
         connecting.into_iter().map(|client| Ok(self.runtime.block_on(client)??)).collect()
     }
 
-    pub(crate) fn layout(&self, client: &Client) -> Layout {
-        let map = client.map();
-        let Settings { shards, replicas, durability, .. } = map.settings;
-        Layout { nodes: map.nodes.len(), shards, replicas, durability, cores_per_node: self.cores_per_node }
+    pub(crate) fn layout(&self) -> Result<Layout> {
+        let map = self.runtime.block_on(self.admin.survey())?.map;
+        let (Settings { replicas, durability, .. }, shards) = (map.settings, map.shards.len() as u32);
+        Ok(Layout {
+            nodes: map.nodes.len(),
+            shards,
+            replicas,
+            durability,
+            cores_per_node: self.cores_per_node,
+        })
     }
 
     /// Waits until every shard has a leader and all its replicas, caught up.

@@ -4,7 +4,7 @@
 //! read each other's columns. A step takes the team's rows on a window of the shards. The window slides slowly,
 //! so that a shard's rows are pushed and read many times in a row, which is when staleness shows.
 
-use embedps_protocol::ClusterMap;
+use embedps_protocol::WorkerMap;
 use embedps_table::{Init, Optimizer, TableSpec};
 
 use crate::job::Job;
@@ -37,7 +37,7 @@ pub(crate) struct OracleRows {
 }
 
 impl OracleRows {
-    pub(crate) fn new(job: &Job, worker: u32, map: &ClusterMap) -> OracleRows {
+    pub(crate) fn new(job: &Job, worker: u32, map: &WorkerMap) -> OracleRows {
         let (team, shards) = (worker / TEAM_SIZE, map.shards.len());
         let mut by_shard = vec![vec![]; shards];
         let (mut id, mut wanted) = (u64::from(team) << 32, shards * ROWS_PER_SHARD);

@@ -46,7 +46,7 @@ impl Rig {
         let tables = open_tables(cluster, &auditor, job, *part, &oracle_name)?;
         let oracle_table =
             runtime.block_on(auditor.create_table(&oracle_name, oracle::TABLE_SPEC, patience))?;
-        let (map, layout) = (auditor.map(), cluster.layout(&auditor));
+        let (map, layout) = (auditor.map(), cluster.layout()?);
         let batches = Batches::new(job, layout.shards, |id| map.shard_of(id).0)?;
 
         // Dealt out in turn, so that each team of workers spans machines and checks them against each other.

@@ -13,7 +13,7 @@ use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{
     Address, Answer, Change, Claim, ClusterId, ClusterMap, Durability, HistoryId, Identity, LeaderHint,
     MapUpdate, Member, Membership, NodeInfo, Op, Placement, Position, Ranges, Refusal, Reign, ReplicaId,
-    Request, Response, SessionId, Settings, ShardId, SignedClaim,
+    Request, Response, SessionId, Settings, ShardId, SignedClaim, WorkerMapUpdate,
 };
 use embedps_table::{TableSet, batch};
 use futures_util::future::try_join_all;
@@ -157,6 +157,9 @@ impl Stub {
             Op::Offer { shard, .. } => (shard, Answer::Granted { credit_bytes }),
             Op::OpenSession { shard, key } => (shard, Answer::Session(SessionId { index: 1, key })),
             Op::CloseSession { shard, .. } | Op::FindLeader { shard } => (shard, Answer::Done),
+            Op::WorkerMap { .. } | Op::LatestWorkerMap { .. } => {
+                (ShardId::CATALOG, Answer::WorkerMap(WorkerMapUpdate::whole(&map).into()))
+            }
             Op::Map { .. } | Op::LatestMap { .. } => {
                 (ShardId::CATALOG, Answer::Map(MapUpdate::Whole(map.clone())))
             }

@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::PARALLEL_REQUESTS;
-use embedps_protocol::{ClusterId, ClusterMap, SignedClaim};
+use embedps_protocol::{ClusterId, SignedClaim, WorkerMap};
 use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
@@ -44,7 +44,7 @@ impl Ticket {
         source.split('/').skip(2).filter_map(|id| id.parse().ok().map(TableId))
     }
 
-    pub(crate) fn check_cluster(&self, map: &ClusterMap) -> Result<()> {
+    pub(crate) fn check_cluster(&self, map: &WorkerMap) -> Result<()> {
         let fits = self.cluster == map.cluster && self.cuts.len() == map.shards.len();
         ensure!(fits, "the ticket is of another cluster; check the address");
         Ok(())

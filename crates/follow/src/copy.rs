@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_admin::{Feed, FeedPage, FeedRequest};
 use embedps_client::{Client, Edit, Keys};
-use embedps_protocol::{ClusterMap, Refusal, ShardId};
+use embedps_protocol::{Refusal, ShardId, WorkerMap};
 use embedps_table::{Changes, Table, mix};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -97,7 +97,7 @@ impl<'a> Copy<'a> {
 
         let source = ends.source.map();
         let seal_id = Record::seal_id(name, &client.map());
-        let ids = (0..source.settings.shards).map(|shard| Record::id(name, shard));
+        let ids = (0..source.shards.len() as u32).map(|shard| Record::id(name, shard));
         let ids: Vec<_> = ids.chain([seal_id]).collect();
         let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
         let found: Vec<_> = rows.chunks(record::FLOATS).map(Record::decode).collect();
@@ -331,7 +331,7 @@ impl<'a> Copy<'a> {
 }
 
 /// A bookmark is of no use once either table has been replaced, or `recover` may have cost the destination some rows.
-fn fingerprint(ends: &Ends, original: &Table, copy: &Table, destination: &ClusterMap) -> u64 {
+fn fingerprint(ends: &Ends, original: &Table, copy: &Table, destination: &WorkerMap) -> u64 {
     let words = [original.id.0, copy.id.0, ends.options.wire as u64, histories(destination)];
     words.into_iter().fold(0, |hash, word| mix(mix(hash) ^ word))
 }

@@ -217,13 +217,13 @@ impl Ends {
 
     /// Any record will do, since a shard of the destination may have lost its own.
     async fn is_recorded_copy(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
-        let found = records(destination, &table.name, self.source.map().settings.shards).await?;
+        let found = records(destination, &table.name, self.source.map().shards.len() as u32).await?;
         Ok(found.iter().any(|record| record.is_of(table)))
     }
 
     async fn has_rows(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
         let (_turn, map) = (self.budget.starts.acquire().await, destination.map());
-        for shard in 0..map.settings.shards {
+        for shard in 0..map.shards.len() as u32 {
             let mut scan = self.destination_admin.scan(map.clone(), ShardId(shard), PATIENCE).await?;
             let mut next_hash = Some(0);
             while let Some(hash) = next_hash {

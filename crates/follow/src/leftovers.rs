@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_admin::Admin;
-use embedps_protocol::{ClusterMap, ShardId};
+use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::batch::Page;
 use embedps_table::{Cursor, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -30,7 +30,7 @@ type Ids = Vec<[u8; 8]>;
 
 /// One pass over a copy.
 pub(crate) struct Search {
-    source: Arc<ClusterMap>,
+    source: Arc<WorkerMap>,
     /// For each source shard that the pass is for, the IDs that have yet to be checked.
     queues: Vec<Option<Ids>>,
     pages: mpsc::Receiver<Result<Ids, Error>>,
@@ -43,7 +43,7 @@ impl Search {
     /// It covers the rows that are in the copy by now, of those source shards for which `wanted` is true.
     pub(crate) fn begin(
         ends: Arc<Ends>,
-        map: Arc<ClusterMap>,
+        map: Arc<WorkerMap>,
         table: TableId,
         wanted: impl Iterator<Item = bool>,
     ) -> Self {
@@ -51,7 +51,7 @@ impl Search {
         let source = ends.source.map();
         listing.spawn(async move {
             let _turn = ends.budget.searches.acquire().await;
-            let shards = stream::iter(0..map.settings.shards).map(Ok);
+            let shards = stream::iter(0..map.shards.len() as u32).map(Ok);
             let list = |shard| list(&ends.destination_admin, map.clone(), ShardId(shard), table, &sender);
             if let Err(error) = shards.try_for_each_concurrent(PARALLEL_SCANS, list).await {
                 let _ = sender.send(Err(error)).await;
@@ -100,7 +100,7 @@ impl Search {
 
 async fn list(
     admin: &Admin,
-    map: Arc<ClusterMap>,
+    map: Arc<WorkerMap>,
     shard: ShardId,
     table: TableId,
     pages: &mpsc::Sender<Result<Ids, Error>>,

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_protocol::ClusterMap;
+use embedps_protocol::WorkerMap;
 use embedps_table::TableId;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -29,7 +29,7 @@ pub struct Metrics {
 }
 
 /// The destination's map, and when its catalog last vouched for it.
-type Sight = (Arc<ClusterMap>, Instant);
+type Sight = (Arc<WorkerMap>, Instant);
 
 /// What holds a copy's rows. A `restore`, a drop or a `recover` at the destination ends it, and may take rows of any age.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,11 +39,11 @@ pub(crate) struct Basis {
 }
 
 impl Basis {
-    pub(crate) fn new(table: TableId, destination: &ClusterMap) -> Self {
+    pub(crate) fn new(table: TableId, destination: &WorkerMap) -> Self {
         Self { table, histories: histories(destination) }
     }
 
-    pub(crate) fn holds_in(&self, destination: &ClusterMap) -> bool {
+    pub(crate) fn holds_in(&self, destination: &WorkerMap) -> bool {
         !destination.tables.has_dropped(self.table) && self.histories == histories(destination)
     }
 }
@@ -79,7 +79,7 @@ impl Metrics {
     }
 
     /// The tables' tasks may be waiting for either cluster, so their lag is judged by this.
-    pub(crate) fn see_destination(&self, map: Arc<ClusterMap>, asked_at: Instant) {
+    pub(crate) fn see_destination(&self, map: Arc<WorkerMap>, asked_at: Instant) {
         *lock(&self.destination) = Some((map, asked_at));
     }
 

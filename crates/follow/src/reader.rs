@@ -112,7 +112,7 @@ impl Reader {
         limit: impl Fn() -> Duration,
     ) -> Result<Batch, Error> {
         let (map, began) = (self.client.map(), Instant::now());
-        let shards = map.settings.shards;
+        let shards = map.shards.len() as u32;
         let mut feeds =
             match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
                 Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),

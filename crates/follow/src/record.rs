@@ -3,7 +3,7 @@
 //! There is a record for each table and source shard. It is a row of [`TABLE`], and so is saved and fenced as the rows are.
 //! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
-use embedps_protocol::{ClusterId, ClusterMap, SignedClaim};
+use embedps_protocol::{ClusterId, SignedClaim, WorkerMap};
 use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ impl Record {
     }
 
     /// The same whatever the source. It lies with the first record, so that it needs no further shard of the destination.
-    pub(crate) fn seal_id(table: &str, destination: &ClusterMap) -> u64 {
+    pub(crate) fn seal_id(table: &str, destination: &WorkerMap) -> u64 {
         let home = destination.shard_of(Self::id(table, 0));
         let mut ids = (0..=u32::MAX).rev().map(|unused_shard| Self::id(table, unused_shard));
         ids.find(|id| destination.shard_of(*id) == home).expect("hashes are spread over all shards")
@@ -67,8 +67,8 @@ pub(crate) fn tag(table: &Table) -> u32 {
 }
 
 /// It changes with each `recover` of a shard.
-pub(crate) fn histories(map: &ClusterMap) -> u64 {
-    map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.members.history.id.0))
+pub(crate) fn histories(map: &WorkerMap) -> u64 {
+    map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.history.0))
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {

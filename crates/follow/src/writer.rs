@@ -127,10 +127,10 @@ async fn present_histories(ends: &Ends) -> Result<u64, Error> {
     let (client, admin, began) = (&ends.destination, &ends.destination_admin, Instant::now());
     loop {
         let map = client.map();
-        let scans = (0..map.settings.shards).map(|it| admin.scan(map.clone(), ShardId(it), PATIENCE));
+        let scans = (0..map.shards.len() as u32).map(|it| admin.scan(map.clone(), ShardId(it), PATIENCE));
         let scans = stream::iter(scans.collect::<Vec<_>>()).buffered(PARALLEL_SHARDS);
         let scans: Vec<_> = scans.try_collect().await?;
-        if scans.iter().zip(&map.shards).all(|(scan, shard)| scan.history() == shard.members.history.id) {
+        if scans.iter().zip(&map.shards).all(|(scan, shard)| scan.history() == shard.history) {
             return Ok(histories(&map));
         } else if began.elapsed() >= PATIENCE {
             return Err(Error::Unfit("a shard at --to is still being recovered".into()));

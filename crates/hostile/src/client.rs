@@ -4,8 +4,8 @@
 //! one of them gets past the first checks.
 
 use embedps_protocol::{
-    Answer, Batch, Claims, CutStep, Epoch, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
-    SignedClaim, WriterOp, WriterState, WriterTag,
+    Answer, Batch, Claims, CutStep, Epoch, KnownMap, Op, PushTag, Request, Response, RestoreStep, SessionId,
+    ShardId, SignedClaim, WriterOp, WriterState, WriterTag,
 };
 use embedps_table::{Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec};
 
@@ -109,6 +109,8 @@ impl Client {
 
     /// `tables` are the catalog's.
     pub(crate) fn any_op(&self, dice: &mut Dice, tables: &TableSet) -> Op {
+        let known =
+            self.map_claim.map(|signed| KnownMap { claim: signed.claim, tables_version: self.table.0 });
         let (shard, claims) = (SHARD, self.claims());
         match dice.below(32) {
             0..=10 => self.push(dice, None),
@@ -130,6 +132,8 @@ impl Client {
             29 if dice.one_in(2) => edit_op(dice, tables),
             25 => Op::Offer { shard, tag: self.tag, bytes: dice.below(1 << 16) as u32 },
             26 => Op::Barrier { shard },
+            27 if dice.one_in(2) => Op::WorkerMap { known, claims: self.map_claim.into_iter().collect() },
+            27 if dice.one_in(2) => Op::LatestWorkerMap { known },
             27 => Op::Map { have: 0, claims: self.map_claim.into_iter().collect() },
             28 => Op::StartDigest { shard, from: Cursor::START },
             29 => Op::CreateTable { name: NAMES[dice.below(NAMES.len())].into(), spec: Box::new(self.spec) },

@@ -15,7 +15,11 @@ const BURST: Duration = Duration::from_millis(40);
 /// What a request counts for before its real cost is known. Reads of rows are not paced.
 pub(crate) fn least_time(op: &Op) -> Option<Duration> {
     match op {
-        Op::Map { .. } | Op::LatestMap { .. } | Op::Inspect => Some(Duration::from_micros(200)),
+        Op::Map { .. }
+        | Op::LatestMap { .. }
+        | Op::WorkerMap { .. }
+        | Op::LatestWorkerMap { .. }
+        | Op::Inspect => Some(Duration::from_micros(200)),
         // A client may ask this about every shard at once.
         Op::FindLeader { .. } => Some(Duration::from_micros(20)),
         _ => None,

@@ -164,7 +164,14 @@ impl Driver {
             FromClient::Request(id, request, screened, queued, (_room, _turn, place)) => {
                 self.look_at_memory(now());
                 let now = now();
-                let is_costly = matches!(request.op, Op::Map { .. } | Op::LatestMap { .. } | Op::Inspect);
+                let is_costly = matches!(
+                    request.op,
+                    Op::Map { .. }
+                        | Op::LatestMap { .. }
+                        | Op::WorkerMap { .. }
+                        | Op::LatestWorkerMap { .. }
+                        | Op::Inspect
+                );
                 if is_costly && self.clients.has_had_its_time(id, now) {
                     return self.clients.respond(id, Response::bare(request.id, Err(Decline::Busy)));
                 }
@@ -227,7 +234,7 @@ impl Driver {
 }
 
 fn respond(clients: &mut Clients, id: ConnectionId, mut response: Response, watch: &Watch, store: &Store) {
-    if !matches!(response.result, Ok(Answer::Map(_) | Answer::Report(_))) {
+    if !matches!(response.result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Report(_))) {
         return clients.respond(id, response);
     }
     let (now, began) = (now(), machine::thread_cpu());

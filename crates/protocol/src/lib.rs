@@ -21,6 +21,7 @@ mod room;
 mod snapshot;
 pub mod spare;
 mod time;
+mod worker_map;
 mod writer;
 
 pub use activity::{Activity, Event, HotId, Load};
@@ -42,6 +43,7 @@ pub use role::Role;
 pub use room::{Shortfall, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;
+pub use worker_map::{KnownMap, Location, WorkerMap, WorkerMapUpdate};
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.

@@ -1,6 +1,6 @@
 //! The cluster map: the nodes, where each shard lives, and the tables.
 //!
-//! The catalog decides it, and every node and client holds a copy that may be out of date. That is safe,
+//! The catalog decides it, and every node holds a copy that may be out of date. That is safe,
 //! because who may answer for a shard is decided by the shard's own log, never by the map.
 
 use std::collections::BTreeMap;
@@ -73,7 +73,11 @@ impl Settings {
 
     /// Whether so many voters are a majority of the replicas, while a majority of them is not: three of five.
     pub fn is_bare_majority(&self, voters: usize) -> bool {
-        let minority = self.replicas as usize / 2;
+        Self::is_bare_majority_of(self.replicas, voters)
+    }
+
+    pub(crate) fn is_bare_majority_of(replicas: u32, voters: usize) -> bool {
+        let minority = replicas as usize / 2;
         voters > minority && voters / 2 < minority
     }
 }
@@ -297,6 +301,23 @@ pub enum MapUpdate {
 }
 
 impl ClusterMap {
+    /// With even ranges, and with neither nodes nor tables.
+    pub fn new(cluster: ClusterId, settings: Settings, shards: Vec<Placement>, catalog: Placement) -> Self {
+        Self {
+            cluster,
+            version: 1,
+            lineage: Lineage::default(),
+            seed: 0,
+            settings,
+            repairs_paused: false,
+            nodes: BTreeMap::new(),
+            ranges: Ranges::even(shards.len()),
+            shards,
+            catalog,
+            tables: TableSet::default(),
+        }
+    }
+
     /// The shard that holds the row with this ID, in every table.
     #[inline]
     pub fn shard_of(&self, id: u64) -> ShardId {

@@ -660,7 +660,11 @@ impl Note {
             Self::Replica { shard: ShardId::CATALOG, body: Body::Raft(_), .. } => Lane::Control,
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
             Self::Replica { body: Body::Parcel { .. } | Body::Tail(_), .. } | Self::Map(_) => Lane::Copy,
-            Self::Relayed { response, .. } if matches!(response.result, Ok(Answer::Map(_))) => Lane::Copy,
+            Self::Relayed { response, .. }
+                if matches!(response.result, Ok(Answer::Map(_) | Answer::WorkerMap(_))) =>
+            {
+                Lane::Copy
+            }
             Self::Probe { .. } => Lane::Copy,
             Self::Relay(_) => Lane::Log,
             _ => Lane::Control,

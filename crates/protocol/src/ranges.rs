@@ -51,6 +51,12 @@ impl Epoch {
 }
 
 impl HashRange {
+    /// One of so many equal ones.
+    pub(crate) fn even(nth: usize, count: usize) -> Self {
+        let start = |nth: usize| ((nth as u128) << u64::BITS).div_ceil(count as u128);
+        Self { first: start(nth) as u64, last: (start(nth + 1) - 1) as u64 }
+    }
+
     /// Whether the hash is in it.
     #[inline]
     pub fn contains(self, hash: u64) -> bool {
@@ -195,9 +201,7 @@ impl Ranges {
 }
 
 fn even_tenures(shards: usize) -> impl Iterator<Item = Tenure> {
-    let start = move |shard: usize| ((shard as u128) << u64::BITS).div_ceil(shards as u128);
-    (0..shards)
-        .map(move |at| Tenure::Owns(HashRange { first: start(at) as u64, last: (start(at + 1) - 1) as u64 }))
+    (0..shards).map(move |nth| Tenure::Owns(HashRange::even(nth, shards)))
 }
 
 impl Index {

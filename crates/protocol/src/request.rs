@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, MapUpdate, NodeReport,
-    NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp,
-    WriterPage, WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, KnownMap, MapUpdate,
+    NodeReport, NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim,
+    WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -123,6 +123,10 @@ pub enum Op {
     Fill(Box<Fill>),
     /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]. See [`crate::Change::EditTable`].
     EditTable { id: TableId, version: u64, edit: TableEdit },
+    /// As [`Op::Map`], for an [`Answer::WorkerMap`].
+    WorkerMap { known: Option<KnownMap>, claims: Claims },
+    /// As [`Op::LatestMap`], for an [`Answer::WorkerMap`].
+    LatestWorkerMap { known: Option<KnownMap> },
 }
 
 impl Request {
@@ -168,6 +172,7 @@ impl Op {
             | Self::OpenSession { shard, .. }
             | Self::CloseSession { shard, .. } => Some(*shard),
             Self::LatestMap { .. }
+            | Self::LatestWorkerMap { .. }
             | Self::DropTable { .. }
             | Self::SetRate { .. }
             | Self::EditTable { .. } => Some(ShardId::CATALOG),
@@ -185,7 +190,7 @@ pub struct Response {
     pub leader: Option<LeaderHint>,
     /// Of this node's map, so that the client notices when its own is old.
     pub map_version: u64,
-    /// Beside an [`Answer::Map`] or an [`Answer::Table`], for the map that it comes from.
+    /// Beside a map or a table, for the map that it comes from.
     pub map_claim: Option<Box<SignedClaim>>,
     /// How many clients the node has, not counting those with a lesser role. They share its time for probes.
     pub clients: u32,
@@ -261,6 +266,7 @@ pub enum Answer {
     Writers(WriterPage),
     /// The run of `embedps recover` that has it now.
     Turn(Option<u64>),
+    WorkerMap(Arc<WorkerMapUpdate>),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

@@ -28,6 +28,8 @@ impl Op {
             | Self::FindLeader { .. }
             | Self::Map { .. }
             | Self::LatestMap { .. }
+            | Self::WorkerMap { .. }
+            | Self::LatestWorkerMap { .. }
             | Self::Inspect => Role::Read,
             Self::Writers { op: WriterOp::Raise { .. }, .. } => Role::Owner,
             Self::Push { .. }

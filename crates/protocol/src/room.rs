@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Membership, NodeState, ShardId};
+use crate::{ClusterMap, Location, Membership, NodeInfo, NodeState, ShardId, WorkerMap};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -34,16 +34,42 @@ impl ClusterMap {
     /// The largest part of a push that these voters take. It must fit the smallest, whether that is up or not.
     pub fn max_part_bytes(&self, members: &Membership) -> u64 {
         let voters = members.voters.iter().filter_map(|voter| self.nodes.get(&voter.node));
-        let alive = voters.filter(|info| info.state != NodeState::Dead);
-        alive.map(|info| max_push_bytes(info.limit_bytes)).min().unwrap_or(u64::MAX)
+        voters.filter_map(NodeInfo::max_push_bytes).min().unwrap_or(u64::MAX)
     }
 
-    /// The largest that they take however full they are, if it adds no row. All shards of a node may have one under way.
+    /// The largest that they take however full they are, if it adds no row.
     pub fn small_part_bytes(&self, members: &Membership) -> u64 {
-        let nodes = self.nodes.len().max(1) as u64;
-        let shards_each = (self.shards.len() as u64 * u64::from(self.settings.replicas)).div_ceil(nodes);
-        (self.max_part_bytes(members) / shards_each.max(MIN_SMALL_PARTS)).max(MIN_SMALL_PART_BYTES)
+        small_part_bytes(
+            self.max_part_bytes(members),
+            self.shards.len() * self.settings.replicas as usize,
+            self.nodes.len(),
+        )
     }
+}
+
+impl NodeInfo {
+    /// `None` if it is given up for dead.
+    pub(crate) fn max_push_bytes(&self) -> Option<u64> {
+        (self.state != NodeState::Dead).then(|| max_push_bytes(self.limit_bytes))
+    }
+}
+
+impl WorkerMap {
+    /// See [`ClusterMap::small_part_bytes`].
+    pub fn small_part_bytes(&self, location: &Location) -> u64 {
+        let max_bytes = location.voters.iter().filter_map(|node| *self.nodes.get(node)?).min();
+        small_part_bytes(
+            max_bytes.unwrap_or(u64::MAX),
+            self.shards.len() * self.replicas as usize,
+            self.nodes.len(),
+        )
+    }
+}
+
+/// All shards of a node may have one under way.
+fn small_part_bytes(max_part_bytes: u64, all_replicas: usize, nodes: usize) -> u64 {
+    let shards_each = all_replicas.div_ceil(nodes.max(1)) as u64;
+    (max_part_bytes / shards_each.max(MIN_SMALL_PARTS)).max(MIN_SMALL_PART_BYTES)
 }
 
 /// A `--memory-limit` that gives rows this much, in whole MiB.

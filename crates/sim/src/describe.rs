@@ -48,7 +48,7 @@ pub(crate) fn output(output: &Output) {
             let to = if to.0 == u64::MAX { "op".into() } else { format!("w{}", to.0) };
             match result {
                 Ok(Answer::Rows(_)) => trace!("-> {to} #{id} Rows"),
-                Ok(Answer::Map(_)) => trace!("-> {to} #{id} Map"),
+                Ok(Answer::Map(_) | Answer::WorkerMap(_)) => trace!("-> {to} #{id} Map"),
                 Ok(answer) => trace!("-> {to} #{id} {answer:?}"),
                 Err(decline) => trace!("-> {to} #{id} declined: {decline:?}"),
             }

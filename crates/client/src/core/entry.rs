@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Address, ClusterMap, ShardId};
+use embedps_protocol::{Address, ShardId, WorkerMap};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -59,15 +59,15 @@ impl Entries {
     }
 
     /// Groups the shards by their voters. It does nothing unless the map has changed.
-    pub(super) fn follow(&mut self, map: &ClusterMap) {
+    pub(super) fn follow(&mut self, map: &WorkerMap) {
         if self.map_version.replace(map.version) == Some(map.version) {
             return;
         }
         self.sets.clear();
         self.shards.resize(map.shards.len(), Shard::default());
         let mut numbers = BTreeMap::new();
-        for (shard, placement) in self.shards.iter_mut().zip(&map.shards) {
-            let mut members: Vec<_> = placement.members.voters.iter().map(|it| it.node.clone()).collect();
+        for (shard, location) in self.shards.iter_mut().zip(&map.shards) {
+            let mut members = location.voters.to_vec();
             members.sort_unstable();
             shard.set = *numbers.entry(members).or_insert_with_key(|members| {
                 self.sets.push(Set { members: members.clone(), entry: None });

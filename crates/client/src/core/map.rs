@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Claim, ClusterMap, Decline, Epoch, MapUpdate, Op, Ranges, SignedClaim, Time, Verdict,
+    Address, Answer, Claim, Decline, Epoch, KnownMap, Op, Ranges, SignedClaim, Time, Verdict, WorkerMap,
+    WorkerMapUpdate,
 };
 use embedps_table::Table;
 use rand::seq::IndexedRandom;
@@ -22,7 +23,7 @@ const MAX_CLAIMS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct MapState {
-    pub current: Option<Arc<ClusterMap>>,
+    pub current: Option<Arc<WorkerMap>>,
     /// Those of the first map. Parts under way are never divided anew, so no request may claim a later epoch.
     first_ranges: Option<Ranges>,
     /// From the seeds, while there is no map.
@@ -38,7 +39,7 @@ pub(super) struct MapState {
     wanted: bool,
     /// The newest version that a node has shown, and that node.
     shown: Option<(u64, Address)>,
-    /// Deltas did not fit, so only a whole map will do.
+    /// An update did not fit, so only a whole map will do.
     broken: bool,
     not_before: Time,
     /// For a map that is only doubted. Under overload all pushes are late, and a whole crowd would keep asking.
@@ -67,9 +68,9 @@ impl MapState {
         self.first_ranges.as_ref().map_or(Epoch::NONE, |ranges| ranges.epoch_for(op))
     }
 
-    /// The version to ask for changes from.
-    pub(super) fn have(&self) -> u64 {
-        self.current.as_ref().filter(|_| !self.broken).map_or(0, |map| map.version)
+    /// What to ask for changes from.
+    pub(super) fn known(&self) -> Option<KnownMap> {
+        self.current.as_ref().filter(|_| !self.broken).map(|map| map.known())
     }
 
     /// What a shard must know to serve a request for these tables. Asking for no more than that keeps the
@@ -117,7 +118,7 @@ impl Context {
             &node,
             Topic::Map,
             0,
-            Op::Map { have: self.map.have(), claims: self.map.claims[..].into() },
+            Op::WorkerMap { known: self.map.known(), claims: self.map.claims[..].into() },
         );
         self.map.wanted = false;
         self.map.not_before = self.jittered(2 * self.limits.map_period);
@@ -139,7 +140,7 @@ impl Context {
             return Some(*not_before);
         }
         let seed = seeds.get(seeds_asked.checked_rem(seeds.len())?)?.clone();
-        self.send(&seed, Topic::Map, 0, Op::Map { have: 0, claims: Default::default() });
+        self.send(&seed, Topic::Map, 0, Op::WorkerMap { known: None, claims: Default::default() });
         self.map.seeds_asked += 1;
         // Such a seed may be sending the whole map to thousands of clients, and would send it again for each retry.
         let may_be_busy = self.nodes.failure(&seed).is_none() && !self.map.declines.contains_key(&seed);
@@ -151,7 +152,7 @@ impl Context {
 
     pub(super) fn handle_map(&mut self, from: &Address, result: Result<Answer, Decline>) {
         match result {
-            Ok(Answer::Map(update)) => drop(self.update_map(update)),
+            Ok(Answer::WorkerMap(update)) => drop(self.update_map(&update)),
             Err(decline) if self.map.current.is_none() => {
                 self.map.declines.insert(from.clone(), decline);
                 self.wake(Task::Map);
@@ -161,28 +162,16 @@ impl Context {
     }
 
     /// Says whether the map is now at least as new as the update.
-    pub(super) fn update_map(&mut self, update: MapUpdate) -> bool {
-        let before = self.map.current.as_ref().map(|map| map.version);
-        let fits = match (update, &mut self.map.current) {
-            (MapUpdate::Whole(new), _) if new.shards.is_empty() => false,
-            (MapUpdate::Whole(new), Some(map)) if new.cluster != map.cluster => false,
-            (MapUpdate::Whole(new), Some(map)) if new.version <= map.version => true,
-            (MapUpdate::Whole(new), current) => {
-                self.map.first_ranges.get_or_insert_with(|| new.ranges.clone());
-                *current = Some(new);
-                true
-            }
-            (MapUpdate::Deltas(deltas), Some(map)) => {
-                deltas.iter().all(|delta| delta.to.index <= map.version || Arc::make_mut(map).apply(delta))
-            }
-            (MapUpdate::Deltas(_), None) => false,
-        };
-        self.map.broken = !fits;
-        if self.map.current.as_ref().map(|map| map.version) != before {
+    pub(super) fn update_map(&mut self, update: &WorkerMapUpdate) -> bool {
+        let updated = update.apply(self.map.current.as_ref());
+        self.map.broken = updated.is_none();
+        let Some(map) = updated else { return false };
+        if self.map.current.replace(map.clone()).is_none_or(|old| old.version != map.version) {
+            self.map.first_ranges.get_or_insert_with(|| map.ranges.clone());
             self.map.declines.clear();
-            self.map.current.iter().for_each(|map| self.entries.follow(map));
+            self.entries.follow(&map);
             self.wake_all();
         }
-        fits
+        true
     }
 }

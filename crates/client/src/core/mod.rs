@@ -30,7 +30,7 @@ mod writer_calls;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, Batch, ClusterMap, Decline, Request, Response, ShardId, Time};
+use embedps_protocol::{Address, Answer, Batch, Decline, Request, Response, ShardId, Time, WorkerMap};
 use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
@@ -136,7 +136,7 @@ impl Core {
     }
 
     /// The newest map that the client has seen.
-    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+    pub fn map(&self) -> Option<&Arc<WorkerMap>> {
         self.cx.map.current.as_ref()
     }
 

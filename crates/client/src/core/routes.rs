@@ -64,20 +64,20 @@ impl Context {
     pub(super) fn route(&mut self, shard: ShardId) -> &mut Route {
         self.routes.entry(shard).or_insert_with(|| {
             // Term 0 marks a guess, which any hint replaces.
-            let placement = self.map.current.as_ref().and_then(|map| map.placement(shard));
-            let guess = placement.and_then(|placement| placement.target.first());
+            let location = self.map.current.as_ref().and_then(|map| map.location(shard));
+            let guess = location.and_then(|location| location.leader.as_ref());
             Route { leader: guess.map(|node| LeaderHint { term: 0, node: node.clone() }), ..Route::default() }
         })
     }
 
     /// The nodes that may serve the shard. With the catalog down, the leader may be one that the map lacks.
     pub(super) fn replicas(&self, shard: ShardId) -> Vec<Address> {
-        let Some(placement) = self.map.current.as_ref().and_then(|map| map.placement(shard)) else {
+        let Some(location) = self.map.current.as_ref().and_then(|map| map.location(shard)) else {
             return Vec::new();
         };
-        let mut nodes: Vec<_> = placement.members.voters.iter().map(|voter| voter.node.clone()).collect();
+        let mut nodes = location.voters.to_vec();
         if nodes.is_empty() {
-            nodes.clone_from(&placement.target);
+            nodes.extend(location.leader.clone());
         }
         let hint = self.routes.get(&shard).and_then(|route| route.leader.as_ref());
         nodes
@@ -87,7 +87,7 @@ impl Context {
 
     /// Takes in what any response says about its shard, and says whether it named a new leader.
     pub(super) fn learn_route(&mut self, shard: ShardId, from: &Address, response: &Response) -> bool {
-        if self.map.current.as_ref().and_then(|map| map.placement(shard)).is_none() {
+        if self.map.current.as_ref().and_then(|map| map.location(shard)).is_none() {
             return false;
         }
         if let Err(Decline::Outdated(claim, fate)) = &response.result {

@@ -107,7 +107,7 @@ impl TableCalls {
                 (TableCall::Create(name, _) | TableCall::Open(name), Stage::Look) => named(cx, name),
                 _ => None,
             }
-            .filter(|_| !may_list_unsaved_tables(cx));
+            .filter(|_| cx.map.current.as_ref().is_some_and(|map| !map.may_list_unsaved_tables()));
             // Only the catalog can say that a definition conflicts: this map may be out of date.
             let opened = known.map(|table| call.what.opens(table)).filter(Result::is_ok);
             let late = || Err(Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]));
@@ -128,7 +128,7 @@ impl TableCalls {
     ) {
         let Some(call) = self.0.get_mut(&id) else { return };
         cx.wake(Task::Table(id));
-        let is_latest = matches!(&result, Ok(Answer::Map(update)) if cx.update_map(update.clone()));
+        let is_latest = matches!(&result, Ok(Answer::WorkerMap(update)) if cx.update_map(update));
         let next = match (&call.stage, result) {
             (Stage::Look, _) if is_latest => call.decide(cx),
             (Stage::Create(..), Ok(Answer::Table { table, tables_version })) => {
@@ -226,7 +226,7 @@ impl Call {
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
         self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
             Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..) => {
-                Op::LatestMap { have: cx.map.have() }
+                Op::LatestWorkerMap { known: cx.map.known() }
             }
             Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: Box::new(*spec) },
             Stage::Edit(table, edit) => {
@@ -248,15 +248,6 @@ fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
 fn adopt(cx: &mut Context, table: Table) -> Vec<Table> {
     cx.map.own_tables_version = cx.map.own_tables_version.max(table.version);
     vec![table]
-}
-
-/// Two of three voters of five put a table into the nodes' maps, and only the catalog knows whether the third has it.
-/// A map may lag behind the catalog's growth, so fewer voters count too.
-fn may_list_unsaved_tables(cx: &Context) -> bool {
-    cx.map.current.as_ref().is_some_and(|map| {
-        let majority = map.settings.majority();
-        map.settings.is_bare_majority(majority) && map.catalog.members.voters.len() <= majority
-    })
 }
 
 fn named(cx: &Context, name: &str) -> Option<Table> {

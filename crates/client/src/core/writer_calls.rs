@@ -266,5 +266,5 @@ impl WriterCalls {
 }
 
 fn shards(cx: &Context) -> impl Iterator<Item = ShardId> + use<> {
-    (0..cx.map.current.as_ref().map_or(0, |map| map.shards.len() as u32)).map(ShardId)
+    cx.map.current.as_ref().map(|map| map.shard_ids()).into_iter().flatten()
 }

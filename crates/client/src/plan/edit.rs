@@ -1,7 +1,7 @@
 //! Assignments and deletions. They travel as pushes, so they keep their place among them and apply exactly once.
 
 use bytemuck::cast_slice;
-use embedps_protocol::{ClusterMap, ShardId};
+use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::Table;
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
 
@@ -21,17 +21,17 @@ pub enum Edit<'a> {
 
 impl PushPlan {
     /// Checks the edit, and splits it by shard. Of a repeated ID's values the last holds.
-    pub fn edit(map: &ClusterMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+    pub fn edit(map: &WorkerMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
         Self::edit_or_import(map, table, ids, edit, false)
     }
 
     /// As [`Self::edit`], for the rows of an [import](batch::is_import).
-    pub fn import(map: &ClusterMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+    pub fn import(map: &WorkerMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
         Self::edit_or_import(map, table, ids, edit, true)
     }
 
     fn edit_or_import(
-        map: &ClusterMap,
+        map: &WorkerMap,
         table: &Table,
         ids: &[u64],
         edit: Edit,
@@ -102,12 +102,12 @@ impl PushPlan {
     /// The pieces that are sent for one shard's part, if it is a deletion. A full node must be able to take them.
     ///
     /// One that has a number stays whole, because a shard counts a number once.
-    pub(crate) fn pieces(&self, map: &ClusterMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
+    pub(crate) fn pieces(&self, map: &WorkerMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
         let (Payload::Own(part), []) = (part, &self.trained[..]) else { return None };
         let is_cut = |it: &Section| it.action == Action::Delete && self.number.is_none();
         let Section { table, ids, .. } = batch::sections(part).flatten().next().filter(is_cut)?;
         // The leader may go by another map, so half of its bound is left to spare.
-        let max_bytes = map.small_part_bytes(&map.placement(shard)?.members) as usize / 2;
+        let max_bytes = map.small_part_bytes(map.location(shard)?) as usize / 2;
         let piece = |ids: &[[u8; 8]]| {
             Payload::Own(
                 [&Action::Delete.header(table, 0, ids.len() as u32), ids.as_flattened()].concat().into(),

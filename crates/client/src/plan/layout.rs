@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::ClusterMap;
+use embedps_protocol::WorkerMap;
 use embedps_table::Table;
 
 use super::split::{Split, counts_to_starts};
@@ -27,7 +27,7 @@ pub struct Layout {
 
 impl Layout {
     /// Each run is the position of a table, and IDs for it. A table may have any number of runs, and IDs may repeat.
-    pub fn new(map: &ClusterMap, tables: usize, runs: &[(usize, &[u64])]) -> Result<Self, Error> {
+    pub fn new(map: &WorkerMap, tables: usize, runs: &[(usize, &[u64])]) -> Result<Self, Error> {
         let count: usize = runs.iter().map(|(_, ids)| ids.len()).sum();
         if count > MAX_IDS {
             return Err(Error::Invalid(format!("{count} IDs are too many for one call; split it")));
@@ -42,7 +42,7 @@ impl Layout {
     }
 
     /// With one run for each table.
-    pub(super) fn of<'a>(map: &ClusterMap, ids: impl Iterator<Item = &'a [u64]>) -> Result<Self, Error> {
+    pub(super) fn of<'a>(map: &WorkerMap, ids: impl Iterator<Item = &'a [u64]>) -> Result<Self, Error> {
         let runs: Vec<_> = ids.enumerate().collect();
         Self::new(map, runs.len(), &runs)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, ShardId};
+use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::{Table, TableSet, TableSpec, batch};
 
 use super::{Layout, Rows, check_size, row_bytes, section_bytes};
@@ -38,16 +38,16 @@ pub struct Pulled {
 
 impl PullPlan {
     /// Deduplicates the IDs and splits them by shard.
-    pub fn new(map: &ClusterMap, keys: &[Keys]) -> Result<Self, Error> {
+    pub fn new(map: &WorkerMap, keys: &[Keys]) -> Result<Self, Error> {
         Self::of_keys(map, keys, false)
     }
 
     /// As [`Self::new`], but an ID without a row gets zeros in place of its initial value, and is not [found](Rows::found).
-    pub fn lookup(map: &ClusterMap, keys: &[Keys]) -> Result<Self, Error> {
+    pub fn lookup(map: &WorkerMap, keys: &[Keys]) -> Result<Self, Error> {
         Self::of_keys(map, keys, true)
     }
 
-    fn of_keys(map: &ClusterMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
+    fn of_keys(map: &WorkerMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
         // A table's wire may have been altered since it was opened.
         let tables = keys.iter().map(|keys| map.tables.latest(keys.table).clone()).collect();
         Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?, is_lookup)

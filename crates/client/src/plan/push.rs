@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, ShardId, WriterTag};
+use embedps_protocol::{ShardId, WorkerMap, WriterTag};
 use embedps_table::{Table, TableId, batch};
 
 use super::payload::{Draft, Payload};
@@ -100,11 +100,11 @@ impl PushPlan {
 
     /// Makes it a writer's batch, which counts once on each shard. It goes to every shard, with rows or without, so that
     /// their positions move together.
-    pub fn numbered(mut self, map: &ClusterMap, number: u64) -> Self {
+    pub fn numbered(mut self, map: &WorkerMap, number: u64) -> Self {
         let mut parts = self.parts.into_iter().peekable();
         let part =
             |shard| parts.next_if(|(next, _)| *next == shard).unwrap_or((shard, Payload::Own(Bytes::new())));
-        self.parts = (0..map.shards.len() as u32).map(ShardId).map(part).collect();
+        self.parts = map.shard_ids().map(part).collect();
         Self { number: Some(number), ..self }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use embedps_protocol::ClusterMap;
+use embedps_protocol::WorkerMap;
 use embedps_table::mix;
 
 /// Where an ID went: its shard, and its position among the IDs once they are sorted by shard.
@@ -38,7 +38,7 @@ pub(super) struct Repeats {
 
 impl Split {
     /// It takes a copy, because another thread of a Python program may change the caller's IDs while they are dealt.
-    pub(super) fn new(map: &ClusterMap, given: Vec<u64>) -> Self {
+    pub(super) fn new(map: &WorkerMap, given: Vec<u64>) -> Self {
         let mut turns = vec![0; map.shards.len() + 1];
         let shards = given.iter().map(|id| map.shard_of(*id).0);
         let mut places: Vec<_> =

@@ -3,7 +3,7 @@
 //! Each of the caller's rows is read once. The gradients of an ID are added in the order given, so the sum does not depend
 //! on the number of threads. It is rounded for the wire only once it is whole.
 
-use embedps_protocol::ClusterMap;
+use embedps_protocol::WorkerMap;
 use embedps_table::cpu::{prefetch_unaligned, vectorized};
 use embedps_table::{Table, Wire};
 
@@ -31,14 +31,14 @@ struct Sums<'a> {
 
 impl PushPlan {
     /// Checks and copies the gradients, sums those of repeated IDs, and splits them by shard.
-    pub fn new(map: &ClusterMap, gradients: &[Gradients]) -> Result<Self, Error> {
+    pub fn new(map: &WorkerMap, gradients: &[Gradients]) -> Result<Self, Error> {
         Self::scheduled(map, gradients, &[])
     }
 
     /// As [`Self::new`], with a factor for the learning rate of each table, in their order. Those left out are 1.
     ///
     /// Even a factor of 1 is sent, so that a shard can refuse it on top of [an old rate](Table::has_old_rate).
-    pub fn scheduled(map: &ClusterMap, gradients: &[Gradients], rate_factors: &[f32]) -> Result<Self, Error> {
+    pub fn scheduled(map: &WorkerMap, gradients: &[Gradients], rate_factors: &[f32]) -> Result<Self, Error> {
         for Gradients { table, ids, values } in gradients {
             let (name, dim, ids, values) = (&table.name, table.spec.dim, ids.len(), values.len());
             if values != ids * dim as usize {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Landing, Outbox};
-use embedps_protocol::{Address, Answer, ClusterMap, Response, Time};
+use embedps_protocol::{Address, Answer, Response, Time, WorkerMap};
 use embedps_table::Table;
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
@@ -113,7 +113,7 @@ impl State {
 }
 
 impl Driver {
-    pub(super) fn map(&self) -> Arc<ClusterMap> {
+    pub(super) fn map(&self) -> Arc<WorkerMap> {
         self.lock().core.map().expect("`connect` waited for it").clone()
     }
 

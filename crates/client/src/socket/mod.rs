@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
-use embedps_protocol::{Address, Batch, ClusterMap, Decline, Refusal, ShardId, WriterTag};
+use embedps_protocol::{Address, Batch, Decline, Refusal, WorkerMap, WriterTag};
 use embedps_table::{Rate, Table, TableSpec};
 use tokio::time::Instant;
 
@@ -129,8 +129,8 @@ impl Client {
         }
     }
 
-    /// The newest map that the client has seen. [`ClusterMap::shard_of`] is the same in all.
-    pub fn map(&self) -> Arc<ClusterMap> {
+    /// The newest map that the client has seen. [`WorkerMap::shard_of`] is the same in all.
+    pub fn map(&self) -> Arc<WorkerMap> {
         self.driver().map()
     }
 
@@ -285,7 +285,7 @@ impl Client {
     pub fn give_up(&self, keys: &[Keys], number: Option<u64>, why: &str) -> CallId {
         let map = self.map();
         let shards: BTreeSet<_> = match number {
-            Some(_) => (0..map.shards.len() as u32).map(ShardId).collect(),
+            Some(_) => map.shard_ids().collect(),
             None => keys.iter().flat_map(|keys| keys.ids).map(|id| map.shard_of(*id)).collect(),
         };
         let refused = Outcome::Refused(Refusal::Invalid(format!("it was never sent: {why}")));

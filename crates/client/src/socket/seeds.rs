@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Purpose, TwoClusters};
-use embedps_protocol::{Address, ClusterId, ClusterMap};
+use embedps_protocol::{Address, ClusterId, WorkerMap};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ const MEMBERS_SPREAD: Duration = Duration::from_secs(60);
 pub(super) fn start(
     driver: &Arc<Driver>,
     seeds: Vec<Address>,
-    map: &ClusterMap,
+    map: &WorkerMap,
 ) -> oneshot::Receiver<TwoClusters> {
     let (members, strangers): (Vec<_>, _) = seeds.into_iter().partition(|seed| map.nodes.contains_key(seed));
     let (sender, verdict) = oneshot::channel();

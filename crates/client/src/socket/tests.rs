@@ -3,28 +3,28 @@
 use std::pin::pin;
 
 use embedps_net::Connection;
-use embedps_protocol::{Answer, Identity, MapUpdate, Op, Request, Response};
+use embedps_protocol::{Answer, Identity, Op, Request, Response, ShardId, WorkerMapUpdate};
 use futures_util::FutureExt;
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::core::tests::{map, table};
+use crate::core::tests::{cluster_map, table};
 
 const FOREVER: Duration = Duration::MAX;
 
 async fn connect() -> Client {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, map) =
-        (Address::from(listener.local_addr().unwrap().to_string().as_str()), Arc::new(map(2)));
+        (Address::from(listener.local_addr().unwrap().to_string().as_str()), Arc::new(cluster_map(2)));
     let own = Identity { name: address.clone(), cluster: Some(map.cluster) };
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             let accepted = embedps_net::accept(stream, own.clone(), &Credentials::default()).await;
             let (Connection { mut reader, mut writer, .. }, map) = (accepted.unwrap().1, map.clone());
             tokio::spawn(async move {
-                while let Ok(Request { id, op: Op::Map { .. }, .. }) = reader.read().await {
+                while let Ok(Request { id, op: Op::WorkerMap { .. }, .. }) = reader.read().await {
                     let _ = writer
-                        .write(Response::bare(id, Ok(Answer::Map(MapUpdate::Whole(map.clone())))))
+                        .write(Response::bare(id, Ok(Answer::WorkerMap(WorkerMapUpdate::whole(&map).into()))))
                         .await;
                 }
             });

@@ -8,6 +8,7 @@ use embedps_protocol::{
     SignedClaim, Time,
 };
 
+use super::map_updates::MapUpdates;
 use crate::Limits;
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
@@ -25,6 +26,7 @@ pub(crate) struct Env {
     pub(crate) address: Address,
     pub(crate) limits: Limits,
     pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) map_updates: MapUpdates,
     pub(crate) claim_keys: ClaimKeys,
     pub(crate) stopping: bool,
     /// The stop has got as far as writing the replicas that are in memory to the disk.
@@ -45,6 +47,7 @@ impl Env {
             queue_bytes: limits.queue_bytes,
             limits,
             map: None,
+            map_updates: MapUpdates::default(),
             claim_keys,
             stopping: false,
             saving: false,

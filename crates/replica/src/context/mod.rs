@@ -5,6 +5,7 @@
 
 mod disk;
 mod env;
+mod map_updates;
 mod outbox;
 
 use std::ops::Deref;
@@ -79,7 +80,7 @@ impl Context {
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
-        let map = self.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_))));
+        let map = self.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::WorkerMap(_))));
         let map_claim = map.map(|map| self.sign(ShardId::CATALOG, map.claim()).into());
         self.respond_with_claim(to, leader, map_claim, result);
     }

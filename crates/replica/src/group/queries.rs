@@ -18,7 +18,7 @@ use crate::disk::Ticket;
 use crate::grants::Need;
 use crate::leader::Leader;
 use crate::link::Ages;
-use crate::read::Pull;
+use crate::read::{Have, Pull};
 use crate::stage::Stage;
 
 impl Replica {
@@ -118,7 +118,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_barrier(&mut self, cx: &mut Context, asker: Asker, have: u64) {
+    pub(crate) fn handle_barrier(&mut self, cx: &mut Context, asker: Asker, have: Have) {
         let decline = if self.leader.is_none() {
             self.trust.why_not(view!(self, cx), Decline::NotLeader)
         } else if cx.stopping {
@@ -181,12 +181,10 @@ impl Replica {
             decline => decline,
         });
         // The catalog's own map may be ahead of its node's.
-        let map = self
-            .machine
-            .state()
-            .map
-            .as_ref()
-            .filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
+        let map =
+            self.machine.state().map.as_ref().filter(|_| {
+                matches!(result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Table { .. }))
+            });
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
         let leader =
             self.view(cx).leader_hint().filter(|_| !self.detours.cannot_relay(view!(self, cx), &cx.links));

@@ -3,10 +3,9 @@
 //! Every frame carries its sender's version of the map, and whoever sees a newer one asks for it. So the
 //! map reaches a node from any peer, also while the catalog is down.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embedps_protocol::codec::list_bytes;
 use embedps_protocol::peer::{Frame, MapBasis, Note};
 use embedps_protocol::{
     Address, Change, Claim, ClusterMap, Durability, Holder, MapDelta, MapUpdate, NodeState, Placement,
@@ -20,10 +19,6 @@ use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
 use crate::machine::may_hold_other_pushes;
 
-/// Whoever is more versions behind than this gets the whole map.
-const MAX_DELTAS: usize = 256;
-/// And so does one who lacks more than this.
-const MAX_DELTA_BYTES: usize = 1 << 20;
 /// Each is a whole copy in memory, for as long as the disk is full or hung.
 const MAX_UNSYNCED_MAPS: usize = 2;
 
@@ -32,26 +27,11 @@ pub(super) struct Maps {
     next_request: Time,
     /// For a node without a map. It may have to turn down what others send, and that must not use up its seeds' turn.
     next_request_to_seed: Time,
-    /// Those that led to the present map, oldest first.
-    deltas: VecDeque<MapDelta>,
-    delta_bytes: usize,
     /// The writes of the last maps, oldest first, and whether there is a newer map.
     writes: [Ticket; MAX_UNSYNCED_MAPS],
     is_unwritten: bool,
     /// See [`MapBasis::last_update`]. After a start or a whole map it is not known.
     last_update: Option<(Claim, Vec<ReplicaId>)>,
-}
-
-impl Maps {
-    fn keep(&mut self, delta: MapDelta) {
-        self.delta_bytes += list_bytes(&delta.changes);
-        self.deltas.push_back(delta);
-        while (self.deltas.len() > MAX_DELTAS || self.delta_bytes > MAX_DELTA_BYTES)
-            && let Some(oldest) = self.deltas.pop_front()
-        {
-            self.delta_bytes -= list_bytes(&oldest.changes);
-        }
-    }
 }
 
 impl Node {
@@ -68,18 +48,8 @@ impl Node {
         }
     }
 
-    /// What one who has version `have` lacks.
-    pub(super) fn map_update(&self, map: &Arc<ClusterMap>, have: u64) -> MapUpdate {
-        let deltas = &self.maps.deltas;
-        match deltas.iter().position(|delta| delta.from.index == have) {
-            _ if have >= map.version => MapUpdate::Deltas(Vec::new()),
-            Some(first) => MapUpdate::Deltas(deltas.range(first..).cloned().collect()),
-            None => MapUpdate::Whole(map.clone()),
-        }
-    }
-
     pub(super) fn send_map(&mut self, to: &Address, have: u64) {
-        if let Some(update) = self.cx.map.as_ref().map(|map| self.map_update(map, have)) {
+        if let Some(update) = self.cx.map.as_ref().map(|map| self.cx.map_updates.for_node(map, have)) {
             self.cx.send(to, Note::Map(update));
         }
     }
@@ -134,7 +104,7 @@ impl Node {
                 && Arc::make_mut(map).apply(&delta)
             {
                 self.maps.last_update = is_idle.then_some((last_update, voters));
-                self.maps.keep(delta);
+                self.cx.env.map_updates.keep(delta);
             }
         }
         if self.cx.map_version() > before {
@@ -171,7 +141,7 @@ impl Node {
             );
         }
         self.cx.env.map = Some(map.clone());
-        (self.maps.deltas, self.maps.delta_bytes, self.maps.last_update) = Default::default();
+        (self.cx.env.map_updates, self.maps.last_update) = Default::default();
         self.map_changed();
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");

@@ -11,7 +11,7 @@ use crate::asker::{Asker, Route};
 use crate::group::Replica;
 use crate::push::Proposal;
 use crate::push::sessions::opening;
-use crate::read::{Pull, Wanted};
+use crate::read::{Have, Pull, Wanted};
 use crate::{ConnectionId, Output, Screened};
 
 impl Node {
@@ -134,15 +134,26 @@ impl Node {
                     .hand_to(shard, |replica, cx| replica.read_cut_writers(cx, asker, (key, index), skip));
             }
             Op::Barrier { shard } => {
-                return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker, 0));
+                return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker, Have::Map(0)));
             }
             Op::LatestMap { have } => {
-                return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker, have));
+                return self.hand_to(ShardId::CATALOG, |replica, cx| {
+                    replica.handle_barrier(cx, asker, Have::Map(have))
+                });
             }
             Op::Recover(_) if self.cx.stopping => return Some(Err(Decline::Stopping)),
             Op::Map { have, claims } => {
                 self.reports.hear_claims(&self.cx, map, &claims);
-                return Some(Ok(Answer::Map(self.map_update(map, have))));
+                return Some(Ok(Answer::Map(self.cx.map_updates.for_node(map, have))));
+            }
+            Op::WorkerMap { known, claims } => {
+                self.reports.hear_claims(&self.cx, map, &claims);
+                return Some(Ok(Answer::WorkerMap(self.cx.map_updates.for_worker(map, known))));
+            }
+            Op::LatestWorkerMap { known } => {
+                return self.hand_to(ShardId::CATALOG, |replica, cx| {
+                    replica.handle_barrier(cx, asker, Have::WorkerMap(known))
+                });
             }
             Op::Recover(order) => return Some(self.recover(map, *order)),
             Op::Fill(fill) => return Some(self.fill(*fill, self.session_room_bytes())),

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use embedps_protocol::Time;
+use embedps_protocol::{KnownMap, Time};
 
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 
@@ -19,8 +19,14 @@ pub(crate) struct Barrier {
     /// The first round that begins after its arrival.
     pub(crate) round: u64,
     pub(crate) arrived: Time,
-    /// The version of the asker's map, which need not be sent again. Thousands of workers open their tables at once.
-    pub(crate) have: u64,
+    pub(crate) have: Have,
+}
+
+/// The asker's map, to which the catalog's answer adds.
+#[derive(Clone, Copy)]
+pub(crate) enum Have {
+    Map(u64),
+    WorkerMap(Option<KnownMap>),
 }
 
 impl Barriers {

@@ -10,5 +10,6 @@ mod reads;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::barriers::Have;
 pub(crate) use self::pulls::{Pull, Wanted};
 pub(crate) use self::reads::Reads;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Answer, Decline, MapUpdate, Position, ReplicaId, ShardId, Time};
 
-use super::barriers::{Barrier, Barriers};
+use super::barriers::{Barrier, Barriers, Have};
 use super::changes::{self, ChangeReaders};
 use super::freshness::Proofs;
 use super::pulls::{Pull, Pulls, Room, Wanted};
@@ -194,7 +194,7 @@ impl Reads {
     }
 
     /// Returns whether there was room. See [`super::barriers`].
-    pub(crate) fn hold_barrier(&mut self, env: &Env, links: &Links, asker: Asker, have: u64) -> bool {
+    pub(crate) fn hold_barrier(&mut self, env: &Env, links: &Links, asker: Asker, have: Have) -> bool {
         let barrier = Barrier { asker, round: links.rounds.next(), arrived: env.now, have };
         self.barriers.push(barrier, env.queue_bound(env.limits.pending_pull_bytes))
     }
@@ -225,10 +225,15 @@ impl Reads {
         } else if let Err(decline) = view.check_epoch(asker) {
             Err(decline)
         } else if self.proofs.has_proven(round) && may_show {
-            Ok(match &view.machine.state().map {
-                Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),
-                Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),
-                None => Answer::Saved { claim: view.sign_applied(), credit_bytes: 0 },
+            Ok(match (&view.machine.state().map, have) {
+                (Some(map), Have::WorkerMap(known)) => {
+                    Answer::WorkerMap(view.env.map_updates.for_worker(map, known))
+                }
+                (Some(map), Have::Map(version)) if map.version == version => {
+                    Answer::Map(MapUpdate::Deltas(Vec::new()))
+                }
+                (Some(map), Have::Map(_)) => Answer::Map(MapUpdate::Whole(map.clone())),
+                (None, _) => Answer::Saved { claim: view.sign_applied(), credit_bytes: 0 },
             })
         } else if view.env.now - arrived >= view.env.limits.barrier_timeout {
             Err(Decline::Behind)

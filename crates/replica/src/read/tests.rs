@@ -70,7 +70,7 @@ fn a_barrier_needs_a_proof_from_after_its_arrival() {
         let (view, _, links) = scene.parts();
         reads.pass_barrier(&view, links, true, || true)
     };
-    assert!(reads.hold_barrier(&scene.env, &scene.links, ASKER, 0));
+    assert!(reads.hold_barrier(&scene.env, &scene.links, ASKER, Have::Map(0)));
     assert!(pass(&mut scene, &mut reads).is_none());
     answer(&mut scene, &mut reads);
     assert!(matches!(pass(&mut scene, &mut reads), Some((_, Ok(Answer::Saved { .. })))));

@@ -23,8 +23,9 @@ impl Story {
             to: embedps_protocol::Position { index: self.map.version + 1, ..from },
             changes: vec![change],
         };
+        let known = self.routes().known();
         self.map.apply(&delta);
-        Answer::Map(MapUpdate::Deltas(vec![delta]))
+        Answer::WorkerMap(WorkerMapUpdate::since(known, delta.changes.iter(), &self.map).into())
     }
 }
 

@@ -45,7 +45,7 @@ impl Net {
                         continue;
                     }
                     _ if is_a && self.is_paused => continue,
-                    (Op::Map { .. }, _) => self.story.whole_map(),
+                    (Op::WorkerMap { .. }, _) => self.story.whole_map(),
                     (_, Some(wait)) if is_a => Answer::Backlog { wait },
                     _ => Answer::Done,
                 };

@@ -77,7 +77,10 @@ fn a_large_push_goes_directly_and_overtakes_no_relayed_one() {
     story.push(&SHARDS, Skip::Nothing).unwrap();
     let ids = Vec::from_iter((0..).filter(|id| story.map.shard_of(*id).0 == 0).take(20_000));
     let gradients = Gradients { table: &table(1, 1), ids: &ids, values: &vec![1.0; ids.len()] };
-    story.core.push(story.now, &PushPlan::new(&story.map, &[gradients]).unwrap(), Skip::Nothing).unwrap();
+    story
+        .core
+        .push(story.now, &PushPlan::new(&story.routes(), &[gradients]).unwrap(), Skip::Nothing)
+        .unwrap();
     story.settle();
     assert_eq!(story.sent.len(), SHARDS.len());
     story.answer_all();

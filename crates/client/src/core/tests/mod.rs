@@ -14,8 +14,8 @@ mod writers;
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Claim, ClusterId, Durability, HistoryId, LeaderHint, MapUpdate, Member, Membership, Op, Placement,
-    Position, Ranges, Reign, ReplicaId, Settings, SignedClaim,
+    Claim, ClusterId, ClusterMap, Durability, HistoryId, LeaderHint, Member, Membership, Op, Placement,
+    Position, Ranges, Reign, ReplicaId, Settings, SignedClaim, WorkerMapUpdate,
 };
 use embedps_table::{Init, Optimizer, TableId, TableSet, TableSpec};
 
@@ -31,7 +31,7 @@ pub(crate) fn table(id: u64, dim: u32) -> Table {
 }
 
 /// Every group is on all three nodes, and `a` should lead it.
-pub(crate) fn map(shards: u32) -> ClusterMap {
+pub(crate) fn cluster_map(shards: u32) -> ClusterMap {
     let voters = (1..).zip(NODES).map(|(id, node)| Member { id: ReplicaId(id), node: node.into() }).collect();
     let members = Membership { index: 1, term: 1, voters, ..Membership::default() };
     let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
@@ -48,6 +48,10 @@ pub(crate) fn map(shards: u32) -> ClusterMap {
         catalog: placement,
         tables: TableSet { version: 1, tables: vec![table(1, 1)] },
     }
+}
+
+pub(crate) fn map(shards: u32) -> Arc<WorkerMap> {
+    WorkerMap::of(&cluster_map(shards)).unwrap()
 }
 
 type Sent = (Address, Request);
@@ -76,7 +80,7 @@ impl Story {
             running: NODES.to_vec(),
             swallowed: Vec::new(),
             leader: LeaderHint { term: 1, node: "a".into() },
-            map: map(shards),
+            map: cluster_map(shards),
             clients: 1,
             maps_sent: 0,
             sent: Vec::new(),
@@ -93,12 +97,12 @@ impl Story {
                 continue;
             };
             let answer = match request.op {
-                Op::FindLeader { .. } | Op::Map { .. } if !self.running.contains(&node.as_str()) => {
+                Op::FindLeader { .. } | Op::WorkerMap { .. } if !self.running.contains(&node.as_str()) => {
                     self.swallowed.push((node, request));
                     continue;
                 }
                 Op::FindLeader { .. } => Answer::Done,
-                Op::Map { .. } => {
+                Op::WorkerMap { .. } => {
                     self.maps_sent += 1;
                     self.whole_map()
                 }
@@ -112,7 +116,11 @@ impl Story {
     }
 
     fn whole_map(&self) -> Answer {
-        Answer::Map(MapUpdate::Whole(Arc::new(self.map.clone())))
+        Answer::WorkerMap(WorkerMapUpdate::whole(&self.map).into())
+    }
+
+    fn routes(&self) -> Arc<WorkerMap> {
+        WorkerMap::of(&self.map).unwrap()
     }
 
     fn reply(&mut self, (node, request): &Sent, result: Result<Answer, Decline>) {
@@ -159,7 +167,8 @@ impl Story {
     }
 
     fn pull(&mut self, shards: &[u32], skip: Skip, timeout: Duration) -> CallId {
-        let plan = PullPlan::new(&self.map, &[Keys { table: &table(1, 1), ids: &self.ids(shards) }]).unwrap();
+        let plan =
+            PullPlan::new(&self.routes(), &[Keys { table: &table(1, 1), ids: &self.ids(shards) }]).unwrap();
         let call = self.core.pull(self.now, &plan, skip, timeout);
         self.settle();
         call
@@ -168,8 +177,11 @@ impl Story {
     /// Returns the shards left out.
     fn push(&mut self, shards: &[u32], skip: Skip) -> Result<Vec<u32>, Error> {
         let (table, ids, values) = (&table(1, 1), &self.ids(shards), &vec![1.0; shards.len()]);
-        let result =
-            self.core.push(self.now, &PushPlan::new(&self.map, &[Gradients { table, ids, values }])?, skip);
+        let result = self.core.push(
+            self.now,
+            &PushPlan::new(&self.routes(), &[Gradients { table, ids, values }])?,
+            skip,
+        );
         self.settle();
         Ok(result?.1.iter().map(|outage| outage.shard.0).collect())
     }

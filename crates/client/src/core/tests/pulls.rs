@@ -284,7 +284,8 @@ fn a_part_that_is_too_large_for_its_node_comes_in_slices_and_in_order() {
 
     let mut story = Story::new(1, Limits::default());
     let (narrow, wide, ids) = (table(1, 1), table(2, 3), Vec::from_iter(0..50));
-    let plan = PullPlan::new(&story.map, &[&narrow, &wide].map(|table| Keys { table, ids: &ids })).unwrap();
+    let plan =
+        PullPlan::new(&story.routes(), &[&narrow, &wide].map(|table| Keys { table, ids: &ids })).unwrap();
     story.core.pull(story.now, &plan, Skip::Nothing, FOREVER);
     story.settle();
     // Each node that it meets takes less, and each answer comes twice.

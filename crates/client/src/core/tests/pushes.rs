@@ -296,7 +296,7 @@ fn the_standard_job_is_not_slowed_by_an_election_and_a_worker_with_short_steps_i
 #[test]
 fn each_table_has_its_own_count_and_bulk_loads_have_none() {
     let (mut story, _) = Story::pushing(2, Limits { max_unacknowledged: 2, ..Limits::default() });
-    let (first, second, map) = (table(1, 1), table(2, 1), story.map.clone());
+    let (first, second, map) = (table(1, 1), table(2, 1), story.routes());
     let gradients = |table| Gradients { table, ids: &[7], values: &[1.0] };
     let mut is_taken = |plan: Result<_, _>| story.core.push(story.now, &plan.unwrap(), Skip::Nothing).is_ok();
     assert!(!is_taken(PushPlan::new(&map, &[gradients(&second), gradients(&first)])));

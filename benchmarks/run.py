@@ -1,4 +1,4 @@
-"""Measures embedps beside PyTorch RPC and replicated Redis, and draws the plots.
+"""Measures embedps beside ps-lite, PyTorch RPC and replicated Redis, and draws the plots.
 
     make benchmarks
     make benchmarks OPTIONS='--rows 500000 --seconds 3 --rounds 1 --out target/trial'     # a quick look
@@ -11,6 +11,7 @@ turns, and each run starts from a freshly filled table. A run with a wrong answe
     pause   the paced job at 60% of it, with one server stopped for 3 s
 
 It needs redis-server 7 and a C compiler, and for the standard table 20 GB of memory and 50 GB of disk.
+ps-lite runs only if $PS_LITE names its source, as peers/ps_lite.py describes.
 """
 
 import argparse
@@ -68,6 +69,10 @@ def trials_of(part: str, name: str, options: argparse.Namespace, results: list[R
 
 def plan(options: argparse.Namespace) -> list[tuple[str, str]]:
     names = options.systems or [name for name in SYSTEMS if options.baseline or "baseline" not in name]
+    if "ps-lite" in names and "PS_LITE" not in os.environ:
+        if options.systems:
+            sys.exit("ps-lite needs $PS_LITE, the folder of its source")
+        names.remove("ps-lite")
     if not options.baseline and any("baseline" in name for name in names):
         sys.exit("the baseline systems need --baseline PROGRAM")
     if not shutil.which("redis-server") and any("redis" in name for name in names):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from peers import job, redis
+from peers import job, ps_lite, redis
 
 
 @dataclass(frozen=True)
@@ -37,6 +37,7 @@ SYSTEMS = {
     "baseline-disk": System("baseline, 3 copies on disk", "#555555", ""),
     "baseline-memory": System("baseline, 3 copies in memory", "#888888", MEMORY),
     "baseline-single": System("baseline, 1 copy in memory", "#aaaaaa", f"{MEMORY} --replicas 1"),
+    "ps-lite": System("ps-lite, 1 copy in memory", "#4f8f2f"),
     "torch-rpc": System("PyTorch RPC, 1 copy in memory", "#e8890c", plotted=True),
     "redis-memory": System("Redis, 3 copies in memory", "#d1342f", plotted=True),
     "redis-disk": System("Redis, 3 copies on disk", "#7d1a1a"),
@@ -94,6 +95,8 @@ class Rig:
                 from peers import torch_rpc
 
                 peer = torch_rpc.start(stack, self.rows, max(t.workers for t in trials), servers, folder)
+            elif name == "ps-lite":
+                peer = ps_lite.start(stack, self.rows, max(t.workers for t in trials), servers)
             else:
                 peer = redis.start(stack, self.rows, name == "redis-disk", servers, folder)
             return job.measure(peer, self.rows, trials, workers)

@@ -180,7 +180,7 @@ def answer(pipe: Connection) -> Any:
     return pipe.recv()
 
 
-def spawn(stack: contextlib.ExitStack, cores: list[int], work: Callable[..., None], *arguments: Any) -> int:
+def spawn(stack: contextlib.ExitStack, cores: list[int], work: Callable[..., Any], *arguments: Any) -> int:
     """Starts a process that ends with the stack."""
 
     def pinned() -> None:

@@ -1,7 +1,7 @@
 """What bfloat16, int8 and float16 storage cost in quality: two models, trained for long on real servers.
 
 One is the MovieLens example's click model, with row-wise Adagrad. The other has two towers and Adam, and
-picks the next token of Python's standard library from those of its batch. A single worker waits for each push,
+picks the next token of Python's standard library from those of its batch. One worker waits for each push,
 so runs with one seed differ only by their rounding. The models are tested on rows that came over their wire.
 
     EMBEDPS_ADDRESS=... .venv/bin/python benchmarks/quality.py [--seeds 3] [--steps 100000]

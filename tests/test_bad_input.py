@@ -108,7 +108,7 @@ def test_bad_timeouts_and_sizes(client: embedps.Client, table: embedps.Table) ->
     "definition",
     [
         {"dim": 0},
-        {"dim": 1025},
+        {"dim": 8193},
         {"dim": -1},
         {"dim": 2.0},
         {"dim": 2, "optimizer": "sgd"},

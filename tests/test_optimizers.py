@@ -1,6 +1,7 @@
 """The servers' optimizers against outside implementations, and the changing of the learning rate."""
 
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,12 @@ def create(client: embedps.Client, name: str, optimizer: embedps.Optimizer) -> e
         ),
         # RMSprop keeps 1 - alpha times the same sum, and the root of that is 0.2.
         (embedps.Adagrad(0.1, 0.01, decay=0.96), lambda o, p: o.RMSprop(p, 0.02, alpha=0.96, eps=0.002)),
+        (
+            embedps.Adagrad(0.1, initial_accumulator_value=2.5),
+            lambda o, p: o.Adagrad(p, 0.1, initial_accumulator_value=2.5),
+        ),
+        (embedps.SGD(0.1, decoupled_weight_decay=0.3), lambda o, p: o.SGD(p, 0.1, weight_decay=0.3)),
+        (embedps.Adam(0.1, decoupled_weight_decay=0.3), lambda o, p: o.AdamW(p, 0.1, weight_decay=0.3)),
         (embedps.Adam(0.1), lambda o, p: o.Adam(p, 0.1)),
         (
             embedps.Adam(0.1, 0.5, 0.8, 0.01, weight_decay=0.05, max_gradient=0.7),
@@ -99,6 +106,67 @@ def test_rowwise_adagrad_matches_fbgemm(
         decayed = torch.tensor(gradients) + weight_decay * weights[ids]
         theirs(torch.tensor(ids), torch.arange(len(ids) + 1)).backward(decayed)
     np.testing.assert_allclose(table.pull(IDS), weights.numpy(), atol=2e-5)
+
+
+def test_rowwise_adagrad_has_fbgemms_decoupled_decay_and_starts_anew_from_its_accumulator(
+    client: embedps.Client, name: str
+) -> None:
+    torch = pytest.importorskip("torch")
+    fbgemm = pytest.importorskip("fbgemm_gpu.split_table_batched_embeddings_ops_training")
+    ours = embedps.RowwiseAdagrad(0.1, 0.01, decoupled_weight_decay=0.3, initial_accumulator_value=2.5)
+    table = create(client, name, ours)
+    theirs = fbgemm.SplitTableBatchedEmbeddingBagsCodegen(
+        [(ROWS, DIM, fbgemm.EmbeddingLocation.HOST, fbgemm.ComputeDevice.CPU)],
+        optimizer=fbgemm.OptimType.EXACT_ROWWISE_ADAGRAD,
+        learning_rate=0.1,
+        eps=0.01,
+    )
+    (weights,), ((squares,),) = theirs.split_embedding_weights(), theirs.split_optimizer_states()
+    weights.copy_(torch.tensor(table.pull(IDS)))
+    for _ in ("new rows", "assigned rows"):
+        squares.fill_(2.5)
+        for ids, gradients in train(table):
+            # What FBGEMM's `DECOUPLE` does on a GPU. On a CPU it does nothing.
+            weights[ids] *= 1 - 0.1 * 0.3
+            theirs(torch.tensor(ids), torch.arange(len(ids) + 1)).backward(torch.tensor(gradients))
+        np.testing.assert_allclose(table.pull(IDS), weights.numpy(), atol=2e-5)
+        table.assign(IDS, weights.numpy()).result()
+
+
+@pytest.mark.parametrize(("kind", "fits"), [("AdamW", True), ("Adam", False)])
+def test_adamw_in_backward_stands_for_decoupled_decay(
+    client: embedps.Client, name: str, kind: str, fits: bool
+) -> None:
+    torch = pytest.importorskip("torch")
+    from torch.distributed.optim import _apply_optimizer_in_backward
+
+    from embedps.torch import Embedding
+
+    table = create(client, name, embedps.Adam(0.5, decoupled_weight_decay=0.2))
+    module, before = Embedding(table), table.pull(IDS)
+    _apply_optimizer_in_backward(
+        getattr(torch.optim, kind), module.parameters(), {"lr": 0.5, "weight_decay": 0.2}
+    )
+    with nullcontext() if fits else pytest.raises(ValueError, match="give the table that optimizer"):
+        module(torch.tensor(IDS)).sum().backward()
+    client.flush()
+    np.testing.assert_allclose(table.pull(IDS), 0.9 * before - 0.5 if fits else before, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "rule"),
+    [
+        (embedps.Adam(0.1, decoupled_weight_decay=-1), "decoupled_weight_decay must be"),
+        (embedps.FTRL(0.1, decoupled_weight_decay=1), "use its l2"),
+        (embedps.Adagrad(0.1, initial_accumulator_value=np.nan), "initial_accumulator_value must be"),
+    ],
+    ids=repr,
+)
+def test_constants_without_a_meaning_are_refused(
+    client: embedps.Client, optimizer: embedps.Optimizer, rule: str
+) -> None:
+    with pytest.raises(ValueError, match=rule):
+        create(client, "meaningless", optimizer)
 
 
 def test_ftrl_follows_its_paper_and_leaves_exact_zeros(

@@ -41,7 +41,9 @@ class Client:
 
     def request(self, function: Any, ids: list[Ids], values: Floats) -> tuple[int, object]:
         """Its number, and the keys, which must live until it has been awaited."""
-        keys = np.concatenate([some.view(np.uint64) + first for some, first in zip(ids, FIRST_KEYS, strict=True)])
+        keys = np.concatenate(
+            [some.view(np.uint64) + first for some, first in zip(ids, FIRST_KEYS, strict=True)]
+        )
         keys.sort()
         return function(keys.ctypes, ctypes.c_size_t(len(keys)), values.ctypes), keys
 
@@ -83,4 +85,6 @@ def start(stack: contextlib.ExitStack, rows: int, workers: int, cores: list[int]
 
     spawn(stack, cores, join, "scheduler")
     pids = [spawn(stack, [core], join, "server") for core in cores]
-    return Peer(pids, lambda _: Client(join("worker")), lambda ordinals: np.full_like(ordinals, LEARNING_RATE))
+    return Peer(
+        pids, lambda _: Client(join("worker")), lambda ordinals: np.full_like(ordinals, LEARNING_RATE)
+    )

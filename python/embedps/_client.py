@@ -115,7 +115,7 @@ class Client:
         whatever `Table.set_lr` has made of it since.
 
         Args:
-            dim: Floats in a row, from 1 to 1024.
+            dim: Floats in a row, from 1 to 8192.
             optimizer: For a new table the default is `SGD(lr=1.0)`.
             init: For a new table the default is `Zeros()`.
             seed: With a row's ID, decides its initial value. The default is a hash of `name`.

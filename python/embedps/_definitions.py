@@ -3,10 +3,10 @@
 import math
 import operator
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal
 
-MAX_DIM = 1024
+MAX_DIM = 8192
 
 Wire = Literal["float32", "bfloat16", "int8"]
 Storage = Literal["float32", "float16"]
@@ -16,17 +16,19 @@ Storage = Literal["float32", "float16"]
 class Optimizer:
     """Changes a row `w` by its gradient `g`. A row that is not pushed does not change, nor does its state.
 
-    Every optimizer starts with `g = clip(g, -max_gradient, max_gradient) + weight_decay * w`.
+    Every optimizer starts with `g = clip(g, -max_gradient, max_gradient) + weight_decay * w`, and then,
+    as AdamW does, `w -= lr * decoupled_weight_decay * w`.
     """
 
     weight_decay: float = field(default=0.0, kw_only=True)
+    decoupled_weight_decay: float = field(default=0.0, kw_only=True)
     max_gradient: float = field(default=math.inf, kw_only=True)
     lr: float
 
     def __repr__(self) -> str:
-        own = dict(vars(self))
-        shared = {name: own.pop(name) for name in ("weight_decay", "max_gradient")}
-        own |= {name: value for name, value in shared.items() if value != getattr(Optimizer, name)}
+        usual = {it.name: it.default for it in fields(self) if it.kw_only}
+        own = {name: value for name, value in vars(self).items() if name not in usual}
+        own |= {name: value for name, value in vars(self).items() if value != usual.get(name)}
         return f"{type(self).__name__}({', '.join(f'{name}={value}' for name, value in own.items())})"
 
 
@@ -37,9 +39,13 @@ class SGD(Optimizer):
 
 @dataclass(frozen=True, repr=False)
 class RowwiseAdagrad(Optimizer):
-    """Adagrad with one number of state a row: `s += mean(g * g); w -= lr * g / (sqrt(s) + eps)`."""
+    """Adagrad with one number of state a row: `s += mean(g * g); w -= lr * g / (sqrt(s) + eps)`.
+
+    `s` starts as `initial_accumulator_value`.
+    """
 
     eps: float = 1e-8
+    initial_accumulator_value: float = field(default=0.0, kw_only=True)
 
 
 @dataclass(frozen=True, repr=False)
@@ -47,10 +53,12 @@ class Adagrad(Optimizer):
     """`s = decay * s + g * g; w -= lr * g / (sqrt(s) + eps)`, with an `s` for each weight.
 
     With `decay` 1 it is `torch.optim.Adagrad`. Below 1, steps do not dwindle on an endless stream.
+    `s` starts as `initial_accumulator_value`.
     """
 
     eps: float = 1e-10
     decay: float = 1.0
+    initial_accumulator_value: float = field(default=0.0, kw_only=True)
 
 
 @dataclass(frozen=True, repr=False)

@@ -179,6 +179,8 @@ fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
             ("dim", spec.dim.to_string()),
             ("optimizer", format!("{:?}", spec.optimizer)),
             ("weight_decay", spec.weight_decay.to_string()),
+            ("decoupled_weight_decay", spec.decoupled_weight_decay.to_string()),
+            ("initial_accumulator_value", spec.initial_accumulator.to_string()),
             ("max_gradient", or_unset(spec.max_gradient.map(|max| max.to_string()))),
             ("init", format!("{:?}", spec.init)),
             ("seed", spec.seed.to_string()),

@@ -105,7 +105,14 @@ impl Table {
 
     #[getter]
     fn optimizer(&self) -> Choice {
-        let TableSpec { optimizer, weight_decay, max_gradient, .. } = self.0.spec;
+        let TableSpec {
+            optimizer,
+            weight_decay,
+            decoupled_weight_decay,
+            initial_accumulator,
+            max_gradient,
+            ..
+        } = self.0.spec;
         let (name, mut fields) = match optimizer {
             Optimizer::Sgd { .. } => ("SGD", vec![]),
             Optimizer::RowwiseAdagrad { eps, .. } => ("RowwiseAdagrad", vec![("eps", eps)]),
@@ -119,8 +126,10 @@ impl Table {
         fields.extend([
             ("lr", optimizer.lr()),
             ("weight_decay", weight_decay),
+            ("decoupled_weight_decay", decoupled_weight_decay),
             ("max_gradient", max_gradient),
         ]);
+        fields.extend(optimizer.is_adagrad().then_some(("initial_accumulator_value", initial_accumulator)));
         choice(name, &fields)
     }
 
@@ -138,18 +147,23 @@ impl Definition<'_> {
     pub(crate) fn spec(&self) -> PyResult<TableSpec> {
         let Lifetime { admit_after, candidates, expire_after, max_rows, ref evict } = self.lifetime;
         let evict = evict.parse().map_err(PyValueError::new_err)?;
+        let (optimizer, field) = (optimizer(&self.optimizer)?, |name| float(&self.optimizer, name));
         Ok(TableSpec {
             dim: self.dim,
-            optimizer: optimizer(&self.optimizer)?,
+            optimizer,
             init: init(&self.init)?,
             seed: self.seed,
-            max_gradient: Some(float(&self.optimizer, "max_gradient")?).filter(|max| *max != f32::INFINITY),
-            weight_decay: float(&self.optimizer, "weight_decay")?,
+            max_gradient: Some(field("max_gradient")?).filter(|max| *max != f32::INFINITY),
+            weight_decay: field("weight_decay")?,
             admission: (admit_after != 1).then_some(Admission { pushes: admit_after, candidates }),
             expire_after_s: expire_after,
             capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
-            decoupled_weight_decay: 0.0,
-            initial_accumulator: 0.0,
+            decoupled_weight_decay: field("decoupled_weight_decay")?,
+            initial_accumulator: if optimizer.is_adagrad() {
+                field("initial_accumulator_value")?
+            } else {
+                0.0
+            },
             wire: self.wire.parse().map_err(PyValueError::new_err)?,
             storage: self.storage.parse().map_err(PyValueError::new_err)?,
             altered: embedps_table::Aspects::NONE,

@@ -234,28 +234,41 @@ impl Rule for Ftrl {
     }
 }
 
-/// What comes before the rule: clipping, and then weight decay.
+/// What comes before the rule: clipping, and then both kinds of weight decay.
 #[derive(Clone, Copy)]
 pub(crate) struct Regularizer {
     limit: f32,
     decay: f32,
+    /// The part of a weight that decoupled decay takes off.
+    shrinkage: f32,
 }
 
 impl Regularizer {
-    /// `None` for a table that has neither.
+    /// `None` for a table that has none of them.
     #[inline(always)]
-    pub(crate) fn of(spec: &TableSpec, _factor: f32) -> Option<Self> {
+    pub(crate) fn of(spec: &TableSpec, factor: f32) -> Option<Self> {
         let (limit, decay) = (spec.max_gradient.unwrap_or(f32::MAX), spec.weight_decay);
-        (spec.max_gradient.is_some() || decay != 0.0).then_some(Self { limit, decay })
+        let shrinkage = saturate(scheduled(spec.optimizer.lr(), factor) * spec.decoupled_weight_decay);
+        (spec.max_gradient.is_some() || decay != 0.0 || shrinkage != 0.0).then_some(Self {
+            limit,
+            decay,
+            shrinkage,
+        })
     }
 
-    /// Writes the gradient that the rule is to get. All three are equally long.
+    /// Writes the gradient that the rule is to get, and shrinks the weights. All three are equally long.
     #[inline(always)]
     pub(crate) fn apply(self, weights: &mut [f32], gradient: &[[u8; 4]], out: &mut [[u8; 4]]) {
-        let Self { limit, decay } = self;
+        let Self { limit, decay, shrinkage } = self;
         for at in 0..weights.len() {
             let clipped = -at_most(-at_most(f32::from_le_bytes(gradient[at]), limit), limit);
             out[at] = saturate(clipped + decay * weights[at]).to_le_bytes();
+        }
+        // Even a shrinkage of 0 would change the sign of a weight of -0.
+        if shrinkage != 0.0 {
+            for weight in weights {
+                *weight = saturate(*weight - shrinkage * *weight);
+            }
         }
     }
 }

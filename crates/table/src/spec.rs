@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::spec_encoding::is_zero;
 use crate::{Aspects, Capacity, Rate, Storage, Wire};
 
-/// The most floats a row may have.
-pub const MAX_DIM: u32 = 1024;
+/// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
+pub const MAX_DIM: u32 = 8192;
 
 /// Names a table for good: it is the [`TableSet::version`] that created the table, so a table that is
 /// dropped and made again has a new one.
@@ -43,6 +43,11 @@ impl Optimizer {
             Self::Adam { .. } => "Adam",
             Self::Ftrl { .. } => "FTRL",
         }
+    }
+
+    /// Whether its state is only sums of squares, which may have an [initial value](TableSpec::initial_accumulator).
+    pub fn is_adagrad(&self) -> bool {
+        matches!(self, Self::RowwiseAdagrad { .. } | Self::Adagrad { .. })
     }
 
     /// The learning rate.
@@ -214,6 +219,11 @@ impl TableSpec {
         self.dim as usize * self.optimizer.state_per_weight()
     }
 
+    /// Of a new row as a whole. Where the optimizer keeps none, copies leave it out, so it must be 0.
+    pub(crate) fn initial_row_state(&self) -> f32 {
+        if self.optimizer.state_per_row() == 0 { 0.0 } else { self.initial_accumulator }
+    }
+
     /// The 4-byte words of the stored weights.
     pub fn weight_words(&self) -> usize {
         self.storage.words(self.dim as usize)
@@ -227,9 +237,25 @@ impl TableSpec {
 
     /// Checks that the definition can only ever yield finite rows.
     pub fn validate(&self) -> Result<(), InvalidSpec> {
-        require((1..=MAX_DIM).contains(&self.dim), "dim must be from 1 to 1024")?;
+        require((1..=MAX_DIM).contains(&self.dim), "dim must be from 1 to 8192")?;
         self.optimizer.validate()?;
         require(is_size(self.weight_decay), "weight_decay must be finite and not negative")?;
+        require(
+            is_size(self.decoupled_weight_decay),
+            "decoupled_weight_decay must be finite and not negative",
+        )?;
+        require(
+            self.decoupled_weight_decay == 0.0 || !matches!(self.optimizer, Optimizer::Ftrl { .. }),
+            "FTRL solves its weights anew at each step, so it cannot have decoupled_weight_decay; use its l2",
+        )?;
+        require(
+            self.initial_accumulator.is_finite() && self.initial_accumulator.is_sign_positive(),
+            "initial_accumulator_value must be finite and not negative",
+        )?;
+        require(
+            self.initial_accumulator == 0.0 || self.optimizer.is_adagrad(),
+            "only Adagrad has an initial_accumulator_value",
+        )?;
         require(
             self.max_gradient.is_none_or(|max| is_size(max) && max > 0.0),
             "max_gradient must be positive",

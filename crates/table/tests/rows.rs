@@ -8,6 +8,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 const SEED: u64 = 7;
+const WIDE_DIM: u32 = 1024;
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 };
 
 fn spec(dim: u32, optimizer: Optimizer) -> TableSpec {
@@ -66,11 +67,14 @@ enum Step {
 }
 
 fn steps() -> impl Strategy<Value = Vec<Step>> {
-    let dim = prop_oneof![9 => 1..40u32, 1 => Just(MAX_DIM)];
+    let dim = prop_oneof![9 => 1..40u32, 1 => Just(WIDE_DIM)];
     let optimizer = prop_oneof![Just(ADAGRAD), Just(Optimizer::Sgd { lr: 0.5 })];
     let count = prop_oneof![9 => 0..30u64, 1 => 0..1500u64];
     let step = prop_oneof![
         2 => (dim, optimizer).prop_map(|(dim, optimizer)| Step::Create(spec(dim, optimizer))),
+        1 => prop_oneof![Just(ADAGRAD), Just(Optimizer::Adagrad { lr: 0.5, eps: 1e-8, decay: 1.0 })].prop_map(|it| {
+            Step::Create(TableSpec { initial_accumulator: 0.1, decoupled_weight_decay: 0.1, ..spec(5, it) })
+        }),
         1 => any::<usize>().prop_map(Step::Drop),
         1 => any::<usize>().prop_map(Step::HalveRate),
         12 => vec((any::<usize>(), 0..40u64, count), 1..3).prop_map(Step::Push),
@@ -207,7 +211,7 @@ proptest! {
             match step {
                 Step::Cut(of_twin, max_bytes) if from != Cursor::END => {
                     let piece = if of_twin { &twin } else { &source }.cut(from, log.len() as u64, max_bytes);
-                    prop_assert!(piece.rows.len() <= max_bytes.max(12 + 4 * MAX_DIM as usize));
+                    prop_assert!(piece.rows.len() <= max_bytes.max(12 + 4 * WIDE_DIM as usize));
                     rows.install(&piece).unwrap();
                     from = piece.to;
                 }

@@ -75,7 +75,12 @@ def _is_same(ours: object, theirs: Any) -> bool:
     given = {key: value for key, value in theirs.defaults.items() if key not in _KERNEL_OPTIONS}
     if "betas" in given:
         given["beta1"], given["beta2"] = given.pop("betas")
-    return type(theirs).__name__.lower() == type(ours).__name__.lower() and all(
+    # In torch.optim it is a flag, which says how `weight_decay` is meant.
+    is_decoupled = given.get("decoupled_weight_decay") or isinstance(theirs, torch.optim.AdamW)
+    decay = given.get("weight_decay", 0)
+    given["weight_decay"], given["decoupled_weight_decay"] = (0, decay) if is_decoupled else (decay, 0)
+    kind = type(theirs).__name__.replace("AdamW", "Adam")
+    return kind.lower() == type(ours).__name__.lower() and all(
         math.isclose(getattr(ours, key, 0), value, rel_tol=1e-6, abs_tol=_EPS if key == "eps" else 0)
         for key, value in given.items()
     )

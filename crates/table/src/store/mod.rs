@@ -109,8 +109,9 @@ impl Store {
         self.spec.storage.write(weights, record);
         let rest = &mut record[self.spec.weight_words()..];
         cast_slice_mut(&mut rest[..columns.len()]).copy_from_slice(columns);
-        rest[columns.len()..].fill(0.0);
-        slot.state = row_state.first().map_or(0.0, |state| f32::from_le_bytes(*state));
+        rest[columns.len()..].fill(self.spec.initial_accumulator);
+        slot.state =
+            row_state.first().map_or(self.spec.initial_row_state(), |state| f32::from_le_bytes(*state));
         note_age(&self.spec, record, age_s);
     }
 
@@ -142,13 +143,18 @@ impl Store {
         if self.crowds.is_outgrown(self.len()) {
             self.crowds.refine(self.order, self.index.ids());
         }
-        self.index.find_or_insert(id, || {
+        let rows_before = self.len();
+        let place = self.index.find_or_insert(id, || {
             self.crowds.add(self.order, id);
             let hole = self.holes.pop_first().inspect(|hole| self.records.get_mut(*hole).fill(0.0));
             let record = hole.unwrap_or_else(|| self.records.push());
             initialize(&self.spec, self.records.get_mut(record));
             record
-        })
+        });
+        if self.len() > rows_before {
+            self.index.slot_mut(place).state = self.spec.initial_row_state();
+        }
+        place
     }
 }
 

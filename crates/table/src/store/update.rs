@@ -69,6 +69,7 @@ impl Window<'_> {
                         let weights = room(&mut scratch.weights, spec.dim as usize);
                         initial_row(spec, row.id, weights);
                         spec.storage.write(cast_slice(weights), record);
+                        record[spec.weight_words()..].fill(spec.initial_accumulator);
                     });
                     Stretch::visit_one(store, place, row.position, |spec, stretch| {
                         update(&self.runs[run].section, spec, stretch, at, &mut scratch);

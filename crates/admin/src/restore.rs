@@ -70,6 +70,14 @@ impl Staged<'_> {
         self.map.tables.staged_by(self.key)
     }
 
+    /// What the table will reserve once it is in place, beyond so many rows and beyond what the one that it replaces does.
+    pub fn newly_reserved_bytes(&self, table: &Table, rows: u64) -> u64 {
+        let portions = || self.map.shard_ids().map(|shard| self.map.portion(shard));
+        let bytes = |table: &Table| portions().map(|portion| table.spec.reserved_bytes(portion)).sum::<u64>();
+        let beyond_rows = bytes(table).saturating_sub(rows.saturating_mul(table.spec.row_memory_bytes()));
+        beyond_rows.saturating_sub(self.map.tables.named(&table.name).map_or(0, bytes))
+    }
+
     /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit.
     pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
         let limit = if self.map.tables.is_replaced_by(self.key) { identity } else { load_limit_bytes };

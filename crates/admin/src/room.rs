@@ -47,6 +47,11 @@ impl Admin {
         spec: &TableSpec,
         rows: u64,
     ) -> Result<(), Error> {
+        if let Some(capacity) = spec.capacity {
+            // The catalog has found room for all of that, or will be asked to.
+            let why = format!("{rows} rows do not fit into a table whose max_rows is {}", capacity.max_rows);
+            return if rows > capacity.max_rows { Err(Error::Invalid(why)) } else { Ok(()) };
+        }
         let needed_bytes = |replica: &ReplicaReport| {
             let held = replica.rows.iter().find(|(id, _)| Some(*id) == existing).map_or(0, |(_, rows)| *rows);
             (rows / map.shards.len() as u64)

@@ -133,15 +133,15 @@ async fn load_all(
     positions: &ShardPositions,
     staged: &Staged<'_>,
 ) -> Result<(u64, Vec<String>)> {
-    let bytes = |table: &Table| {
-        let rows = files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
-        rows.saturating_mul(table.spec.least_row_memory_bytes())
-    };
+    let rows =
+        |table: &Table| files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
+    let bytes = |table: &Table| rows(table).saturating_mul(table.spec.least_row_memory_bytes());
+    let reserved_bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, rows(table))).sum();
     // Each shard keeps all writers.
     let writer_bytes = WriterState::room_bytes_of(&positions.of(ShardId(0), staged.tables()))
         * job.client.map().shards.len();
     // Only now, because staging has freed what an earlier restore had loaded. It refuses only what cannot fit.
-    let row_bytes = staged.tables().map(bytes).fold(0, u64::saturating_add);
+    let row_bytes = staged.tables().map(bytes).fold(reserved_bytes, u64::saturating_add);
     let has_memory = match check_room(staged, row_bytes.saturating_add(writer_bytes as u64)).await {
         Ok(()) => true,
         Err(error) if writer_bytes > 0 && matches!(error.downcast_ref(), Some(AdminError::Invalid(_))) => {
@@ -161,7 +161,7 @@ async fn load_all(
     }
     // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
     sleep(MEASURING_TIME).await;
-    check_room(staged, 0).await?;
+    check_room(staged, reserved_bytes).await?;
     staged.check_histories().await?;
     Ok((all_rows, staged.tables().filter(|it| unlisted.contains(&it.id)).map(|it| it.name.clone()).collect()))
 }

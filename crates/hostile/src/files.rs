@@ -164,5 +164,5 @@ fn head() -> CheckpointHead {
 }
 
 fn piece(stamp: u64) -> Piece {
-    Piece { from: Cursor::START, to: Cursor::END, stamp, table: None, rows: entry(stamp).payload }
+    Piece { rows: entry(stamp).payload, ..Piece::empty(Cursor::START, Cursor::END, stamp) }
 }

@@ -1,8 +1,9 @@
 //! How much memory rows get, and how much is lacking. Nodes and `status` must agree on both.
 
+use embedps_table::Portion;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Location, Membership, NodeInfo, NodeState, ShardId, WorkerMap};
+use crate::{ClusterMap, HashRange, Location, Membership, NodeInfo, NodeState, ShardId, WorkerMap};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -31,6 +32,11 @@ pub fn max_push_bytes(row_limit_bytes: u64) -> u64 {
 }
 
 impl ClusterMap {
+    /// The shard's part of each table's capacity.
+    pub fn portion(&self, shard: ShardId) -> Portion {
+        self.ranges.of(shard).map_or(Portion::NONE, |HashRange { first, last }| Portion { first, last })
+    }
+
     /// The largest part of a push that these voters take. It must fit the smallest, whether that is up or not.
     pub fn max_part_bytes(&self, members: &Membership) -> u64 {
         let voters = members.voters.iter().filter_map(|voter| self.nodes.get(&voter.node));

@@ -41,7 +41,7 @@ fn frame() -> Frame {
         handover: false,
         entries: vec![entry("first"), entry(""), entry("third")],
     };
-    let piece = Piece { from: Cursor::START, to: Cursor::END, stamp: 9, table: None, rows: "rows".into() };
+    let piece = Piece { rows: "rows".into(), ..Piece::empty(Cursor::START, Cursor::END, 9) };
     let start = Some(Start { position, state: "state".into() });
     let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
     let note = |body| Note::Replica {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{
-    ChangePage, ChangeQuery, Cursor, CutRoom, Digest, Piece, Sweep, TableChanges, TableId, TableSet,
+    ChangePage, ChangeQuery, Cursor, CutRoom, Digest, Piece, Portion, Sweep, TableChanges, TableId, TableSet,
+    Usage,
 };
 
 use crate::disk::{CheckpointOp, LogOp, MarkedLife, Ticket};
@@ -41,6 +42,7 @@ pub enum RowJob {
     /// Drops all rows. A shard that is not `whole` waits for its pieces.
     Reset {
         seed: u64,
+        portion: Portion,
         whole: bool,
     },
     /// The shard's tables, after a reset.
@@ -48,6 +50,7 @@ pub enum RowJob {
     /// Ends in [`RowResult::Applied`].
     ChangeTables {
         ticket: Ticket,
+        index: u64,
         changes: TableChanges,
     },
     /// The shard's age in seconds, after a reset.
@@ -139,7 +142,7 @@ pub enum RowResult {
         staged_bytes: u64,
         largest_crowd: u64,
         change_bytes: u64,
-        rows: Vec<(TableId, u64)>,
+        tables: Vec<(TableId, Usage)>,
         frozen_bytes: Vec<(u64, u64)>,
         lost_cuts: Vec<u64>,
     },

@@ -8,6 +8,8 @@
 //! A node at its limit is **full**. Its shards then weigh every push, and take those that add no row.
 //! An import, or a restore that replaces no table, may go on a little further than any pushes could have.
 //!
+//! A table with a capacity counts as full from its creation. So its rows need no room, and no others can take theirs.
+//!
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
 //! as every replica does, and stays behind if there is none.
 //!

@@ -84,16 +84,17 @@ impl RowWorker {
             RowJob::Gather { ticket, keys } => {
                 return BegunJob(Rest::Gather(ticket, rows.begin_gather(keys)));
             }
-            RowJob::Reset { seed, whole } => {
-                *rows = if whole { Rows::new(seed) } else { Rows::hollow(seed) }.striped(self.striping);
+            RowJob::Reset { seed, portion, whole } => {
+                let empty = if whole { Rows::new(seed) } else { Rows::hollow(seed) };
+                *rows = empty.striped(self.striping).with_portion(portion);
                 None
             }
             RowJob::Tables(tables) => {
                 rows.set_tables(&tables);
                 None
             }
-            RowJob::ChangeTables { ticket, changes } => {
-                rows.change_tables(&changes);
+            RowJob::ChangeTables { ticket, index, changes } => {
+                rows.change_tables(index, &changes);
                 Some((ticket, RowResult::Applied))
             }
             RowJob::Age(age_s) => {
@@ -141,6 +142,7 @@ impl RowWorker {
                 Some((ticket, RowResult::Weighed(rows.weigh(&batch, node_bytes))))
             }
             RowJob::Measure { ticket, node_bytes } => {
+                rows.collect_evicted();
                 let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
                 Some((
                     ticket,
@@ -149,7 +151,7 @@ impl RowWorker {
                         largest_crowd: rows.largest_crowd(node_bytes),
                         staged_bytes: rows.staged_bytes(),
                         change_bytes,
-                        rows: rows.row_counts(),
+                        tables: rows.usage(),
                         frozen_bytes: rows.frozen_bytes(),
                         lost_cuts: rows.lost_cuts(),
                     },

@@ -143,20 +143,25 @@ impl Counts {
     }
 }
 
-/// The buckets of a piece that starts at `from_hash`, and would like to end at `to_hash` for its rows' sake, and
-/// where it then ends. There is at least one bucket, and at most `max_used` of them are used.
-pub(crate) fn span<'a>(
+/// Those of a piece.
+pub(crate) fn buckets_between(candidates: u32, from_hash: u32, to_hash: Option<u32>) -> Range<usize> {
+    let number = |hash: u64| (hash >> shift(candidates)) as usize;
+    number(from_hash.into())..number(to_hash.map_or(1 << 32, u64::from))
+}
+
+/// Where a piece ends that starts at `from_hash`, and would like to end at `to_hash` for its rows' sake.
+/// It has at least one bucket, and at most `max_used` of them are used.
+pub(crate) fn span_end<'a>(
     candidates: u32,
     stripes: impl Iterator<Item = &'a Counts>,
     (from_hash, to_hash): (u32, Option<u32>),
     max_used: usize,
-) -> (Range<usize>, Option<u32>) {
-    let number = |hash: u64| (hash >> shift(candidates)) as usize;
-    let first = number(from_hash.into());
-    let end = number(to_hash.map_or(1 << 32, u64::from)).clamp(first + 1, first + MAX_SPAN_BUCKETS);
+) -> Option<u32> {
+    let Range { start: first, end } = buckets_between(candidates, from_hash, to_hash);
+    let end = end.clamp(first + 1, first + MAX_SPAN_BUCKETS);
     let mut used = stripes.flat_map(|counts| counts.used(first..end));
     let end = used.nth(max_used.max(1)).map_or(end, |(number, _)| number);
-    (first..end, u32::try_from((end as u64) << shift(candidates)).ok())
+    u32::try_from((end as u64) << shift(candidates)).ok()
 }
 
 /// Checks that the bytes could have come from [`Counts::encode`], and belong where `in_range` says.

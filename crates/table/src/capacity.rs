@@ -1,6 +1,9 @@
-//! A bound on the rows of a table.
+//! A bound on the rows of a table, each shard's part of it, and the memory that it stands for.
 
 use serde::{Deserialize, Serialize};
+
+use crate::store::Division;
+use crate::{Table, TableSpec};
 
 /// A table never has more rows than this. A new row takes the place of cold ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,5 +36,47 @@ impl std::str::FromStr for Eviction {
     fn from_str(name: &str) -> Result<Self, String> {
         let known = [Self::Lru, Self::Lfu].into_iter().find(|it| it.to_string() == name);
         known.ok_or_else(|| format!("evict must be \"lru\" or \"lfu\", not {name:?}"))
+    }
+}
+
+/// The hashes whose IDs belong to one shard, from the first to the last. It gets that part of each capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Portion {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Portion {
+    /// Of a cluster's only shard.
+    pub const ALL: Self = Self { first: 0, last: u64::MAX };
+
+    /// Of a shard that owns no hashes.
+    pub const NONE: Self = Self { first: 1, last: 0 };
+
+    /// The parts of shards that have all hashes between them add up to the whole.
+    pub fn of(self, whole: u64) -> u64 {
+        let before = |hash: u128| ((hash * u128::from(whole)) >> u64::BITS) as u64;
+        before(u128::from(self.last) + 1).saturating_sub(before(self.first.into()))
+    }
+}
+
+impl TableSpec {
+    pub(crate) fn division(&self, portion: Portion) -> Option<Division> {
+        self.capacity.map(|capacity| Division::new(self, portion.of(capacity.max_rows)))
+    }
+
+    /// The memory that each replica of a shard sets aside for the table's rows. It is 0 without a capacity.
+    pub fn reserved_bytes(&self, portion: Portion) -> u64 {
+        let rows = self.division(portion).map_or(0, |it| it.max_rows.saturating_add(it.stride().into()));
+        // Sums over all tables of all replicas must not overflow.
+        rows.saturating_mul(self.row_memory_bytes()).min(1 << 44)
+    }
+}
+
+impl Table {
+    /// Whether its pushes need no memory. What a restore is loading gives way to others, so that has none reserved.
+    pub fn has_reserved_room(&self) -> bool {
+        self.present_spec().capacity.is_some() && self.staged.is_none()
     }
 }

@@ -126,12 +126,27 @@ impl Run {
 impl ChangeLog {
     /// The entry at `index` may have changed the rows of these IDs.
     pub(crate) fn note(&mut self, index: u64, table: TableId, ids: &[[u8; 8]]) {
-        if ids.is_empty() || !self.kept_from.contains_key(&table) {
+        if ids.is_empty() || self.kept_from.get(&table).is_none_or(|from| index < *from) {
             return;
         }
         self.bytes += Run::cost_bytes(ids.len());
-        self.runs.push_back(Run { index, table, ids: ids.into() });
+        // Evictions are noted late.
+        let is_last = self.runs.back().is_none_or(|last| last.index <= index);
+        let at = if is_last { self.runs.len() } else { self.runs.partition_point(|run| run.index <= index) };
+        self.runs.insert(at, Run { index, table, ids: ids.into() });
         self.forget_oldest();
+    }
+
+    /// Each ID comes with the entry that evicted it. The stripes have found them in an order of their own.
+    pub(crate) fn note_evicted(&mut self, table: TableId, mut evicted: Vec<(u64, u64)>) {
+        evicted.sort_unstable();
+        for run in evicted.chunk_by(|one, next| one.0 == next.0) {
+            self.note(run[0].0, table, &Vec::from_iter(run.iter().map(|(_, id)| id.to_le_bytes())));
+        }
+    }
+
+    pub(crate) fn keeps(&self, table: TableId) -> bool {
+        self.kept_from.contains_key(&table)
     }
 
     /// With 0 it keeps nothing until it is asked again.

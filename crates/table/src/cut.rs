@@ -41,6 +41,8 @@ impl CutRoom {
 pub(crate) struct Account {
     /// In the log.
     pub(crate) index: u64,
+    /// The shard's, at that index.
+    pub(crate) age_s: u32,
     room: CutRoom,
     bytes: AtomicU64,
     /// Some row has changed without being put aside. The order of jobs shows this to every later reader.
@@ -105,9 +107,9 @@ pub(crate) struct Cut {
 }
 
 impl Cut {
-    pub(crate) fn new(index: u64, mut tables: Vec<TableId>, room: CutRoom) -> Self {
+    pub(crate) fn new(index: u64, age_s: u32, mut tables: Vec<TableId>, room: CutRoom) -> Self {
         tables.sort_unstable();
-        let account = Arc::new(Account { index, room, bytes: 0.into(), is_lost: false.into() });
+        let account = Arc::new(Account { index, age_s, room, bytes: 0.into(), is_lost: false.into() });
         Self { account, tables, from: Cursor::START }
     }
 

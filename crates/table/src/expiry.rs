@@ -35,9 +35,4 @@ impl Sweep {
         let start = |step: u128| ((step << 32) / (u128::from(pass_s) * parts)) as u64;
         start(step)..start(step + 1)
     }
-
-    /// The push may have come at the very end of its second, so that one does not count.
-    pub(crate) fn expires(&self, pushed_at_s: u32, expire_after_s: u32) -> bool {
-        self.age_s.saturating_sub(pushed_at_s) > expire_after_s
-    }
 }

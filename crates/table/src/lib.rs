@@ -39,11 +39,12 @@ mod storage;
 mod store;
 mod stripes;
 mod table_map;
+mod tally;
 mod wire;
 mod work;
 
 pub use alter::{Alteration, Aspects};
-pub use capacity::{Capacity, Eviction};
+pub use capacity::{Capacity, Eviction, Portion};
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use convert::Conversion;
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
@@ -59,7 +60,9 @@ pub use rows::{Growth, Rows};
 pub use slab::count_small_pages;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
+    USE_FLOATS,
 };
 pub use storage::Storage;
 pub use stripes::Striping;
+pub use tally::{Tally, Usage};
 pub use wire::Wire;

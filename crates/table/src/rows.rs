@@ -18,7 +18,10 @@ use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
 use crate::table_map::TableMap;
 use crate::work::{Share, Sieve};
-use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};
+use crate::{
+    BadPiece, Cursor, Digest, Piece, Portion, Sweep, Table, TableChanges, TableId, TableSet, TableSpec,
+    Tally, Usage, mix,
+};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
 const MAX_DIGEST_ROWS: usize = 16 << 10;
@@ -30,6 +33,7 @@ const MAX_DIGEST_BYTES: usize = 5 << 20;
 pub struct Rows {
     order: Order,
     striping: Striping,
+    portion: Portion,
     tables: TableMap<Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
@@ -80,6 +84,7 @@ impl Rows {
         Self {
             order: Order::new(seed),
             striping: Striping::NONE,
+            portion: Portion::ALL,
             tables: TableMap::new(),
             tables_version: 0,
             staged: BTreeSet::new(),
@@ -98,15 +103,22 @@ impl Rows {
         Self { striping, ..self }
     }
 
+    /// Gives it only that part of each table's capacity. It must have no table yet.
+    pub fn with_portion(self, portion: Portion) -> Self {
+        Self { portion, ..self }
+    }
+
     /// Creates, redefines and drops tables. One that is newer than `set` came with a piece, and stays.
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
         self.tables.retain(|id| id.0 > set.version || set.get(*id).is_some());
-        self.define(&set.tables);
+        self.define(self.newest_index, &set.tables);
     }
 
-    /// As [`Rows::set_tables`], for the set that these changes make of the last one.
-    pub fn change_tables(&mut self, changes: &TableChanges) {
+    /// As [`Rows::set_tables`], for the set that these changes make of the last one, as the entry at `index`.
+    ///
+    /// No copy may have pieces from both sides of an entry that changes a table's [layout](TableSpec::has_layout_of).
+    pub fn change_tables(&mut self, index: u64, changes: &TableChanges) {
         // A table that came with a piece may have been dropped before any set named it.
         let is_gone = |id: &TableId| {
             id.0 > self.tables_version
@@ -115,17 +127,19 @@ impl Rows {
         };
         self.tables.retain(|id| !is_gone(id) && !changes.dropped.contains(id));
         self.tables_version = changes.version;
-        self.define(&changes.defined);
+        self.define(index, &changes.defined);
         self.changes.retain_tables(|id| self.tables.contains_key(id));
     }
 
     /// Comes after any drops.
-    fn define(&mut self, tables: &[Table]) {
+    fn define(&mut self, index: u64, tables: &[Table]) {
         self.frozen.values_mut().for_each(|cut| cut.retain_tables(|id| self.tables.contains_key(id)));
         self.staged.retain(|id| self.tables.contains_key(id));
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
-            self.tables.get_or_insert_with(id, || Stripes::new(spec, self.order)).redefine(spec);
+            let (division, at) = (spec.division(self.portion), Moment { index, age_s: self.age_s });
+            let table = self.tables.get_or_insert_with(id, || Stripes::new(spec, division, self.order));
+            table.redefine(spec, division, (at, &unread(&self.frozen, id)));
         }
         for table in tables {
             if table.staged.is_some() {
@@ -179,7 +193,8 @@ impl Rows {
     pub fn weigh(&self, batch: &[u8], node_bytes: u64) -> Growth {
         let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
         for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
-            let Some(table) = self.tables.get(&section.table) else { continue };
+            let table = self.tables.get(&section.table).filter(|_| self.reserved_bytes(section.table) == 0);
+            let Some(table) = table else { continue };
             let (updated, assigned) = absent.entry(section.table).or_default();
             let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
             // Rows whose piece is still to come are passed over.
@@ -215,7 +230,8 @@ impl Rows {
             if *table == self.live_to.table {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
             }
-            let expired = store.whole().expire(sweep, after_s, hashes, &unread(&self.frozen, *table));
+            let at = Moment { index, age_s: self.age_s };
+            let expired = store.whole().expire(at, after_s, hashes, &unread(&self.frozen, *table));
             self.changes.note(index, *table, &expired);
         }
     }
@@ -231,7 +247,7 @@ impl Rows {
         if self.frozen.contains_key(&index) {
             self.thaw(index, Cursor::END);
         }
-        let mut cut = Cut::new(index, tables.to_vec(), room);
+        let mut cut = Cut::new(index, self.age_s, tables.to_vec(), room);
         cut.retain_tables(|id| self.tables.contains_key(id));
         self.frozen.insert(index, cut);
     }
@@ -268,21 +284,32 @@ impl Rows {
         let (whole, max_rows) = (store.whole(), max_bytes / encoded_row_bytes(store.spec()));
         let (rows, next_hash) = match frozen_at {
             Some(index) => {
-                self.frozen.get(&index)?.unread(from.table).filter(|it| it.from_hash <= from.hash)?;
-                whole.frozen_rows(index, from.hash, max_rows)
+                let cut =
+                    self.frozen.get(&index)?.unread(from.table).filter(|it| it.from_hash <= from.hash)?;
+                whole.frozen_rows(&cut.account, from.hash, max_rows)
             }
             None => whole.first_rows(from.hash, max_rows),
         };
         let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
-        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), rows.len() as u32));
-        whole.export(&rows, &mut out);
+        let floats = store.spec().whole_row_floats();
+        out.extend(Action::Assign.header(from.table, floats, rows.len() as u32));
+        whole.export(&rows, floats, &mut out);
         Some(out.into())
     }
 
     /// What has changed since the query's bookmark, or `None` if that is no longer known. From now on the table's changes
     /// are kept, within the [limit](Self::limit_changes). `stamp` is the index of the last entry that was applied.
     pub fn changes(&mut self, query: &ChangeQuery, stamp: u64) -> Option<ChangePage> {
-        self.changes.page(query, stamp, &self.tables.get(&query.table)?.whole())
+        let table = self.tables.get(&query.table)?;
+        self.changes.note_evicted(query.table, table.take_evicted(true));
+        self.changes.page(query, stamp, &table.whole())
+    }
+
+    /// Brings the IDs of evicted rows under the [limit on changes](Self::limit_changes). Call it now and then.
+    pub fn collect_evicted(&mut self) {
+        for (id, table) in self.tables.iter().filter(|(_, table)| table.spec().capacity.is_some()) {
+            self.changes.note_evicted(*id, table.take_evicted(self.changes.keeps(*id)));
+        }
     }
 
     /// Says how much memory the IDs of changed rows may take. With 0, none are kept until somebody asks again.
@@ -323,18 +350,19 @@ impl Rows {
 
     /// The next piece of a copy. `stamp` is the index of the last entry that was applied.
     ///
-    /// It exceeds `max_bytes` only to hold one row, rows with the same [`Cursor`], or those of one bucket
+    /// It exceeds `max_bytes` only to hold one row, rows with the same [`Cursor`], or those of one pool or one bucket
     /// of counts. The counts may take as much again.
     pub fn cut(&self, from: Cursor, stamp: u64, max_bytes: usize) -> Piece {
-        match self.range(from, |spec| max_bytes / encoded_row_bytes(spec)) {
+        match self.range(from, is_worth_a_piece, |spec| max_bytes / encoded_row_bytes(spec)) {
             Some(Range { table, store, span, to }) => Piece {
                 from,
                 to,
                 stamp,
-                table: Some((table, *store.spec())),
+                table: Some((table, Box::new(*store.spec()))),
+                tally: store.tally(),
                 rows: store.whole().encode(&span).into(),
             },
-            None => Piece { from, to: Cursor::END, stamp, table: None, rows: Bytes::new() },
+            None => Piece::empty(from, Cursor::END, stamp),
         }
     }
 
@@ -356,7 +384,8 @@ impl Rows {
 
     /// A fingerprint of the next range of rows. Shards with equal rows choose equal ranges.
     pub fn digest(&self, from: Cursor) -> Digest {
-        match self.range(from, |spec| MAX_DIGEST_ROWS.min(MAX_DIGEST_BYTES / encoded_row_bytes(spec))) {
+        let max_rows = |spec: &TableSpec| MAX_DIGEST_ROWS.min(MAX_DIGEST_BYTES / encoded_row_bytes(spec));
+        match self.range(from, |table| !table.is_empty(), max_rows) {
             Some(Range { table, store, span, to }) => Digest {
                 to,
                 rows: span.slots.len() as u64,
@@ -381,9 +410,25 @@ impl Rows {
         self.tables.iter().map(|(id, store)| (*id, store.len() as u64)).collect()
     }
 
+    /// Of each table, in order.
+    pub fn usage(&self) -> Vec<(TableId, Usage)> {
+        let usage = |id, table: &Stripes| {
+            let bytes = table.memory_bytes() as u64;
+            let row_bytes = bytes.saturating_sub(table.spec().count_bytes());
+            let reserved_bytes = self.reserved_bytes(id).saturating_sub(row_bytes);
+            Usage { rows: table.len() as u64, bytes, reserved_bytes, tally: table.tally() }
+        };
+        self.tables.iter().map(|(id, table)| (*id, usage(*id, table))).collect()
+    }
+
+    /// See [`Table::has_reserved_room`].
+    fn reserved_bytes(&self, id: TableId) -> u64 {
+        if self.staged.contains(&id) { 0 } else { self.tables[&id].spec().reserved_bytes(self.portion) }
+    }
+
     /// The tables of which a piece would have anything, in order.
     pub fn filled_tables(&self) -> Vec<TableId> {
-        self.tables.iter().filter(|(_, store)| !store.is_empty()).map(|(id, _)| *id).collect()
+        self.tables.iter().filter(|(_, store)| is_worth_a_piece(store)).map(|(id, _)| *id).collect()
     }
 
     /// Lets the entry at `index` into the ranges whose pieces are older.
@@ -403,17 +448,24 @@ impl Rows {
         let dropped = table.0 <= self.tables_version && !self.tables.contains_key(&table);
         if !dropped {
             // A known table keeps its definition, which is the one for the entries that come next.
-            let store = self.tables.get_or_insert_with(table, || Stripes::new(*spec, self.order));
-            BadPiece::unless(store.fits(spec), "its rows do not have their table's shape")?;
+            let new = || Stripes::new(*spec, spec.division(self.portion), self.order);
+            let store = self.tables.get_or_insert_with(table, new);
+            BadPiece::unless(store.spec().has_layout_of(spec), "its rows do not have their table's shape")?;
             store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping);
             store.whole().insert_encoded(&piece.rows);
+            store.set_tally(piece.tally, piece.stamp.saturating_add(1));
         }
         Ok(())
     }
 
-    /// Empty tables are passed over, so that ranges depend on the rows alone.
-    fn range(&self, from: Cursor, max_rows: impl Fn(&TableSpec) -> usize) -> Option<Range<'_>> {
-        let has_rows = |(id, store): &(&TableId, &Stripes)| !store.is_empty() && **id < Cursor::END.table;
+    /// Tables are passed over unless they count, so that ranges do not depend on which empty ones there are.
+    fn range(
+        &self,
+        from: Cursor,
+        counts: fn(&Stripes) -> bool,
+        max_rows: impl Fn(&TableSpec) -> usize,
+    ) -> Option<Range<'_>> {
+        let has_rows = |(id, store): &(&TableId, &Stripes)| counts(store) && **id < Cursor::END.table;
         let (&table, store) = self.tables.range(from.table..).find(has_rows)?;
         let from_hash = if table == from.table { from.hash } else { 0 };
         let span = store.whole().span(from_hash, max_rows(store.spec()));
@@ -423,6 +475,10 @@ impl Rows {
         });
         Some(Range { table, store, span, to })
     }
+}
+
+fn is_worth_a_piece(table: &Stripes) -> bool {
+    !table.is_empty() || table.tally() != Tally::default()
 }
 
 fn unread(cuts: &BTreeMap<u64, Cut>, table: TableId) -> Vec<Unread> {

@@ -7,10 +7,15 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
+use crate::store::Mark;
 use crate::{Aspects, Capacity, Rate, Storage, Wire};
 
 /// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
 pub const MAX_DIM: u32 = 8192;
+
+/// What may follow a [whole row](TableSpec::whole_row_floats): the seconds since its last push, and how lately and
+/// how often it was used, for eviction.
+pub const USE_FLOATS: u32 = 3;
 
 /// Names a table for good: it is the [`TableSet::version`] that created the table, so a table that is
 /// dropped and made again has a new one.
@@ -208,10 +213,23 @@ impl TableSpec {
         self.record_bytes() + 19
     }
 
+    /// What the counts for admission take in each replica.
+    pub fn count_bytes(&self) -> u64 {
+        self.admission.map_or(0, |rule| 4 * u64::from(rule.candidates))
+    }
+
     fn record_bytes(&self) -> u64 {
-        let words =
-            self.weight_words() + self.column_state_floats() + usize::from(self.expire_after_s.is_some());
-        4 * words as u64
+        (4 * (self.weight_words() + self.column_state_floats()) + Mark::encoded_bytes(self)) as u64
+    }
+
+    /// Whether the pieces of a table with that definition are laid out, and parted, as this one's are.
+    pub fn has_layout_of(&self, other: &Self) -> bool {
+        let layout = |spec: &Self| {
+            let record = (spec.dim, spec.storage, std::mem::discriminant(&spec.optimizer));
+            let candidates = spec.admission.map(|rule| rule.candidates);
+            (record, candidates, spec.expire_after_s.is_some(), spec.capacity.map(|it| it.max_rows))
+        };
+        layout(self) == layout(other)
     }
 
     /// Of the state that the optimizer keeps for the weights.

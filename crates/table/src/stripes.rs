@@ -5,9 +5,10 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::TableSpec;
+use crate::cut::Unread;
 use crate::hash::Order;
-use crate::store::{Store, Whole};
+use crate::store::{Division, Moment, Store, Whole};
+use crate::{TableSpec, Tally};
 
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
 const USUAL_ROW_BYTES: usize = 256;
@@ -48,8 +49,9 @@ impl Striping {
 /// The locks are never waited for, since the order of [`crate::Pass`]es gives each store to one at a time.
 #[derive(Clone)]
 pub(crate) struct Stripes {
-    /// With the present learning rate. Its layout never changes: see [`Stripes::fits`].
+    /// With the present learning rate.
     spec: TableSpec,
+    division: Option<Division>,
     order: Order,
     /// A power of two of them.
     stores: Arc<[Mutex<Store>]>,
@@ -59,41 +61,55 @@ pub(crate) struct Stripes {
 
 impl Stripes {
     /// The definition must be valid.
-    pub(crate) fn new(spec: TableSpec, order: Order) -> Self {
-        Self::with_bits(spec, order, 0)
+    pub(crate) fn new(spec: TableSpec, division: Option<Division>, order: Order) -> Self {
+        Self::with_bits(spec, division, order, 0)
     }
 
-    fn with_bits(spec: TableSpec, order: Order, bits: u32) -> Self {
-        let stores = (0..1 << bits).map(|stripe| Mutex::new(Store::new(spec, order, bits, stripe))).collect();
-        Self { spec, order, stores, spare_rows: 0 }
+    fn with_bits(spec: TableSpec, division: Option<Division>, order: Order, bits: u32) -> Self {
+        let stores = (0..1 << bits).map(|stripe| Mutex::new(Store::new(spec, division, order, bits, stripe)));
+        Self { spec, division, order, stores: stores.collect(), spare_rows: 0 }
     }
 
     pub(crate) fn spec(&self) -> &TableSpec {
         &self.spec
     }
 
-    /// Whether rows of that definition are laid out as these are.
-    pub(crate) fn fits(&self, spec: &TableSpec) -> bool {
-        let layout = |spec: &TableSpec| {
-            let optimizer = std::mem::discriminant(&spec.optimizer);
-            (spec.dim, spec.storage, optimizer, spec.admission, spec.expire_after_s)
-        };
-        layout(&self.spec) == layout(spec)
-    }
-
-    /// Takes on a definition, if it [fits](Self::fits).
-    pub(crate) fn redefine(&mut self, spec: TableSpec) {
-        if self.fits(&spec) {
+    /// Takes on a definition, unless its records have another form. A smaller capacity holds at once.
+    pub(crate) fn redefine(&mut self, spec: TableSpec, division: Option<Division>, at: (Moment, &[Unread])) {
+        let TableSpec { admission, expire_after_s, capacity, .. } = self.spec;
+        if spec.has_layout_of(&self.spec) && division == self.division {
             self.spec = spec;
             self.all().for_each(|mut store| store.spec = spec);
+        } else if (TableSpec { admission, expire_after_s, capacity, ..spec }).has_layout_of(&self.spec) {
+            let (bits, old_max_bits) = (self.count().ilog2(), self.max_bits());
+            (self.spec, self.division) = (spec, division);
+            for (stripe, mut store) in self.all().enumerate() {
+                store.change_lifetime((spec, division), (bits, stripe), at);
+            }
+            // A table with few pools is small. It may have too many stripes for them now, or could do with more.
+            if bits > 0 && self.max_bits().min(old_max_bits) < Striping::MAX_STRIPES.ilog2() {
+                self.restripe(0);
+                self.store(0).change_lifetime((spec, division), (0, 0), at);
+            }
         }
+    }
+
+    /// See [`Division::stride`].
+    #[inline(always)]
+    pub(crate) fn stride(&self) -> Option<u32> {
+        self.division.map(Division::stride)
+    }
+
+    /// No pool may lie in two stripes.
+    fn max_bits(&self) -> u32 {
+        self.division.map_or(u32::MAX, |division| division.bits)
     }
 
     /// Divides the table if so many more rows would make it large. That is before they come, or all would be copied.
     #[inline]
     pub(crate) fn prepare_for(&mut self, rows: usize, striping: Striping) {
         self.spare_rows = self.spare_rows.saturating_sub(rows);
-        if self.spare_rows == 0 && self.count() == 1 && striping.divides() {
+        if self.spare_rows == 0 && self.count() == 1 && striping.divides() && self.max_bits() > 0 {
             self.divide_if_large(rows, striping);
         }
     }
@@ -103,18 +119,45 @@ impl Stripes {
         let max_bytes = striping.min_rows.saturating_mul(USUAL_ROW_BYTES);
         self.spare_rows = max_bytes.div_ceil(row_bytes).saturating_sub(self.len() + rows);
         if self.spare_rows == 0 || self.memory_bytes() >= max_bytes {
-            let _alone = DIVIDING.lock();
-            let divided = Self::with_bits(self.spec, self.order, striping.bits());
-            let mut from_hash = Some(0).filter(|_| !self.is_empty());
-            while let Some(hash) = from_hash {
-                let whole = self.whole();
-                let span = whole.span(hash, ROWS_COPIED_AT_ONCE);
-                divided.whole().insert_encoded(&whole.encode(&span));
-                from_hash = span.to_hash;
-            }
-            divided.whole().inherit_frozen(&self.store(0));
-            *self = divided;
+            self.restripe(striping.bits().min(self.max_bits()));
         }
+    }
+
+    fn restripe(&mut self, bits: u32) {
+        let _alone = DIVIDING.lock();
+        let new = Self::with_bits(self.spec, self.division, self.order, bits);
+        let mut from_hash = Some(0).filter(|_| !self.is_empty());
+        while let Some(hash) = from_hash {
+            let whole = self.whole();
+            let span = whole.span(hash, ROWS_COPIED_AT_ONCE);
+            new.whole().insert_encoded(&whole.encode(&span));
+            from_hash = span.to_hash;
+        }
+        self.all().for_each(|store| new.whole().inherit_frozen(&store));
+        let tallies_from = self.store(0).tallies_from;
+        new.set_tally(self.tally(), tallies_from);
+        if self.all().any(|store| store.evicted.is_some()) {
+            new.take_evicted(true);
+            new.store(0).evicted = Some(self.take_evicted(false));
+        }
+        *self = new;
+    }
+
+    pub(crate) fn tally(&self) -> Tally {
+        self.all().fold(Tally::default(), |sum, store| sum + store.tally)
+    }
+
+    /// It holds the entries before this one.
+    pub(crate) fn set_tally(&self, mut tally: Tally, next_index: u64) {
+        self.all().for_each(|mut it| (it.tally, it.tallies_from) = (std::mem::take(&mut tally), next_index));
+    }
+
+    /// The entries that have evicted rows since the last call, with the IDs. Later ones are kept only if they are `wanted`.
+    pub(crate) fn take_evicted(&self, wanted: bool) -> Vec<(u64, u64)> {
+        self.all()
+            .filter_map(|mut it| std::mem::replace(&mut it.evicted, wanted.then(Vec::new)))
+            .flatten()
+            .collect()
     }
 
     pub(crate) fn count(&self) -> usize {

@@ -65,7 +65,7 @@ impl<'a> Work<'a> {
     #[inline(always)]
     pub(crate) fn add(&mut self, share: Share<'a>, sieve: &Sieve) {
         let Share { section, table, row_bytes } = share;
-        if !self.goes_by_window(&section) || sieve.below_hash.is_some() {
+        if !self.goes_by_window(&share, sieve) || sieve.below_hash.is_some() {
             return (0..table.count()).for_each(|stripe| self.add_stripe(share, stripe, sieve));
         }
         self.add_run(Run { section, stores: table.stores(), positions: None, row_bytes });
@@ -93,7 +93,7 @@ impl<'a> Work<'a> {
         sieve: &Sieve,
     ) {
         let Share { section, table, row_bytes } = share;
-        if !self.goes_by_window(&section) {
+        if !self.goes_by_window(&share, sieve) {
             return self.act(share, stripe, positions.iter().copied(), sieve);
         }
         self.add_run(Run {
@@ -111,8 +111,11 @@ impl<'a> Work<'a> {
         self.empty_window();
     }
 
-    fn goes_by_window(&self, section: &Section) -> bool {
-        self.at.is_none() || section.action == Action::Update
+    /// A window evicts only at its end, and knows no cuts.
+    #[inline(always)]
+    fn goes_by_window(&self, Share { section, table, .. }: &Share, sieve: &Sieve) -> bool {
+        let may_evict_there = |stride| section.ids.len() <= stride as usize && sieve.cuts.is_empty();
+        self.at.is_none() || (section.action == Action::Update && table.stride().is_none_or(may_evict_there))
     }
 
     #[inline(always)]
@@ -126,7 +129,7 @@ impl<'a> Work<'a> {
     fn empty_window(&mut self) {
         match self.at {
             _ if self.window.is_empty() => {}
-            Some(at) => self.window.update(at),
+            Some(at) => self.window.update(at, &[]),
             None => self.window.gather(self.answer),
         }
         self.window.clear();
@@ -142,20 +145,28 @@ impl<'a> Work<'a> {
         let (Share { section, table, row_bytes }, Some(at)) = (share, self.at) else { return };
         let id = |position: u32| u64::from_le_bytes(section.ids[position as usize]);
         self.empty_window();
-        let mut store = table.store(stripe);
         if section.action != Action::Keep && !sieve.cuts.is_empty() {
-            preserve(&mut store, &section, positions.clone(), sieve);
+            preserve(&mut table.store(stripe), &section, positions.clone(), sieve);
         }
         match section.action {
-            Action::Assign => positions.for_each(|it| store.assign(id(it), section.row(it), at.age_s)),
-            Action::Delete => store.delete(positions.map(id)),
-            Action::Keep => store.keep(positions.map(id), at.age_s),
-            Action::Update => {
-                drop(store);
-                let (positions, mut alone) = (Vec::from_iter(positions), Window::default());
+            Action::Delete => return table.store(stripe).delete_on_request(positions.map(id), at),
+            Action::Keep => return table.store(stripe).keep(positions.map(id), at.age_s),
+            Action::Update | Action::Assign => {}
+        }
+        // Strides go by positions, since the number of IDs in a stripe depends on the node.
+        let (stride, mut positions) = (table.stride().unwrap_or(u32::MAX), positions.peekable());
+        while let Some(first) = positions.peek() {
+            let end = (first / stride + 1).saturating_mul(stride);
+            let some = std::iter::from_fn(|| positions.next_if(|position| *position < end));
+            if section.action == Action::Assign {
+                let mut store = table.store(stripe);
+                some.for_each(|position| store.assign(id(position), section.row(position), at.age_s));
+                store.settle(at, &sieve.cuts);
+            } else {
+                let (positions, mut alone) = (Vec::from_iter(some), Window::default());
                 let stores = &table.stores()[stripe..=stripe];
                 alone.add(Run { section, stores, positions: Some(&positions), row_bytes });
-                alone.update(at);
+                alone.update(at, &sieve.cuts);
             }
         }
     }

@@ -257,8 +257,8 @@ fn a_flawed_piece_is_refused_and_changes_nothing() {
         Piece { to: good.from, rows: Default::default(), ..good.clone() },
         Piece { stamp: 6, ..good.clone() },
         Piece { table: None, ..good.clone() },
-        Piece { table: Some((TableId(1), spec(0, ADAGRAD))), ..good.clone() },
-        Piece { table: Some((TableId(1), spec(3, Optimizer::Sgd { lr: 1.0 }))), ..good.clone() },
+        Piece { table: Some((TableId(1), spec(0, ADAGRAD).into())), ..good.clone() },
+        Piece { table: Some((TableId(1), spec(3, Optimizer::Sgd { lr: 1.0 }).into())), ..good.clone() },
         Piece { rows: good.rows.slice(..59), ..good.clone() },
         Piece { rows: good.rows[..20].repeat(2).into(), ..good.clone() },
         Piece { rows: first.rows.clone(), ..good.clone() },
@@ -340,7 +340,7 @@ fn changes_of_tables_do_what_the_whole_set_would() {
     let [mut by_set, mut by_changes] = [(); 2].map(|()| copy(&source, 1000));
     [&mut by_set, &mut by_changes].into_iter().for_each(|rows| rows.set_tables(&old));
     by_set.set_tables(&new);
-    by_changes.change_tables(&changes);
+    by_changes.change_tables(9, &changes);
     [&mut by_set, &mut by_changes].into_iter().for_each(|rows| rows.apply(2, &push));
     assert_eq!(by_changes.row_counts(), [1, 3, 6, 9].map(|id| (TableId(id), 1)));
     assert_eq!(digests(&by_changes), digests(&by_set));

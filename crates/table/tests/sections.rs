@@ -20,7 +20,10 @@ fn packed(wire: Wire, row: [f32; 2]) -> Vec<u8> {
 fn a_worker_keeps_its_wire_whatever_the_table_has() {
     for (theirs, ours) in WIRES.into_iter().flat_map(|theirs| WIRES.map(|ours| (theirs, ours))) {
         let mut rows = Rows::new(1);
-        rows.change_tables(&TableChanges { version: 1, defined: vec![table(theirs)], dropped: Vec::new() });
+        rows.change_tables(
+            0,
+            &TableChanges { version: 1, defined: vec![table(theirs)], dropped: Vec::new() },
+        );
         let header = gradient_header(&table(ours), 1, false);
         rows.apply(1, &[&header[..], &7u64.to_le_bytes(), &packed(ours, [127.0, -3.0])].concat());
 

@@ -181,8 +181,7 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
         // These may give gigabytes back to the kernel.
-        RowJob::Reset { .. } | RowJob::Thaw { .. } => true,
-        RowJob::ChangeTables { changes, .. } => !changes.dropped.is_empty(),
+        RowJob::Reset { .. } | RowJob::Thaw { .. } | RowJob::ChangeTables { .. } => true,
         _ => false,
     }
 }
@@ -201,7 +200,7 @@ mod tests {
         let fancy = TableSpec { admission, expire_after_s: Some(1), storage: Storage::Float16, ..plain };
         let tables = [(1, plain), (2, fancy)].map(|(id, spec)| Table::new(TableId(id), id.to_string(), spec));
         let start = [
-            RowJob::Reset { seed, whole: true },
+            RowJob::Reset { seed, portion: embedps_table::Portion::ALL, whole: true },
             RowJob::Tables(TableSet { version: 2, tables: tables.into() }),
         ];
         start.into_iter().chain((1..400).map(move |index| {

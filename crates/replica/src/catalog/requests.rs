@@ -42,7 +42,7 @@ impl Requests<'_> {
         }
         require(check_table(&name, &spec))?;
         let steward = self.steward.filter(|_| is_new);
-        match steward.map(|steward| steward.admit_counts(self.env, self.map, &spec)) {
+        match steward.map(|steward| steward.admit_table(self.env, self.map, (&name, &spec))) {
             Some(Err(decline)) => Break(Err(decline)),
             Some(Ok(Err(why))) => Break(Ok(invalid(format!("cannot create table {name:?}: {why}")))),
             _ => add(Change::CreateTable(name, spec)),

@@ -15,7 +15,7 @@ use embedps_table::TableSpec;
 use super::FormerNodes;
 use super::placement::{self, Facts, Heat};
 use super::roster::Roster;
-use super::table_room::NewCounts;
+use super::table_room::NewTables;
 use crate::context::{Env, Outbox};
 
 pub(crate) struct Steward {
@@ -34,7 +34,7 @@ pub(crate) struct Steward {
     /// A version of the map, and the facts, for which there was nothing to do.
     settled: (u64, Facts),
     shortfall: Option<Shortfall>,
-    new_counts: NewCounts,
+    new_tables: NewTables,
 }
 
 impl Steward {
@@ -50,7 +50,7 @@ impl Steward {
             next_call: now,
             settled: Default::default(),
             shortfall: None,
-            new_counts: NewCounts::default(),
+            new_tables: NewTables::default(),
         }
     }
 
@@ -88,18 +88,18 @@ impl Steward {
     }
 
     pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap) {
-        self.new_counts.note_drop(env.now, env.down_after(map.nodes.len()));
+        self.new_tables.note_drop(env.now, env.down_after(map.nodes.len()));
     }
 
-    /// See [`NewCounts::admit`]. A node that is down will be as full as it was.
-    pub(super) fn admit_counts(
+    /// See [`NewTables::admit`]. A node that is down will be as full as it was.
+    pub(super) fn admit_table(
         &mut self,
         env: &Env,
         map: &ClusterMap,
-        spec: &TableSpec,
+        table: (&str, &TableSpec),
     ) -> Result<Result<(), String>, Decline> {
         let used_bytes = |node: &Address| Some(self.roster.said(node)?.used_bytes);
-        self.new_counts.admit((env.now, env.down_after(map.nodes.len())), map, spec, used_bytes)
+        self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, used_bytes)
     }
 
     pub(crate) fn shortfall(&self) -> Option<Shortfall> {

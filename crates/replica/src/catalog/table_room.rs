@@ -4,13 +4,13 @@
 //! it applies the entry, and with all earlier ones counted. The verdict depends on the map alone, and a log is replayed
 //! by later programs too: these rules can change only with a new kind of entry.
 //!
-//! The map does not know how many rows there are. So its leader first asks [`NewCounts`] whether counts fit beside them.
+//! The map does not know how many rows there are. So its leader first asks [`NewTables`] whether a table fits beside them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{Address, Change, ClusterMap, Decline, NodeState, RestoreStep, Time};
-use embedps_table::{Rate, TableSpec};
+use embedps_table::{Portion, Rate, TableSpec};
 
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
@@ -21,7 +21,8 @@ const LIMIT_BYTES_PER_COUNT_BYTE: u64 = 2;
 /// So much fits into the slack of any node, however little its rows may take.
 const MIN_ROOM_BYTES: u64 = 1 << 20;
 
-const REMEDY: &str = "use fewer candidates, drop a table, add nodes or raise --memory-limit";
+const REMEDY: &str =
+    "use fewer candidates or a lower max_rows, drop a table, add nodes or raise --memory-limit";
 
 /// Says why the change may not be made, if it adds tables that do not fit.
 pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String> {
@@ -51,11 +52,25 @@ fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), 
     if all.len() >= MAX_TABLES && others() >= MAX_TABLES {
         return Err(format!("the cluster already has {MAX_TABLES} tables; drop one first"));
     }
+    check_definition(map, name, spec)
+}
+
+/// Says why the table of this name, new or not, may not have this definition.
+fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
+    let others = map.tables.tables.iter().filter(|table| table.staged.is_some() || table.name != name);
+    let visible =
+        others.clone().filter(|table| table.staged.is_none()).map(|table| &table.spec).chain([spec]);
     if spec.admission.is_some() {
-        let bytes = map.tables.visible().map(|table| &table.spec).chain([spec]).map(count_bytes).sum();
-        check_nodes(map, "the counts of all tables' `candidates`", bytes, LIMIT_BYTES_PER_COUNT_BYTE)?;
+        let bytes = visible.clone().map(TableSpec::count_bytes).sum();
+        check_nodes(map, "the counts of all tables' `candidates`", |_| bytes, LIMIT_BYTES_PER_COUNT_BYTE)?;
     }
-    check_empty_tables(map, all.iter().map(|table| &table.spec).chain([spec]))
+    if let Some(capacity) = spec.capacity {
+        if map.shard_ids().any(|shard| map.portion(shard).of(capacity.max_rows) == 0) {
+            return Err(format!("max_rows must allow each of the {} shards a row", map.shards.len()));
+        }
+        check_capacities(map, visible)?;
+    }
+    check_empty_tables(map, others.map(|table| &table.spec).chain([spec]))
 }
 
 /// A cluster of release 0.2.0 can have too many tables, and its snapshots must not be useless for that.
@@ -65,39 +80,60 @@ fn check_restore(map: &ClusterMap, tables: &[(String, TableSpec, Rate)]) -> Resu
     if names.len() > MAX_TABLES.max(tables.len()).max(old().count()) {
         return Err(format!("the cluster would have more than {MAX_TABLES} tables; drop some first"));
     }
-    check_empty_tables(map, old().map(|table| &table.spec).chain(tables.iter().map(|(_, spec, _)| spec)))
+    let new = tables.iter().map(|(_, spec, _)| spec);
+    if new.clone().any(|spec| spec.capacity.is_some()) {
+        let kept = Vec::from_iter(old().filter(|old| tables.iter().all(|(name, ..)| *name != old.name)));
+        check_capacities(map, kept.iter().map(|table| &table.spec).chain(new.clone()))?;
+    }
+    check_empty_tables(map, old().map(|table| &table.spec).chain(new))
 }
 
-fn count_bytes(spec: &TableSpec) -> u64 {
-    spec.admission.map_or(0, |rule| 4 * u64::from(rule.candidates))
+/// What a table counts for in a replica before it has a row.
+fn set_aside_bytes(spec: &TableSpec, portion: Portion) -> u64 {
+    spec.count_bytes() + spec.reserved_bytes(portion)
+}
+
+fn check_capacities<'a>(map: &ClusterMap, specs: impl Iterator<Item = &'a TableSpec>) -> Result<(), String> {
+    let specs = Vec::from_iter(specs.filter(|spec| set_aside_bytes(spec, Portion::ALL) > 0));
+    let bytes = |portion| specs.iter().map(|spec| set_aside_bytes(spec, portion)).sum();
+    check_nodes(map, "all tables' `max_rows` and `candidates`", bytes, 1)
 }
 
 fn check_empty_tables<'a>(
     map: &ClusterMap,
     specs: impl Iterator<Item = &'a TableSpec>,
 ) -> Result<(), String> {
-    let bytes = specs.map(|spec| EMPTY_TABLE_BYTES + count_bytes(spec)).sum();
-    check_nodes(map, "the tables, with their `candidates` but without a row,", bytes, 1)
+    let bytes = specs.map(|spec| EMPTY_TABLE_BYTES + spec.count_bytes()).sum();
+    check_nodes(map, "the tables, with their `candidates` but without a row,", |_| bytes, 1)
 }
 
-/// The nodes that are not dead, each with its limit and its number of replicas, with the moves that are under way.
-fn nodes(map: &ClusterMap) -> impl Iterator<Item = (&Address, u64, u64)> {
-    let mut replicas = BTreeMap::<&Address, u64>::new();
-    for placement in &map.shards {
-        let members = placement.members.members().map(|member| &member.node);
+/// The nodes that are not dead, each with its limit, its number of replicas, and the sum of `bytes` over those.
+/// That is with the moves that are under way.
+fn nodes(
+    map: &ClusterMap,
+    bytes: impl Fn(Portion) -> u64,
+) -> impl Iterator<Item = (&Address, u64, (u64, u64))> {
+    let mut sums = BTreeMap::<&Address, (u64, u64)>::new();
+    for (shard, placement) in map.shard_ids().zip(&map.shards) {
+        let (members, bytes) = (placement.members.members().map(|it| &it.node), bytes(map.portion(shard)));
         for node in members.filter(|node| !placement.target.contains(node)).chain(&placement.target) {
-            *replicas.entry(node).or_default() += 1;
+            let (count, sum) = sums.entry(node).or_default();
+            (*count, *sum) = (*count + 1, sum.saturating_add(bytes));
         }
     }
     let living = map.nodes.iter().filter(|(_, info)| info.state != NodeState::Dead);
-    living.map(move |(node, info)| (node, info.limit_bytes, replicas.get(node).copied().unwrap_or(0)))
+    living.map(move |(node, info)| (node, info.limit_bytes, sums.get(node).copied().unwrap_or_default()))
 }
 
 /// Whether `bytes` in each replica stay within that part of every node's limit.
-fn check_nodes(map: &ClusterMap, what: &str, bytes: u64, divisor: u64) -> Result<(), String> {
-    for (node, limit_bytes, count) in nodes(map) {
-        let (needed_bytes, allowed_bytes) =
-            (bytes.saturating_mul(count), (limit_bytes / divisor).max(MIN_ROOM_BYTES));
+fn check_nodes(
+    map: &ClusterMap,
+    what: &str,
+    bytes: impl Fn(Portion) -> u64,
+    divisor: u64,
+) -> Result<(), String> {
+    for (node, limit_bytes, (count, needed_bytes)) in nodes(map, bytes) {
+        let allowed_bytes = (limit_bytes / divisor).max(MIN_ROOM_BYTES);
         if needed_bytes > allowed_bytes {
             return Err(format!(
                 "{what} would take {} MiB in the {count} replicas of {node}, and its memory limit allows them {} MiB; {REMEDY}",
@@ -109,53 +145,60 @@ fn check_nodes(map: &ClusterMap, what: &str, bytes: u64, divisor: u64) -> Result
     Ok(())
 }
 
-/// The counts that the catalog's leader has let in, and that the nodes' announcements may not show yet.
+/// The counts and capacities that the catalog's leader has let in, and that the nodes' announcements may not show yet.
 #[derive(Default)]
-pub(crate) struct NewCounts {
-    /// In each replica.
-    bytes: u64,
+pub(crate) struct NewTables {
+    /// By name, since all workers of a job ask for the same table at once. Each has the definition that it had, and the new one.
+    pending: BTreeMap<String, (Option<TableSpec>, TableSpec)>,
     /// From then on the announcements show all that has been created and dropped.
     shown_at: Time,
 }
 
-impl NewCounts {
+impl NewTables {
     /// A table is dropped, which the announcements show within `lag`.
     pub(crate) fn note_drop(&mut self, now: Time, lag: Duration) {
-        if now >= self.shown_at {
-            self.bytes = 0;
-        }
+        self.pending.retain(|_, _| now < self.shown_at);
         self.shown_at = now + lag;
     }
 
-    /// Lets a table's counts in, or says why they do not fit beside what the nodes use. Declines until it can tell.
+    /// Lets the table of this name have this definition, or says why that does not fit beside what the nodes use.
+    /// Declines until it can tell.
     pub(crate) fn admit(
         &mut self,
         (now, lag): (Time, Duration),
         map: &ClusterMap,
-        spec: &TableSpec,
+        (name, spec): (&str, &TableSpec),
         used_bytes: impl Fn(&Address) -> Option<u64>,
     ) -> Result<Result<(), String>, Decline> {
-        let (own_bytes, is_shown) = (count_bytes(spec), now >= self.shown_at);
-        if own_bytes == 0 {
+        let (own, is_shown) = ((map.tables.named(name).map(|table| table.spec), *spec), now >= self.shown_at);
+        let added_bytes = |(old, new): &(Option<TableSpec>, TableSpec), portion| {
+            set_aside_bytes(new, portion).saturating_sub(old.map_or(0, |old| set_aside_bytes(&old, portion)))
+        };
+        if added_bytes(&own, Portion::ALL) == 0 {
             return Ok(Ok(()));
         }
-        let bytes = own_bytes.saturating_add(if is_shown { 0 } else { self.bytes });
-        for (node, limit_bytes, count) in nodes(map) {
-            // Any more are refused as they are applied.
-            let needed_bytes = bytes.saturating_mul(count).min(limit_bytes / LIMIT_BYTES_PER_COUNT_BYTE);
+        if let Err(why) = check_definition(map, name, spec) {
+            return Ok(Err(why));
+        }
+        self.pending.retain(|_, _| !is_shown);
+        let others = || self.pending.iter().filter(|(other, _)| *other != name).map(|(_, change)| change);
+        let bytes = |portion| others().chain([&own]).map(|change| added_bytes(change, portion)).sum();
+        for (node, limit_bytes, (count, needed_bytes)) in nodes(map, bytes) {
             let free_bytes = limit_bytes.saturating_sub(used_bytes(node).unwrap_or(0));
             if needed_bytes > free_bytes.max(MIN_ROOM_BYTES) {
                 if !is_shown {
                     return Err(Decline::Busy);
                 }
                 return Ok(Err(format!(
-                    "its `candidates` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
-                    (own_bytes * count).div_ceil(1 << 20),
+                    "its `{}` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
+                    if spec.capacity.is_some() { "max_rows" } else { "candidates" },
+                    needed_bytes.div_ceil(1 << 20),
                     free_bytes >> 20
                 )));
             }
         }
-        (self.bytes, self.shown_at) = (bytes, now + lag);
+        self.pending.insert(name.into(), own);
+        self.shown_at = now + lag;
         Ok(Ok(()))
     }
 }

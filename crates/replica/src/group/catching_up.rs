@@ -112,7 +112,7 @@ impl Replica {
             Err(Damaged) if self.takeover.as_ref().is_some_and(Takeover::accepts_damage) => {
                 tracing::error!(shard = %self.shard, "the checkpoint is damaged; recovering the rows before the damage");
                 let (from, stamp) = (load.intake().next(), load.intake().newest_stamp());
-                let rest = Piece { from, to: Cursor::END, stamp, table: None, rows: Default::default() };
+                let rest = Piece::empty(from, Cursor::END, stamp);
                 self.install(cx, rest);
             }
             Err(Damaged) => {

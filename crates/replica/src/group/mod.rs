@@ -308,7 +308,7 @@ impl Replica {
             match event {
                 Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
                 Some(Event::NewMembers) => self.follow_members(cx),
-                Some(Event::TableCameBack) => {
+                Some(Event::NewLayout) => {
                     self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
                     if !self.is_whole() {
                         self.restart_copy(cx);

@@ -2,7 +2,7 @@
 
 use embedps_protocol::peer::LogRate;
 use embedps_protocol::{Answer, Command, CutStep, Decline, Entry, Member, PushTag, ReplicaId, ShardId, Time};
-use embedps_table::Sweep;
+use embedps_table::{Sweep, Usage};
 
 use super::Leader;
 use super::bounds::{inbox_bounds, pipe_bounds};
@@ -228,8 +228,8 @@ impl Leader {
 
 /// `None` if no table's rows expire.
 fn rows_to_sweep_each_second(machine: &Machine) -> Option<u64> {
-    let share = |(table, rows): &(_, u64)| {
+    let share = |(table, Usage { rows, .. }): &(_, Usage)| {
         Some(rows / u64::from(Sweep::pass_s(machine.state().tables.get(*table)?.spec.expire_after_s?)))
     };
-    machine.rows().counts().iter().filter_map(share).reduce(|sum, rows| sum + rows)
+    machine.rows().usage().iter().filter_map(share).reduce(|sum, rows| sum + rows)
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use embedps_protocol::peer::Want;
 use embedps_protocol::{ClusterMap, ReplicaId, Time};
-use embedps_table::{FULL_CROWD, TableSet, batch, most_crowding};
+use embedps_table::{FULL_CROWD, Table, TableSet, batch, most_crowding};
 
 use crate::asker::Asker;
 use crate::context::{Env, Outbox};
@@ -99,6 +99,10 @@ impl Account {
         next: &mut Next,
     ) -> Option<Fit> {
         let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
+        let is_reserved = |table| tables.get(table).is_some_and(Table::has_reserved_room);
+        if batch::sections(batch).flatten().all(|section| is_reserved(section.table)) {
+            return Some(Fit::Fits(0));
+        }
         let most_bytes = batch::most_growth_bytes(batch, tables);
         if most_bytes > 0
             && memory.unfit_restore.is_some_and(|key| restores(tables, batch).any(|it| it == key))

@@ -44,8 +44,9 @@ pub(crate) enum Event {
         rows: u64,
     },
     NewMembers,
-    /// Only `recover` brings one back. From an earlier state, pieces of it would pass for those of a dropped table.
-    TableCameBack,
+    /// Pieces from after the entry do not go with a state or pieces from before it. A table's layout has changed, or `recover`
+    /// has brought one back, whose pieces would pass for those of a dropped table.
+    NewLayout,
     Halt(Loss),
 }
 
@@ -224,17 +225,19 @@ impl Machine {
 
     fn apply_tables(&mut self, step: &mut Step, entry: &Entry, changes: &TableChanges, claim: Option<Claim>) {
         let known = &self.state.tables;
-        let comes_back =
-            changes.defined.iter().any(|it| it.id.0 <= known.version && known.get(it.id).is_none());
+        let has_new_layout = changes.defined.iter().any(|new| match known.get(new.id) {
+            Some(old) => !new.present_spec().has_layout_of(&old.present_spec()),
+            None => new.id.0 <= known.version,
+        });
         self.state.tables.apply(changes);
         self.state.tables_claim = claim;
         self.state.writers.follow_tables(&self.state.tables);
         self.rows.note_changed_tables();
-        let ticket = self.begin_applying(step, entry);
-        step.out.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
+        let (ticket, index) = (self.begin_applying(step, entry), entry.position.index);
+        step.out.rows(self.shard, RowJob::ChangeTables { ticket, index, changes: changes.clone() });
 
-        if comes_back {
-            step.event = Some(Event::TableCameBack);
+        if has_new_layout {
+            step.event = Some(Event::NewLayout);
         }
     }
 

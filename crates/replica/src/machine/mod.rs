@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Time, WriterOp};
-use embedps_table::TableId;
+use embedps_table::{Portion, TableId};
 
 pub(crate) use self::apply::{Applied, Event, Host};
 use self::cuts::Cuts;
@@ -142,12 +142,12 @@ impl Machine {
                 staged_bytes,
                 largest_crowd,
                 change_bytes,
-                rows,
+                tables,
                 frozen_bytes,
                 ..
             } => {
                 let crowd = (largest_crowd, !frozen_bytes.is_empty());
-                self.rows.handle_measured(ticket, (bytes, staged_bytes), crowd, change_bytes, rows);
+                self.rows.handle_measured(ticket, (bytes, staged_bytes), crowd, change_bytes, tables);
                 self.cuts.handle_measured(&frozen_bytes);
             }
             _ => {}
@@ -161,10 +161,11 @@ impl Machine {
 
     /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
     pub(crate) fn reset_rows(&mut self, env: &Env, out: &mut Outbox, whole: bool) {
-        let seed = env.map.as_ref().map_or(0, |map| map.seed);
+        let (seed, portion) =
+            env.map.as_ref().map_or((0, Portion::ALL), |map| (map.seed, map.portion(self.shard)));
         (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
         self.last_visible = self.applied;
-        out.rows(self.shard, RowJob::Reset { seed, whole });
+        out.rows(self.shard, RowJob::Reset { seed, portion, whole });
         out.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
         out.rows(self.shard, RowJob::Age(self.state.age_s));
         self.rows.note_changed_tables();
@@ -188,6 +189,11 @@ impl Machine {
     pub(crate) fn state_bytes(&self) -> u64 {
         (self.state.sessions.memory_bytes() + self.state.writers.memory_bytes() + self.rows.table_bytes())
             as u64
+    }
+
+    /// That, its rows, and what is reserved for more of them.
+    pub(crate) fn counted_bytes(&self) -> u64 {
+        self.state_bytes() + self.rows.bytes() + self.rows.reserved_bytes()
     }
 
     /// The last table that a restore has staged here, and its key.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use embedps_table::{Digest, TableId};
+use embedps_table::{Digest, TableId, Usage};
 
 use crate::disk::Ticket;
 
@@ -31,7 +31,9 @@ pub(crate) struct RowWork {
     change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
-    counts: Vec<(TableId, u64)>,
+    usage: Vec<(TableId, Usage)>,
+    /// The sum of those.
+    reserved_bytes: u64,
 }
 
 struct Measuring {
@@ -109,13 +111,14 @@ impl RowWork {
         (bytes, staged_bytes): (u64, u64),
         (largest_crowd, is_frozen): (u64, bool),
         change_bytes: u64,
-        counts: Vec<(TableId, u64)>,
+        usage: Vec<(TableId, Usage)>,
     ) {
         if let Some(measuring) = self.measuring.take_if(|ours| ours.ticket == ticket) {
             (self.measured_index, self.staged_bytes) = (measuring.index, staged_bytes);
             // A cut may still have a crowd that has been deleted.
             self.largest_crowd = largest_crowd.max(if is_frozen { self.largest_crowd } else { 0 });
-            (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
+            self.reserved_bytes = usage.iter().map(|(_, it)| it.reserved_bytes).sum();
+            (self.bytes, self.change_bytes, self.usage) = (bytes, change_bytes, usage);
         }
     }
 
@@ -140,9 +143,12 @@ impl RowWork {
         self.table_bytes.unwrap_or(0)
     }
 
-    /// The rows of each table.
-    pub(crate) fn counts(&self) -> &[(TableId, u64)] {
-        &self.counts
+    pub(crate) fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
+    }
+
+    pub(crate) fn usage(&self) -> &[(TableId, Usage)] {
+        &self.usage
     }
 
     pub(super) fn begin_digest(&mut self, ticket: Ticket, index: u64, state: u64) {

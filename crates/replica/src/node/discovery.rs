@@ -213,7 +213,7 @@ impl Node {
             ..Announcement::default()
         };
         for (shard, replica) in &self.replicas {
-            let bytes = replica.row_bytes() + replica.machine().state_bytes();
+            let bytes = replica.machine().counted_bytes();
             if replica.has_all_rows() {
                 // A copy ends with a checkpoint, whose head holds the state once more.
                 it.sizes.push((*shard, bytes + replica.machine().state_bytes()));

@@ -53,8 +53,7 @@ impl Node {
     /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
     pub(super) fn memory_bytes(&self) -> u64 {
         let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);
-        self.row_bytes()
-            + self.replicas.values().map(|it| it.machine().state_bytes()).chain(head_bytes).sum::<u64>()
+        self.replicas.values().map(|it| it.machine().counted_bytes()).chain(head_bytes).sum::<u64>()
     }
 
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
@@ -261,7 +260,8 @@ impl Node {
         let span_bytes =
             (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);
-        self.keep_cuts_within(row_bytes, limits.row_bytes.saturating_sub(memory_bytes));
+        let reserved_bytes: u64 = self.replicas.values().map(|it| it.machine().rows().reserved_bytes()).sum();
+        self.keep_cuts_within(row_bytes, limits.row_bytes.saturating_sub(memory_bytes - reserved_bytes));
         self.give_up_whole_caches(keep_log_bytes);
         let cache_share = self.cx.limits.log_cache_bytes as f64 / self.cache_bytes().max(1) as f64;
 

@@ -273,8 +273,7 @@ mod tests {
         assert_eq!(checkpoints.poll(false, Some(5), || Ticket(1)), None, "it runs ahead of its pace");
         assert!(checkpoints.poll(true, Some(5), || Ticket(1)).is_some() && checkpoints.is_cutting(Ticket(1)));
 
-        let piece =
-            Piece { table: None, from: Cursor::START, to: Cursor::END, stamp: 8, rows: Default::default() };
+        let piece = Piece::empty(Cursor::START, Cursor::END, 8);
         checkpoints.add(Ticket(2), &piece);
         assert!(!checkpoints.handle_written(Ticket(2)));
         assert_eq!(checkpoints.poll(true, Some(7), || Ticket(3)), None, "its rows are ahead of the log");

@@ -115,7 +115,7 @@ impl Checkpoints {
         transfers: &mut Transfers,
         mut piece: Piece,
     ) {
-        if let Some(to) = piece.table.and_then(|(id, _)| self.skips_to(id)) {
+        if let Some(to) = piece.table.as_ref().and_then(|(id, _)| self.skips_to(*id)) {
             out.cover("checkpoint leaves out newer tables");
             piece = Piece { to, table: None, rows: Default::default(), ..piece };
         }
@@ -152,8 +152,8 @@ impl Checkpoints {
 
     /// Call it when the rows have been measured. Where one table replaces another, a draft could come to hold both.
     pub(crate) fn abandon_if_bloated(&mut self, view: &View, out: &mut Outbox) {
-        let tables = view.machine.rows().counts().iter().filter_map(|&(id, rows)| {
-            Some((id, rows * view.machine.state().tables.get(id)?.spec.row_memory_bytes()))
+        let tables = view.machine.rows().usage().iter().filter_map(|&(id, usage)| {
+            Some((id, usage.rows * view.machine.state().tables.get(id)?.spec.row_memory_bytes()))
         });
         if self.is_bloated(tables, view.env.limits.piece_bytes as u64) {
             out.cover("checkpoint of tables that took turns given up");

@@ -23,7 +23,7 @@ fn head(index: u64) -> CheckpointHead {
 
 fn piece(index: u64, number: u64) -> Piece {
     let rows = noise(index << 8 | number, PIECE_BYTES[number as usize]);
-    Piece { from: Cursor::START, to: Cursor::END, stamp: index + number, table: None, rows }
+    Piece { rows, ..Piece::empty(Cursor::START, Cursor::END, index + number) }
 }
 
 impl Running {

@@ -1,5 +1,7 @@
 //! Takes rows out of the index, and gives back the room that they leave.
 
+use std::ops::RangeInclusive;
+
 use bytemuck::Zeroable;
 
 use super::{Index, MAX_SEGMENT_SLOTS, Slot, home_slot};
@@ -26,6 +28,34 @@ impl Index {
         self.segments[place.segment as usize].used_slots -= 1;
         self.len -= 1;
         Some(row)
+    }
+
+    /// All rows, in no useful order.
+    pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {
+        (0..self.segments.len() as u32).flat_map(|segment| self.used(segment))
+    }
+
+    /// The rows with these cursor hashes, in no useful order. The hashes are all of this stripe, or cover whole stripes.
+    pub(crate) fn within(&self, cursor_hashes: RangeInclusive<u32>) -> Vec<Slot> {
+        let shift = u32::BITS + self.order.stripe_bits;
+        let hashes = u64::from(*cursor_hashes.start()) << shift..=!(u64::from(!cursor_hashes.end()) << shift);
+        let (mut found, mut number) = (Vec::new(), self.segment_of(*hashes.start()));
+        loop {
+            let (segment, mut len) = (self.segments[number as usize], found.len());
+            let is_within = hashes.contains(&segment.first_hash) && hashes.contains(&segment.last_hash);
+            found.resize(len + segment.used_slots as usize + 1, Slot::zeroed());
+            // Whether a slot is used is a coin's toss, so nothing branches on that.
+            for slot in self.slots.get(number as usize) {
+                found[len] = *slot;
+                len +=
+                    usize::from(slot.is_used() & (is_within || hashes.contains(&self.order.hash(slot.id))));
+            }
+            found.truncate(len);
+            if segment.last_hash >= *hashes.end() {
+                return found;
+            }
+            number = segment.next;
+        }
     }
 
     pub(crate) fn segment_count(&self) -> usize {

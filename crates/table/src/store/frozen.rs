@@ -5,7 +5,10 @@
 
 use std::sync::Arc;
 
+use super::marks::{Marks, Use};
+use super::ranges::Exported;
 use super::{Store, Whole};
+use crate::USE_FLOATS;
 use crate::cpu::{Spot, prefetch};
 use crate::cut::{Account, Charge, Unread};
 use crate::hash::stripe_of;
@@ -24,7 +27,7 @@ const OVERHEAD_BYTES: usize = 256;
 pub(super) struct Frozen {
     charge: Charge,
     index: Index,
-    /// Of a record.
+    /// Of a record, and of its row's [use](crate::USE_FLOATS) if the table keeps that.
     floats: usize,
     /// The records, numbered from 1. A slab would take huge pages, for which all of a node's shards would stop at once.
     chunks: Vec<Vec<f32>>,
@@ -47,7 +50,7 @@ impl Frozens {
 
 impl Frozen {
     /// The first state of an ID holds.
-    fn put_aside(&mut self, id: u64, row: Option<(f32, &[f32])>) {
+    fn put_aside(&mut self, id: u64, row: Option<(f32, &[f32])>, mark: Use) {
         let mut state = None;
         let place = self.index.find_or_insert(id, || {
             let Some((old_state, old)) = row else { return NO_ROW };
@@ -56,7 +59,10 @@ impl Frozen {
                 self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { chunk_floats }));
             }
             let last = self.chunks.len() - 1;
+            // A row that is inherited from before a change of lifetime may have a use, or lack one.
+            let old = &old[..old.len().min(self.floats)];
             self.chunks[last].extend_from_slice(old);
+            self.chunks[last].extend_from_slice(&mark[..self.floats - old.len()]);
             state = Some(old_state);
             last * CHUNK_RECORDS + self.chunks[last].len() / self.floats
         });
@@ -117,7 +123,9 @@ impl Store {
             prefetch(&spots[..new.len()], row_bytes);
             for (id, place) in new.into_iter().zip(places) {
                 let slot = place.map(|place| *self.index.slot_mut(place));
-                frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))));
+                let mark = slot.map(|slot| Marks::of(self.marks.as_deref(), &slot, account.age_s));
+                let mark = mark.map_or(Use::default(), |mark| mark.to_floats(account.age_s));
+                frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))), mark);
             }
             frozen.charge.settle(frozen.memory_bytes());
         }
@@ -131,7 +139,7 @@ impl Store {
             all.push(Frozen {
                 charge: Charge::new(account.clone()),
                 index: self.index.empty_like(),
-                floats: self.records.width(),
+                floats: self.records.width() + self.marks.as_ref().map_or(0, |_| USE_FLOATS as usize),
                 chunks: Vec::new(),
             });
             all.len() - 1
@@ -146,13 +154,13 @@ impl Whole<'_> {
         self.stores.iter_mut().take(read_stripes).for_each(|store| store.frozen.remove(index));
     }
 
-    /// Takes on what the same table has put aside while it was one store.
-    pub(crate) fn inherit_frozen(&mut self, undivided: &Store) {
-        for old in &undivided.frozen.0 {
+    /// Takes on what the same table has put aside in one of its former stripes.
+    pub(crate) fn inherit_frozen(&mut self, former: &Store) {
+        for old in &former.frozen.0 {
             for slot in old.index.ordered(0) {
                 let stripe = self.stripe_of(slot.id);
                 let at = self.stores[stripe].place_of(&old.charge.account);
-                self.stores[stripe].frozen.0[at].put_aside(slot.id, old.row(&slot));
+                self.stores[stripe].frozen.0[at].put_aside(slot.id, old.row(&slot), Use::default());
             }
         }
         for new in self.stores.iter_mut().flat_map(|store| &mut store.frozen.0) {
@@ -164,10 +172,10 @@ impl Whole<'_> {
     /// empty. Those rows must be frozen, and unread.
     pub(crate) fn frozen_rows(
         &self,
-        index: u64,
+        &Account { index, age_s, .. }: &Account,
         from_hash: u32,
         max_rows: usize,
-    ) -> (Vec<(Slot, &[f32])>, Option<u32>) {
+    ) -> (Vec<Exported<'_>>, Option<u32>) {
         let stripe = stripe_of(from_hash, self.stores.len());
         let store = &*self.stores[stripe];
         let frozen = store.frozen.get(index);
@@ -190,9 +198,13 @@ impl Whole<'_> {
             slots
         });
         let unchanged = live.iter().filter(|slot| frozen.is_none_or(|it| it.index.search(slot.id).is_err()));
-        let unchanged = unchanged.map(|slot| (*slot, store.records.get(slot.row())));
-        let old = old.iter().filter_map(|slot| Some((*slot, frozen?.row(slot)?.1)));
-        let rows = unchanged.chain(old).filter(|(slot, _)| hash(slot) < to_hash).collect();
+        let mark = |slot| Marks::of(store.marks.as_deref(), slot, age_s).to_floats(age_s);
+        let unchanged = unchanged.map(|slot| (*slot, store.records.get(slot.row()), mark(slot)));
+        let old = old.iter().filter_map(|slot| {
+            let (record, mark) = frozen?.row(slot)?.1.split_at(store.records.width());
+            Some((*slot, record, mark.try_into().unwrap_or_default()))
+        });
+        let rows = unchanged.chain(old).filter(|(slot, ..)| hash(slot) < to_hash).collect();
         (rows, to_hash.try_into().ok())
     }
 }

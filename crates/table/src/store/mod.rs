@@ -1,12 +1,16 @@
 //! One table's rows in one stripe: an index, and the records that it points to.
 //!
-//! A record is the weights in their stored form, then the optimizer's state for each of them if it keeps any, and then, if rows
-//! expire, the bits of the shard's age at the last push. So a table pays only for what it uses.
+//! A record is the weights in their stored form, then the optimizer's state for each of them if it keeps any. What
+//! a lifetime needs lies [beside it](marks). So a table pays only for what it uses.
 
 mod block;
+mod eviction;
 mod frozen;
 mod gather;
+mod heat;
 mod lookup;
+mod marks;
+mod pools;
 mod ranges;
 mod removal;
 mod update;
@@ -17,14 +21,17 @@ use std::sync::{Mutex, MutexGuard};
 
 use bytemuck::cast_slice_mut;
 
+pub(crate) use self::marks::Mark;
+use self::marks::Marks;
+pub(crate) use self::pools::Division;
 pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes};
 pub(crate) use self::window::{Run, Window};
-use crate::TableSpec;
 use crate::admission::Counts;
 use crate::crowds::Crowds;
 use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
 use crate::slab::Slab;
+use crate::{TableSpec, Tally};
 
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
@@ -40,6 +47,7 @@ pub(crate) struct Store {
     order: Order,
     index: Index,
     records: Slab<f32>,
+    marks: Option<Box<Marks>>,
     /// Records that no row has.
     holes: BTreeSet<usize>,
     /// Where tidying goes on.
@@ -48,6 +56,11 @@ pub(crate) struct Store {
     counts: Option<Counts>,
     crowds: Crowds,
     frozen: frozen::Frozens,
+    /// While somebody reads the table's changes: the entries that have evicted rows since those were last collected, and the IDs.
+    pub(crate) evicted: Option<Vec<(u64, u64)>>,
+    pub(crate) tally: Tally,
+    /// The first entry that the tally lacks.
+    pub(crate) tallies_from: u64,
 }
 
 /// Where the log stands at an entry.
@@ -59,12 +72,18 @@ pub(crate) struct Moment {
 }
 
 fn record_floats(spec: &TableSpec) -> usize {
-    spec.weight_words() + spec.column_state_floats() + usize::from(spec.expire_after_s.is_some())
+    spec.weight_words() + spec.column_state_floats()
 }
 
 impl Store {
     /// The definition must be valid.
-    pub(crate) fn new(spec: TableSpec, order: Order, stripe_bits: u32, stripe: usize) -> Self {
+    pub(crate) fn new(
+        spec: TableSpec,
+        division: Option<Division>,
+        order: Order,
+        stripe_bits: u32,
+        stripe: usize,
+    ) -> Self {
         Self {
             spec,
             order,
@@ -74,6 +93,10 @@ impl Store {
             tidy_hash: 0,
             crowds: Crowds::new(&spec),
             frozen: frozen::Frozens::default(),
+            marks: Marks::new(&spec, division, (order, stripe_bits, stripe)),
+            evicted: None,
+            tally: Tally::default(),
+            tallies_from: 0,
             counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
         }
     }
@@ -95,7 +118,8 @@ impl Store {
     pub(crate) fn memory_bytes(&self) -> usize {
         let hole_bytes = self.holes.len() * self.records.width() * size_of::<f32>();
         let count_bytes = self.counts.as_ref().map_or(0, Counts::memory_bytes) + self.crowds.memory_bytes();
-        size_of::<Self>() + self.index.memory_bytes() + self.records.memory_bytes() - hole_bytes + count_bytes
+        let row_bytes = self.records.memory_bytes() + self.marks.as_deref().map_or(0, Marks::memory_bytes);
+        size_of::<Self>() + self.index.memory_bytes() + row_bytes - hole_bytes + count_bytes
     }
 
     /// Replaces a row or creates it, whatever its count. Without state among the values, the state starts anew.
@@ -104,6 +128,7 @@ impl Store {
         let place = self.find_or_insert(id, |_, _| {});
         let slot = self.index.slot_mut(place);
         let record = self.records.get_mut(slot.row());
+        let (values, mark) = values.split_at(values.len().min(self.spec.whole_row_floats() as usize));
         let (weights, state) = values.split_at(self.spec.dim as usize);
         let (columns, row_state) = state.split_at(state.len().min(self.spec.column_state_floats()));
         self.spec.storage.write(weights, record);
@@ -112,16 +137,21 @@ impl Store {
         rest[columns.len()..].fill(self.spec.initial_accumulator);
         slot.state =
             row_state.first().map_or(self.spec.initial_row_state(), |state| f32::from_le_bytes(*state));
-        note_age(&self.spec, record, age_s);
+        let record = slot.row();
+        match (&mut self.marks, mark.first_chunk()) {
+            (Some(marks), Some(floats)) => {
+                marks.set(id, record, Mark::from_floats(floats.map(f32::from_le_bytes), age_s));
+            }
+            _ => self.note_use(id, record, age_s),
+        }
     }
 
     /// Notes the age in the rows that these IDs have, and changes nothing else.
     pub(crate) fn keep(&mut self, ids: impl Iterator<Item = u64>, age_s: u32) {
-        let mut ids = ids.peekable();
+        let (Some(marks), mut ids) = (&mut self.marks, ids.peekable()) else { return };
         while ids.peek().is_some() {
             let block = Vec::from_iter(ids.by_ref().take(BLOCK_IDS));
-            self.index
-                .search_block(&block, |_, _, row| note_age(&self.spec, self.records.get_mut(row), age_s));
+            self.index.search_block(&block, |_, _, row| marks.note_age(row, age_s));
         }
     }
 
@@ -147,7 +177,11 @@ impl Store {
         let place = self.index.find_or_insert(id, || {
             self.crowds.add(self.order, id);
             let hole = self.holes.pop_first().inspect(|hole| self.records.get_mut(*hole).fill(0.0));
-            let record = hole.unwrap_or_else(|| self.records.push());
+            let record = hole.unwrap_or_else(|| {
+                self.marks.iter_mut().for_each(|marks| marks.push());
+                self.records.push()
+            });
+            self.marks.iter_mut().for_each(|marks| marks.add(id, record));
             initialize(&self.spec, self.records.get_mut(record));
             record
         });
@@ -155,13 +189,6 @@ impl Store {
             self.index.slot_mut(place).state = self.spec.initial_row_state();
         }
         place
-    }
-}
-
-#[inline(always)]
-fn note_age(spec: &TableSpec, record: &mut [f32], age_s: u32) {
-    if let (Some(_), [.., last]) = (spec.expire_after_s, record) {
-        *last = f32::from_bits(age_s);
     }
 }
 
@@ -188,7 +215,7 @@ mod tests {
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
         let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
-        let (table, mut window) = (Stripes::new(spec, order), Window::default());
+        let (table, mut window) = (Stripes::new(spec, None, order), Window::default());
         let values = &vec![(-1f32).to_le_bytes(); ids.len()];
         let section = Section {
             table: TableId(1),
@@ -202,7 +229,7 @@ mod tests {
             is_lookup: false,
         };
         window.add(Run { section, stores: table.stores(), positions: None, row_bytes: 0 });
-        window.update(Moment { index: 1, age_s: 0 });
+        window.update(Moment { index: 1, age_s: 0 }, &[]);
 
         let mut weights = vec![0; 4 * ids.len()];
         window.gather(&mut weights);

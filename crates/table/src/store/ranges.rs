@@ -1,6 +1,6 @@
 //! A table's rows range by range: as pieces, as fingerprints, and as the pages of an export.
 //!
-//! A piece holds each row as `id: u64 | the slot's state, if it is used | the record`. If the table has
+//! A piece holds each row as `id: u64 | the slot's state, if it is used | the record | its mark`. If the table has
 //! admission, the rows come behind their count, a `u32`, and before the buckets of counts.
 
 use std::ops::Range;
@@ -8,7 +8,8 @@ use std::sync::MutexGuard;
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
 
-use super::{AHEAD_ROWS, Store, record_floats};
+use super::marks::Use;
+use super::{AHEAD_ROWS, Mark, Marks, Store, record_floats};
 use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
 use crate::hash::{Order, STEP, stripe_of};
@@ -24,6 +25,9 @@ pub(crate) struct Span {
     /// Where the rest of the table starts, if there is any.
     pub(crate) to_hash: Option<u32>,
 }
+
+/// A row's slot, its record and its [use](crate::USE_FLOATS).
+pub(crate) type Exported<'a> = (Slot, &'a [f32], Use);
 
 /// All stripes of a table, as one.
 pub(crate) struct Whole<'a> {
@@ -52,18 +56,28 @@ impl<'a> Whole<'a> {
         stores.zip(starts).flat_map(|(store, from_hash)| store.index.ordered(from_hash))
     }
 
+    pub(super) fn mark(&self, slot: &Slot) -> Mark {
+        Marks::of(self.stores[self.stripe_of(slot.id)].marks.as_deref(), slot, 0)
+    }
+
     fn counts(&self) -> impl Iterator<Item = &Counts> {
         self.stores.iter().filter_map(|store| store.counts.as_ref())
     }
 
     /// The first `max_rows` (at least 1) rows from a cursor's hash on. Rows that a cursor cannot tell apart stay
-    /// together, and so do those of one bucket of counts.
+    /// together, and so do those of one bucket of counts or one pool.
     pub(crate) fn span(&self, from_hash: u32, max_rows: usize) -> Span {
         let (slots, to_hash) = self.first_slots(from_hash, max_rows);
-        let Some(rule) = self.spec.admission else { return Span { slots, buckets: 0..0, to_hash } };
+        let division = self.stores[0].marks.as_ref().and_then(|marks| Some(marks.pools.as_ref()?.division));
+        if self.spec.admission.is_none() && division.is_none() {
+            return Span { slots, buckets: 0..0, to_hash };
+        }
         let max_buckets = max_rows.saturating_mul(encoded_row_bytes(&self.spec)) / ENCODED_BUCKET_BYTES;
-        let (buckets, to_hash) =
-            admission::span(rule.candidates, self.counts(), (from_hash, to_hash), max_buckets);
+        let candidates = self.spec.admission.map(|rule| rule.candidates);
+        let to_hash = candidates
+            .map_or(to_hash, |it| admission::span_end(it, self.counts(), (from_hash, to_hash), max_buckets));
+        let to_hash = division.map_or(to_hash, |division| division.round(from_hash, to_hash?));
+        let buckets = candidates.map_or(0..0, |it| admission::buckets_between(it, from_hash, to_hash));
         Span { slots: self.slots_between(from_hash, to_hash), buckets, to_hash }
     }
 
@@ -83,9 +97,10 @@ impl<'a> Whole<'a> {
     }
 
     /// As [`Self::first_slots`], with their records.
-    pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> (Vec<(Slot, &[f32])>, Option<u32>) {
+    pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> (Vec<Exported<'_>>, Option<u32>) {
         let (slots, to_hash) = self.first_slots(from_hash, max_rows);
-        let row = |slot: Slot| (slot, self.stores[self.stripe_of(slot.id)].records.get(slot.row()));
+        let row =
+            |slot: Slot| (slot, self.stores[self.stripe_of(slot.id)].records.get(slot.row()), Use::default());
         (slots.into_iter().map(row).collect(), to_hash)
     }
 
@@ -104,36 +119,39 @@ impl<'a> Whole<'a> {
             out.extend_from_slice(&slot.id.to_le_bytes());
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
             out.extend_from_slice(cast_slice(record));
+            self.mark(slot).encode(&self.spec, &mut out);
         }
         self.counts().for_each(|counts| counts.encode(span.buckets.clone(), &mut out));
         out
     }
 
-    /// Appends the IDs and then the whole rows, as an assignment would carry them.
-    pub(crate) fn export(&self, rows: &[(Slot, &[f32])], out: &mut Vec<u8>) {
-        out.reserve_exact(rows.len() * (ID_BYTES + self.spec.whole_row_floats() as usize * size_of::<f32>()));
-        out.extend(rows.iter().flat_map(|(slot, _)| slot.id.to_le_bytes()));
+    /// Appends the IDs and then the whole rows, as an assignment of so many floats would carry them.
+    pub(crate) fn export(&self, rows: &[Exported], floats: u32, out: &mut Vec<u8>) {
+        out.reserve_exact(rows.len() * (ID_BYTES + floats as usize * size_of::<f32>()));
+        out.extend(rows.iter().flat_map(|(slot, ..)| slot.id.to_le_bytes()));
         let (spec, mut buffer) = (&self.spec, Vec::new());
-        for (at, (slot, record)) in rows.iter().enumerate() {
-            if let Some((_, ahead)) = rows.get(at + AHEAD_ROWS) {
+        for (at, (slot, record, mark)) in rows.iter().enumerate() {
+            if let Some((_, ahead, _)) = rows.get(at + AHEAD_ROWS) {
                 prefetch(&[Spot::of(ahead, 0)], size_of_val(*ahead));
             }
             out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
             out.extend_from_slice(cast_slice(&record[spec.weight_words()..][..spec.column_state_floats()]));
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
+            out.extend_from_slice(cast_slice(&mark[..(floats - spec.whole_row_floats()) as usize]));
         }
     }
 
     /// Takes in the bytes of a piece, which [`check_encoded`] has passed.
     pub(crate) fn insert_encoded(&mut self, bytes: &[u8]) {
         let (rows, buckets) = split_encoded(&self.spec, bytes).unwrap_or_default();
-        for (id, state, record) in decode(&self.spec, rows) {
+        for (id, state, record, mark) in decode(&self.spec, rows) {
             let stripe = self.stripe_of(id);
             let store = &mut *self.stores[stripe];
             let place = store.find_or_insert(id, |_, _| {});
             let slot = store.index.slot_mut(place);
             slot.state = state;
             cast_slice_mut(store.records.get_mut(slot.row())).copy_from_slice(record);
+            store.marks.iter_mut().for_each(|marks| marks.set(id, slot.row(), mark));
         }
         for counts in self.stores.iter_mut().filter_map(|store| store.counts.as_mut()) {
             counts.insert_encoded(buckets);
@@ -143,7 +161,8 @@ impl<'a> Whole<'a> {
     /// A sum over the rows, which depends on every bit of each and on where in its row the bit is.
     pub(crate) fn fingerprint(&self, span: &Span) -> u64 {
         let of_row = |(slot, record): (&Slot, &[f32])| {
-            let (mut key, mut sum) = (mix(slot.id), 0);
+            let Mark { age_s, heat } = self.mark(slot);
+            let (mut key, mut sum) = (mix(slot.id) ^ mix(mix(age_s.into()) ^ heat.cast_unsigned()), 0);
             for value in record.iter().chain([&slot.state]) {
                 key = key.wrapping_add(STEP);
                 sum = mix(key ^ u64::from(value.to_bits())).wrapping_add(sum);
@@ -170,7 +189,7 @@ impl<'a> Whole<'a> {
 }
 
 pub(crate) fn encoded_row_bytes(spec: &TableSpec) -> usize {
-    ID_BYTES + slot_state_bytes(spec) + record_floats(spec) * size_of::<f32>()
+    ID_BYTES + slot_state_bytes(spec) + record_floats(spec) * size_of::<f32>() + Mark::encoded_bytes(spec)
 }
 
 /// Checks that the bytes could have come from [`Whole::encode`], and that all belongs where `in_range` says.
@@ -183,12 +202,11 @@ pub(crate) fn check_encoded(
     BadPiece::unless(spec.validate().is_ok(), "its table's definition is invalid")?;
     let (rows, buckets) = split_encoded(spec, bytes).ok_or(BadPiece("it ends within a row"))?;
     let mut last_hash = None;
-    for (id, state, record) in decode(spec, rows) {
+    for (id, state, record, _) in decode(spec, rows) {
         let hash = Some(order.hash(id));
         BadPiece::unless(last_hash < hash, "its rows are repeated or out of order")?;
         BadPiece::unless(in_range(order.cursor_hash(id)), "a row is outside its range")?;
-        let (weights, rest) = record.as_chunks().0.split_at(spec.weight_words());
-        let columns = &rest[..spec.column_state_floats()];
+        let (weights, columns) = record.as_chunks().0.split_at(spec.weight_words());
         let finite =
             spec.storage.is_finite(weights) && Storage::Float32.is_finite(columns) && state.is_finite();
         let sound = finite && state >= 0.0 && spec.has_sound_state(columns);
@@ -211,12 +229,18 @@ fn slot_state_bytes(spec: &TableSpec) -> usize {
     spec.optimizer.state_per_row() * size_of::<f32>()
 }
 
-/// The ID, the slot's state and the record of each row.
-fn decode<'a>(spec: &TableSpec, rows: &'a [u8]) -> impl Iterator<Item = (u64, f32, &'a [u8])> + use<'a> {
-    let state_bytes = slot_state_bytes(spec);
-    rows.chunks_exact(encoded_row_bytes(spec)).filter_map(move |row| {
+/// The ID, the slot's state, the record and the mark of each row.
+fn decode<'a>(
+    spec: &TableSpec,
+    rows: &'a [u8],
+) -> impl Iterator<Item = (u64, f32, &'a [u8], Mark)> + use<'a> {
+    let (spec, state_bytes, record_bytes) =
+        (*spec, slot_state_bytes(spec), record_floats(spec) * size_of::<f32>());
+    rows.chunks_exact(encoded_row_bytes(&spec)).filter_map(move |row| {
         let (id, rest) = row.split_first_chunk()?;
-        let (state, record) = rest.split_at(state_bytes);
-        Some((u64::from_le_bytes(*id), state.first_chunk().map_or(0.0, |s| f32::from_le_bytes(*s)), record))
+        let (state, rest) = rest.split_at(state_bytes);
+        let (record, mark) = rest.split_at(record_bytes);
+        let state = state.first_chunk().map_or(0.0, |state| f32::from_le_bytes(*state));
+        Some((u64::from_le_bytes(*id), state, record, Mark::decode(&spec, mark)))
     })
 }

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use super::{Store, Whole};
-use crate::Sweep;
+use super::{Moment, Store, Whole};
+use crate::Tally;
 use crate::cut::Unread;
 
 /// A segment has some hundreds of rows, so tidying comes round once for each 1 to 3% of them that are deleted.
@@ -17,35 +17,38 @@ impl Whole<'_> {
     /// Deletes the rows with these cursor hashes that have gone without a push for too long, and returns their IDs.
     pub(crate) fn expire(
         &mut self,
-        sweep: &Sweep,
+        at: Moment,
         after_s: u32,
         hashes: Range<u64>,
         cuts: &[Unread],
     ) -> Vec<[u8; 8]> {
         let Ok(from_hash) = u32::try_from(hashes.start) else { return Vec::new() };
         let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
-        let is_stale =
-            |record: &[f32]| record.last().is_some_and(|age| sweep.expires(age.to_bits(), after_s));
-        let stale = self.with_records(&slots).filter(|(_, record)| is_stale(record));
-        let stale: Vec<_> = stale.map(|(slot, _)| (self.stripe_of(slot.id), slot.id)).collect();
+        // The push may have come at the very end of its second, so that one does not count.
+        let stale = slots.iter().filter(|slot| self.mark(slot).idle_s(at.age_s) > after_s);
+        let stale: Vec<_> = stale.map(|slot| (self.stripe_of(slot.id), slot.id)).collect();
         for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
             self.stores[run[0].0].preserve(run.iter().map(|(_, id)| *id), cuts);
             self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
+            self.stores[run[0].0].count(at, Tally { expired: run.len() as u64, ..Tally::default() });
         }
         stale.iter().map(|(_, id)| id.to_le_bytes()).collect()
     }
 }
 
 impl Store {
+    pub(crate) fn delete_on_request(&mut self, ids: impl Iterator<Item = u64>, at: Moment) {
+        let before = self.len();
+        self.delete(ids);
+        self.count(at, Tally { deleted: (before - self.len()) as u64, ..Tally::default() });
+    }
+
     /// Makes each ID as if it had never been pushed.
-    pub(crate) fn delete(&mut self, ids: impl Iterator<Item = u64>) {
+    pub(super) fn delete(&mut self, ids: impl Iterator<Item = u64>) {
         let before = self.len();
         for id in ids {
             self.forget_count(id);
-            if let Some(record) = self.index.remove(id) {
-                self.holes.insert(record);
-                self.crowds.remove(self.order, id);
-            }
+            self.remove(id);
         }
         if self.len() < before {
             self.crowds.lower_bound();
@@ -54,8 +57,17 @@ impl Store {
         self.tidy(segments.min(self.index.segment_count()));
     }
 
+    /// Leaves a hole.
+    pub(super) fn remove(&mut self, id: u64) {
+        if let Some(record) = self.index.remove(id) {
+            self.holes.insert(record);
+            self.crowds.remove(self.order, id);
+            self.marks.iter_mut().for_each(|marks| marks.remove(id));
+        }
+    }
+
     fn tidy(&mut self, segments: usize) {
-        let (rows, Self { index, records, holes, tidy_hash, .. }) = (self.len(), self);
+        let (rows, Self { index, records, marks, holes, tidy_hash, .. }) = (self.len(), self);
         for _ in 0..segments {
             *tidy_hash = index.tidy(*tidy_hash, |record| {
                 if record < rows {
@@ -63,6 +75,7 @@ impl Store {
                 }
                 let hole = holes.pop_first().expect("a row beyond the count of rows means a hole within it");
                 records.copy(record, hole);
+                marks.iter_mut().for_each(|marks| marks.copy(record, hole));
                 holes.insert(record);
                 hole
             });
@@ -73,5 +86,6 @@ impl Store {
             len -= 1;
         }
         records.truncate(len);
+        marks.iter_mut().for_each(|marks| marks.truncate(len));
     }
 }

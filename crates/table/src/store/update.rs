@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 
+use super::Moment;
 use super::block::{Block, Stretch};
 use super::window::Window;
-use super::{Moment, note_age};
 use crate::batch::Section;
 use crate::cpu::{Spot, known, prefetch_near, unrolled};
+use crate::cut::Unread;
 use crate::optimizer::{Regularizer, Rule, with_rule};
 use crate::storage::{narrow_row, widen_row};
 use crate::{Storage, TableSpec, Wire, initial_row};
@@ -39,7 +40,8 @@ fn room<T: Copy + Default>(buffer: &mut Vec<T>, len: usize) -> &mut [T] {
 
 impl Window<'_> {
     /// Applies each run's gradients, creating the rows that are missing and admitted. An ID may repeat.
-    pub(crate) fn update(&self, at: Moment) {
+    /// The rows that this evicts are put aside for `cuts`.
+    pub(crate) fn update(&self, at: Moment, cuts: &[Unread]) {
         let (mut stores, mut block) = (self.lock(), Block::new(&self.runs));
         let (mut scratch, mut missing) = (Scratch::default(), Vec::new());
         while block.advance() {
@@ -51,10 +53,9 @@ impl Window<'_> {
                 },
             );
             for (run, rows) in block.rows() {
-                if stores[rows[0].store as usize].spec.expire_after_s.is_some() {
+                if stores[rows[0].store as usize].marks.is_some() {
                     for (row, record) in rows.iter().filter_map(|row| Some((row, row.found()?))) {
-                        let store = &mut *stores[row.store as usize];
-                        note_age(&store.spec, store.records.get_mut(record), at.age_s);
+                        stores[row.store as usize].note_use(row.id, record, at.age_s);
                     }
                 }
                 if block.lacks_rows() {
@@ -74,10 +75,12 @@ impl Window<'_> {
                     Stretch::visit_one(store, place, row.position, |spec, stretch| {
                         update(&self.runs[run].section, spec, stretch, at, &mut scratch);
                     });
-                    note_age(&store.spec, store.records.get_mut(store.index.slot_mut(place).row()), at.age_s);
+                    let record = store.index.slot_mut(place).row();
+                    store.note_use(row.id, record, at.age_s);
                 }
             }
         }
+        stores.iter_mut().for_each(|store| store.settle(at, cuts));
     }
 }
 

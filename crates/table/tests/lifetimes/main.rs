@@ -1,5 +1,8 @@
 //! Admission, expiry, assignment and deletion: against a plain model, while being copied, and in memory.
 
+mod eviction;
+mod hit_rates;
+
 use std::collections::BTreeMap;
 
 use embedps_table::batch::{Action, Page};
@@ -29,11 +32,19 @@ fn section(action: Action, ids: impl IntoIterator<Item = u64>, row: &[f32]) -> V
         .concat()
 }
 
+fn act(action: Action, ids: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    section(action, ids, [&[-1.0][..], &[100.0], &[], &[]][action as usize])
+}
+
 /// The first weight of every row, by a scan.
 fn contents(rows: &Rows) -> BTreeMap<u64, f32> {
+    read(|from| rows.scan(from, 9000))
+}
+
+fn read(page: impl Fn(Cursor) -> bytes::Bytes) -> BTreeMap<u64, f32> {
     let (mut contents, mut next) = (BTreeMap::new(), Some(0));
     while let Some(hash) = next {
-        let bytes = rows.scan(Cursor { table: TABLE, hash }, 9000);
+        let bytes = page(Cursor { table: TABLE, hash });
         let Page { rows, next_hash } = Page::parse(&bytes).unwrap();
         for (id, row) in rows.ids.iter().zip(rows.values.chunks(rows.dim as usize)) {
             assert_eq!(contents.insert(u64::from_le_bytes(*id), f32::from_le_bytes(row[0])), None);
@@ -87,10 +98,9 @@ impl Source {
     fn take(&mut self, step: &Step) {
         match *step {
             Step::Act(action, first, count) => {
-                let row: &[f32] = [&[-1.0][..], &[100.0], &[], &[]][action as usize];
                 // The first is repeated.
                 let ids = (first..first + count).chain([first]);
-                self.write(Entry::Batch(section(action, ids.clone(), row)));
+                self.write(Entry::Batch(act(action, ids.clone())));
                 ids.for_each(|id| self.act(action, id));
             }
             Step::Second(parts) => {
@@ -150,7 +160,8 @@ fn copy_under_writes(spec: TableSpec, before: &[Step], during: Vec<Step>) -> Sou
         (Rows::hollow(SEED).striped(striping), Cursor::START, source.log.len());
     copy.set_tables(&tables(spec));
     copy.set_age(source.age_s);
-    for step in during.into_iter().chain([Step::Cut(1 << 30), Step::Replay(usize::MAX)]) {
+    let last_cuts = std::iter::repeat_n(Step::Cut(1 << 30), 8);
+    for step in during.into_iter().chain(last_cuts).chain([Step::Replay(usize::MAX)]) {
         source.take(&step);
         match step {
             Step::Cut(max_bytes) if from != Cursor::END => {
@@ -168,6 +179,7 @@ fn copy_under_writes(spec: TableSpec, before: &[Step], during: Vec<Step>) -> Sou
         }
     }
     assert_eq!(digests(&copy), digests(&source.rows));
+    assert_eq!(copy.usage()[0].1.tally, source.rows.usage()[0].1.tally);
     source
 }
 

@@ -1,0 +1,91 @@
+//! Notes the uses of a stripe's rows, trims its [pools](super::pools), and changes its lifetime.
+
+use super::heat::{TICK, rank};
+use super::marks::{Mark, Marks};
+use super::pools::Division;
+use super::{Moment, Store};
+use crate::admission::Counts;
+use crate::crowds::Crowds;
+use crate::cut::Unread;
+use crate::{TableSpec, Tally, mix};
+
+impl Store {
+    /// Call it for each row that is written, and then [`Self::settle`].
+    #[inline(always)]
+    pub(super) fn note_use(&mut self, id: u64, record: usize, age_s: u32) {
+        if let Some(marks) = &mut self.marks {
+            marks.note_use(id, record, age_s);
+        }
+    }
+
+    /// Ends a [stride](Division::stride) of a section.
+    #[inline(always)]
+    pub(crate) fn settle(&mut self, at: Moment, cuts: &[Unread]) {
+        if let Some(marks) = &mut self.marks {
+            marks.warm_used();
+            self.evict(at, cuts, true);
+        }
+    }
+
+    /// A copy has been told the tally up to some entry, and applies the earlier ones only to some of its rows.
+    pub(super) fn count(&mut self, at: Moment, more: Tally) {
+        if at.index >= self.tallies_from {
+            self.tally = self.tally + more;
+        }
+    }
+
+    fn evict(&mut self, at: Moment, cuts: &[Unread], makes_room: bool) {
+        while let (Some(marks), Some(capacity)) = (&mut self.marks, self.spec.capacity)
+            && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(makes_room))
+        {
+            let slots = self.index.within(excess.cursor_hashes);
+            let rank = |record| rank(marks.heat(record, excess.clock), capacity.evict);
+            let mut rows = Vec::from_iter(slots.iter().map(|it| (rank(it.row()), it.id)));
+            if excess.rows < rows.len() {
+                rows.select_nth_unstable_by(excess.rows, |one, other| {
+                    one.0.cmp(&other.0).then_with(|| mix(one.1).cmp(&mix(other.1)))
+                });
+            }
+            let ids = rows.iter().take(excess.rows).map(|(_, id)| *id);
+            self.preserve(ids.clone(), cuts);
+            self.evicted.iter_mut().for_each(|evicted| evicted.extend(ids.clone().map(|id| (at.index, id))));
+            self.count(at, Tally { evicted: excess.rows as u64, ..Tally::default() });
+            if makes_room {
+                // New rows are about to fill the holes, so nothing is tidied.
+                ids.for_each(|id| self.remove(id));
+            } else {
+                self.delete(ids);
+            }
+        }
+    }
+
+    /// Takes on another lifetime. Rows that had no age start from now, and those that had no heat go by their age.
+    pub(crate) fn change_lifetime(
+        &mut self,
+        (spec, division): (TableSpec, Option<Division>),
+        (stripe_bits, stripe): (u32, usize),
+        (at, cuts): (Moment, &[Unread]),
+    ) {
+        let old = std::mem::replace(&mut self.spec, spec);
+        if old.admission.map(|rule| rule.candidates) != spec.admission.map(|rule| rule.candidates) {
+            self.counts = spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe));
+            self.crowds = Crowds::new(&spec);
+            self.index.ids().for_each(|id| self.crowds.add(self.order, id));
+            while self.crowds.is_outgrown(self.len()) {
+                self.crowds.refine(self.order, self.index.ids());
+            }
+        }
+        let mut marks = Marks::new(&spec, division, (self.order, stripe_bits, stripe));
+        if let Some(marks) = &mut marks {
+            (0..self.len() + self.holes.len()).for_each(|_| marks.push());
+            for slot in self.index.slots() {
+                let mark = Marks::of(self.marks.as_deref(), &slot, at.age_s);
+                let heat = old.capacity.map_or(-TICK * (1 + i64::from(mark.idle_s(at.age_s))), |_| mark.heat);
+                marks.add(slot.id, slot.row());
+                marks.set(slot.id, slot.row(), Mark { heat, ..mark });
+            }
+        }
+        self.marks = marks;
+        self.evict(at, cuts, false);
+    }
+}

@@ -1,0 +1,162 @@
+//! A table with a capacity: which rows go, and that all replicas, copies, cuts and readers of changes agree on it.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+pub(crate) fn bounded(max_rows: u64, evict: Eviction) -> TableSpec {
+    TableSpec { capacity: Some(Capacity { max_rows, evict }), ..PLAIN }
+}
+
+fn push(rows: &mut Rows, ids: impl IntoIterator<Item = u64>) {
+    rows.apply(1, &section(Action::Update, ids, &[-1.0]));
+}
+
+fn redefinition(spec: TableSpec) -> TableChanges {
+    TableChanges { version: 1, defined: tables(spec).tables, dropped: Vec::new() }
+}
+
+fn usage(rows: &Rows) -> Usage {
+    rows.usage()[0].1
+}
+
+fn lifetimes() -> impl Strategy<Value = TableSpec> {
+    let max_rows = proptest::option::weighted(0.85, prop_oneof![1..40u64, 40..9000u64]);
+    let evict = prop_oneof![Just(Eviction::Lru), Just(Eviction::Lfu)];
+    // Many candidates make for many pools, and so for stripes.
+    let admission = proptest::option::weighted(0.7, (14..24u32).prop_map(|bits| 1 << bits));
+    (max_rows, evict, admission, proptest::option::of(1..4u32)).prop_map(
+        |(max_rows, evict, candidates, expire_after_s)| TableSpec {
+            capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
+            admission: candidates.map(|candidates| Admission { pushes: 2, candidates }),
+            expire_after_s,
+            ..PLAIN
+        },
+    )
+}
+
+/// Reads changes from the replicas in turn, in small pages, until it is level.
+fn follow(replicas: &mut [Rows], stamp: u64, after: &mut Option<Bookmark>, copy: &mut BTreeMap<u64, f32>) {
+    for turn in 0.. {
+        let (wire, to_check) = (Wire::Float32, Default::default());
+        let query = ChangeQuery { table: TABLE, after: *after, wire, max_bytes: 9000, to_check };
+        let (page, mut changes) = (replicas[turn % 2].changes(&query, stamp).unwrap(), Changes::default());
+        changes.extend(&page, 1, wire).unwrap();
+        changes.deleted.iter().for_each(|id| _ = copy.remove(id));
+        copy.extend(changes.ids.into_iter().zip(changes.weights));
+        *after = Some(page.next);
+        if !page.more {
+            return;
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_copy_evicts_the_same_rows(spec in lifetimes(), before in steps(16_000), during in steps(16_000)) {
+        copy_under_writes(spec, &before, during);
+    }
+
+    #[test]
+    fn no_lifetime_and_no_change_of_it_passes_the_size_or_parts_replicas_cuts_and_followers(
+        phases in vec((lifetimes(), steps(16_000)), 1..4),
+    ) {
+        let divided = shard(PLAIN).striped(Striping { stripes: 8, min_rows: 300 });
+        let (mut replicas, mut index, mut age_s) = ([shard(PLAIN), divided], 1, 0);
+        let (mut bookmark, mut follower, mut cuts) = (None, BTreeMap::new(), Vec::new());
+        replicas.iter_mut().for_each(|rows| (rows.limit_changes(usize::MAX), push(rows, 0..3000)).0);
+        follow(&mut replicas, index, &mut bookmark, &mut follower);
+        for (spec, steps) in phases {
+            cuts.push((index, contents(&replicas[0])));
+            for rows in &mut replicas {
+                rows.freeze(index, &[TABLE], CutRoom::default());
+                rows.change_tables(index + 1, &redefinition(spec));
+            }
+            index += 1;
+            for step in steps {
+                let Usage { rows, tally, .. } = usage(&replicas[0]);
+                prop_assert!(spec.capacity.is_none_or(|it| rows <= it.max_rows), "{rows} rows");
+                prop_assert_eq!(tally, usage(&replicas[1]).tally);
+                age_s += u32::from(matches!(step, Step::Second(_)));
+                let entry = match step {
+                    Step::Act(action, first, count) => Entry::Batch(act(action, first..first + count)),
+                    _ => Entry::Sweep(Sweep { age_s, part: 0, parts: 1 }),
+                };
+                index += 1;
+                replicas.iter_mut().for_each(|rows| entry.feed(index as usize, rows));
+                replicas[0].collect_evicted();
+            }
+            prop_assert_eq!(digests(&replicas[0]), digests(&replicas[1]));
+            follow(&mut replicas, index, &mut bookmark, &mut follower);
+            prop_assert!(follower == contents(&replicas[0]), "the follower differs");
+        }
+        for ((index, expected), rows) in cuts.iter().flat_map(|cut| [cut; 2]).zip(replicas.iter().cycle()) {
+            prop_assert!(read(|from| rows.scan_frozen(*index, from, 9000)) == *expected, "a cut has changed");
+        }
+    }
+}
+
+#[test]
+fn lru_evicts_the_rows_that_were_pushed_longest_ago() {
+    let mut rows = shard(bounded(20_000, Eviction::Lru));
+    for step in 1..=200 {
+        push(&mut rows, (step * 500..step * 500 + 500).chain((step % 30 == 0).then_some(7)));
+    }
+    let (held, usage) = (contents(&rows), usage(&rows));
+    assert_eq!(held[&7], 6.0, "a row that was pushed in time has lost a push");
+    assert!((83_000..100_500).all(|id| held.contains_key(&id)) && held.range(8..79_000).next().is_none());
+    assert_eq!((usage.admitted(), usage.tally.evicted), (100_001, 100_001 - held.len() as u64));
+}
+
+#[test]
+fn lru_keeps_the_order_of_pushes_that_add_no_row() {
+    let mut rows = shard(bounded(8, Eviction::Lru));
+    (0..8).chain([5, 2, 7, 0, 1, 3, 4, 6, 10, 11]).for_each(|id| push(&mut rows, [id]));
+    assert!(contents(&rows).into_keys().eq([0, 1, 3, 4, 6, 7, 10, 11]));
+}
+
+#[test]
+fn lfu_keeps_frequent_rows_through_a_flood_and_in_the_end_forgets_them() {
+    let mut rows = shard(bounded(2000, Eviction::Lfu));
+    (0..1000).for_each(|_| push(&mut rows, 0..500));
+    let mut frequent_after = |steps: std::ops::Range<u64>| {
+        steps.for_each(|step| push(&mut rows, step * 1000..step * 1000 + 1000));
+        contents(&rows).range(..500).count()
+    };
+    assert_eq!([frequent_after(1..41), frequent_after(41..61)], [500, 0]);
+}
+
+#[test]
+fn lfu_lets_new_frequent_ids_into_a_table_that_is_full_of_old_ones() {
+    let mut rows = shard(bounded(2000, Eviction::Lfu));
+    (0..100).for_each(|_| push(&mut rows, 0..2000));
+    (100..200).for_each(|step| push(&mut rows, (2000..2200).chain(step * 200..step * 200 + 200)));
+    assert!(contents(&rows).range(2000..2200).filter(|(_, pushes)| **pushes > 95.0).count() == 200);
+}
+
+#[test]
+fn a_lower_capacity_keeps_the_warmest_rows_and_a_higher_one_all() {
+    let mut rows = shard(bounded(100_000, Eviction::Lru)).striped(Striping::for_threads(4));
+    (0..80).for_each(|step| push(&mut rows, step * 1000..step * 1000 + 1000));
+    rows.change_tables(2, &redefinition(bounded(1_000_000, Eviction::Lru)));
+    assert_eq!(usage(&rows).rows, 80_000);
+    rows.change_tables(3, &redefinition(bounded(5000, Eviction::Lru)));
+    let held = BTreeSet::from_iter(contents(&rows).into_keys());
+    assert!(held.len() == 5000 && held.first() >= Some(&73_000) && held.range(77_000..).count() == 3000);
+}
+
+#[test]
+fn portions_add_up_and_endless_new_ids_stay_within_what_is_reserved() {
+    let spec = bounded(100_003, Eviction::Lru);
+    let portions = [Portion { first: 0, last: 1 << 62 }, Portion { first: (1 << 62) + 1, last: u64::MAX }];
+    assert_eq!(portions.map(|portion| portion.of(100_003)), [25_000, 75_003]);
+    let mut rows = Rows::new(SEED).with_portion(portions[0]);
+    rows.set_tables(&tables(spec));
+    for step in 0..100 {
+        let Usage { rows: count, bytes, reserved_bytes, .. } = usage(&rows);
+        assert!(count <= 25_000 && bytes + reserved_bytes == spec.reserved_bytes(portions[0]));
+        push(&mut rows, step << 20..(step << 20) + if step % 20 == 0 { 200_000 } else { 3000 });
+    }
+}

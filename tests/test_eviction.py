@@ -1,0 +1,93 @@
+"""A table with `max_rows` keeps its size and its warm rows, and trains on in a cluster that is full."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from snapshots import count, stored_rows
+from test_follow import Follower
+from test_full_cluster import fill
+from test_table_room import peak_mib
+
+HOT = np.arange(500)
+
+
+def train(table: embedps.Table, steps: range, new: int = 2000) -> None:
+    """Each step has the hot IDs, and others that never come again."""
+    for step in steps:
+        ack = count(table, np.concatenate([HOT, len(HOT) + step * new + np.arange(new)]))
+    ack.result(PATIENCE_S)
+
+
+@pytest.mark.parametrize("evict", ["lru", "lfu"])
+def test_replicas_and_a_follower_evict_alike_through_crashes_and_copies(
+    start_cluster: StartCluster, tmp_path: Path, evict: str
+) -> None:
+    cluster, serving = start_cluster(shards=2), start_cluster(1, shards=3, replicas=1)
+    lifetime = embedps.Lifetime(max_rows=40_000, evict="lfu" if evict == "lfu" else "lru")
+    with cluster.connect() as client, serving.connect() as reader:
+        table = client.table("t", 4, lifetime=lifetime)
+        assert client.table("t").lifetime == lifetime
+        follower = Follower(cluster, serving, log=tmp_path / "log")
+        try:
+            for nth, fault in enumerate(["kill", "wipe", "power_off"]):
+                node = cluster.leader(0)
+                getattr(node, fault)()
+                train(table, range(40 * nth, 40 * nth + 20))
+                node.start()
+                train(table, range(40 * nth + 20, 40 * nth + 40))
+                cluster.wait_settled()
+            ids = np.arange(len(HOT) + 120 * 2000)
+            pushes = table.pull(ids)[:, 0]
+            assert (pushes[HOT] == 120).all() and (pushes[-30_000:] == 1).all()
+            assert 36_000 < np.count_nonzero(pushes) <= 40_000
+            eventually(lambda: stored_rows(cluster) == np.count_nonzero(pushes), "the rows to be counted")
+            follower.wait_until_level()
+            copy = reader.table("t")
+            eventually(lambda: (copy.pull(ids)[:, 0] == pushes).all(), "the copy to have the same rows")
+        finally:
+            follower.kill()
+
+
+def test_no_other_table_takes_the_room_of_one_with_max_rows(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(serve_arguments=["--memory-limit", "256MiB"])
+    with cluster.connect() as client:
+
+        def create(name: str, max_rows: int) -> embedps.Table:
+            return client.table(name, 64, lifetime=embedps.Lifetime(max_rows=max_rows))
+
+        with pytest.raises(embedps.Error, match="each of the 4 shards a row"):
+            create("tiny", 3)
+        table = create("bounded", 280_000)
+        with pytest.raises(embedps.Error, match=r"`max_rows`.* would take \d+ MiB"):
+            create("second", 280_000)
+        fill(cluster)
+        unbounded_rows = stored_rows(cluster)
+        train(table, range(40), new=20_000)
+        client.flush(PATIENCE_S)
+        assert (table.pull(HOT) == 40).all()
+        assert 260_000 < stored_rows(cluster) - unbounded_rows <= 280_000
+        assert (client.table("stream").pull(np.arange(100_000)) == 1).all()
+    assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+def test_an_import_of_more_than_max_rows_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    with cluster.connect() as client:
+        count(client.table("large", 4), np.arange(3000)).result(PATIENCE_S)
+        small = client.table("small", 4, lifetime=embedps.Lifetime(max_rows=1000))
+        cluster.run("export", "large", str(tmp_path / "export"))
+        refused = cluster.run("import", "--table", "small", str(tmp_path / "export"), check=False)
+        assert "3000 rows do not fit into a table whose max_rows is 1000" in refused.stderr
+        assert not small.pull(np.arange(3000)).any()
+
+
+def test_a_lifetime_that_cannot_be_meant_is_refused() -> None:
+    with pytest.raises(ValueError, match="evict needs max_rows"):
+        embedps.Lifetime(evict="lfu")
+    with pytest.raises(ValueError, match="max_rows must be from 1"):
+        embedps.Lifetime(max_rows=0)
+    with pytest.raises(ValueError, match='"lru" or "lfu"'):
+        embedps.Lifetime(max_rows=10, evict="fifo")  # type: ignore[arg-type]

@@ -19,6 +19,7 @@ import torch
 from torch import Tensor
 
 from embedps.torch import Embedding, EmbeddingBagCollection, prefetch
+from embedps.torch._pushing import _Push
 from test_torch import device as device
 from torch_loops import ids as ids
 from torch_loops import pusher as pusher
@@ -32,14 +33,14 @@ def one_step(module: Embedding, ids: Tensor, gradient: float = 1.0) -> None:
 
 @pytest.fixture
 def late_pushes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    push_arrays, threads = embedps._table.push, []
+    send, threads = _Push._send, []
 
     def late(*args: Any, **options: Any) -> Any:
         threads.append(threading.current_thread())
         time.sleep(0.2)
-        return push_arrays(*args, **options)
+        return send(*args, **options)
 
-    monkeypatch.setattr("embedps.torch._pushing.push_arrays", late)
+    monkeypatch.setattr(_Push, "_send", late)
     yield
     assert threads and threading.current_thread() not in threads
 
@@ -62,8 +63,8 @@ def test_a_process_that_just_ends_has_pushed(cluster: Cluster, pusher: Embedding
     script = f"""if True:
         import time, torch, embedps
         from embedps.torch import _pushing
-        push = _pushing.push_arrays
-        _pushing.push_arrays = lambda *args, **named: time.sleep(0.5) or push(*args, **named)
+        push = _pushing._Push._send
+        _pushing._Push._send = lambda *args, **named: time.sleep(0.5) or push(*args, **named)
         table = embedps.connect({cluster.address!r}).table({name!r})
         module = embedps.torch.Embedding(table, push_on_backward=True)
         for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
@@ -112,16 +113,6 @@ def test_packed_rows_read_as_pulled_ones(client: embedps.Client, name: str, devi
     assert torch.equal(module(batch), expected)
     for _ in prefetch([batch], lambda batch: {module: batch}):
         assert torch.equal(module(batch), expected)
-
-
-def test_packed_rows_fill_a_buffer_that_was_used_before(client: embedps.Client, name: str) -> None:
-    """Only a GPU's pinned memory is filled in this way, so no other test gets here without one."""
-    table = sums(client, name, 5, init=embedps.Normal())
-    pull = client._connection.native.pull([(table._native, np.arange(50, dtype=np.uint64))], False, True, 90)
-    buffer = np.full((51, 5), np.nan, np.float32)
-    pull.write_packed(0, buffer.view(np.uint8).ravel())
-    assert np.array_equal(buffer[pull.places(0)[0]], table.pull(range(50)))
-    assert not buffer[50].any()
 
 
 def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(

@@ -15,18 +15,20 @@ import torch
 import torchrec
 from torch import Tensor, distributed, nn
 from torchrec import EmbeddingBagConfig, EmbeddingConfig, KeyedJaggedTensor, PoolingType
+from torchrec.datasets.utils import Batch
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.embedding import EmbeddingCollectionSharder
 from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
 from torchrec.distributed.sharding_plan import construct_module_sharding_plan, table_wise
+from torchrec.distributed.train_pipeline import TrainPipelineBase
 from torchrec.distributed.types import ShardingPlan
 from torchrec.models.deepfm import SimpleDeepFMNN
-from torchrec.models.dlrm import DLRM
+from torchrec.models.dlrm import DLRM, DLRMTrain
 from torchrec.modules.feature_processor_ import PositionWeightedModuleCollection
 from torchrec.modules.fp_embedding_modules import FeatureProcessedEmbeddingBagCollection
 from torchrec.modules.regroup import KTRegroupAsDict
 
-from embedps.torch import EmbeddingBagCollection, EmbeddingCollection, attach, prefetch
+from embedps.torch import EmbeddingBagCollection, EmbeddingCollection, TrainPipeline, attach, prefetch
 from test_torch import DIM, LR, ROWS
 from test_torch import device as device
 
@@ -201,6 +203,55 @@ def test_torchrecs_models_take_the_collection(
         whole = DLRM(bags, 3, [DIM], [16, 1]) if model == "DLRM" else SimpleDeepFMNN(3, bags, 16, 16)
         outputs.append(whole.to(device)(torch.ones(3, 3, device=device), jagged(BAGS).to(device)))
     torch.testing.assert_close(*outputs)
+
+
+@pytest.mark.filterwarnings("error:a lookup in")
+def test_the_pipeline_trains_as_torchrecs_and_pulls_each_batch_once(
+    client: embedps.Client, twins: Twins, device: str
+) -> None:
+    """No two batches share a row, so prefetching changes no value."""
+    ours, theirs = twins(["user"], ["watched"])
+    batches = [
+        Batch(torch.rand(2, 3), jagged({"watched": [[it, it], []], "user": [[it], [it]]}), torch.ones(2))
+        for it in range(4)
+    ]
+    losses, pulls = [], client.stats()["pulls"]
+    for kind, bags in (TrainPipeline, ours), (TrainPipelineBase, theirs):
+        torch.manual_seed(0)
+        model = DLRMTrain(DLRM(bags, 3, [DIM], [16, 1])).to(device)
+        pipeline = kind(model, torch.optim.SGD(model.parameters(), LR), torch.device(device))
+        for trains in True, False, True:
+            model.train(trains)
+            source = iter(batches)
+            losses += [pipeline.progress(source)[0] for _ in batches]
+            with pytest.raises(StopIteration):
+                pipeline.progress(source)
+            pipeline.reset() if bags is theirs else client.flush()
+    torch.testing.assert_close(losses[:12], losses[12:])
+    assert client.stats()["pulls"] - pulls == 12
+
+
+def test_the_pipeline_asks_for_ids_that_it_cannot_find(twins: Twins) -> None:
+    bags, _ = twins(["user"])
+    pipeline = TrainPipeline(bags, torch.optim.SGD(bags.parameters(), LR), CPU)
+    with pytest.raises(ValueError, match=r"2 KeyedJaggedTensors.*ids="):
+        pipeline.progress(iter([(jagged(BAGS), jagged(BAGS))]))
+
+
+def test_each_config_may_have_a_definition_of_its_own(client: embedps.Client, name: str) -> None:
+    configs = [EmbeddingBagConfig(ROWS, DIM, it) for it in ("users", "videos")]
+    optimizers, lifetime = (
+        {"users": embedps.SGD(0.5), "videos": embedps.SGD(0.25)},
+        embedps.Lifetime(admit_after=2),
+    )
+    options: Any = {"prefix": name, "optimizer": optimizers, "wire": "int8"}
+    with pytest.raises(ValueError, match=r"lifetime= names.*'video'"):
+        EmbeddingBagCollection.from_configs(client, configs, lifetime={"video": lifetime}, **options)
+    bags = EmbeddingBagCollection.from_configs(client, configs, lifetime={"videos": lifetime}, **options)
+    assert [(it.optimizer, it.lifetime, it.wire) for it in bags.tables.values()] == [
+        (optimizers["users"], embedps.Lifetime(), "int8"),
+        (optimizers["videos"], lifetime, "int8"),
+    ]
 
 
 def test_a_feature_processor_learns_the_weights_of_positions(twins: Twins, device: str) -> None:

@@ -383,11 +383,11 @@ def push(
     ack, skipped = client.push(batches, factors, partial, as_batch(batch), left_s)
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
-            _warn_of_huge(table, keys, values)
+            warn_of_huge(table, keys, values)
     return Handle(connection, ack, lambda: None), skipped
 
 
-def _warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:
+def warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:
     # SGD keeps no memory of a gradient.
     if table._native.state_floats == 0 or table.optimizer.max_gradient < HUGE_GRADIENT:
         return

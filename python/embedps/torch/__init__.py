@@ -18,6 +18,7 @@ from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollectio
 from embedps.torch._loop import accumulate, prefetch
 from embedps.torch._modules import Embedding, EmbeddingBag
 from embedps.torch._optimizer import attach
+from embedps.torch._pipeline import TrainPipeline
 from embedps.torch._state_dict import keep_rows
 from embedps.torch._torchrec import KeyedTensor
 
@@ -27,6 +28,7 @@ __all__ = [
     "EmbeddingBagCollection",
     "EmbeddingCollection",
     "KeyedTensor",
+    "TrainPipeline",
     "accumulate",
     "attach",
     "keep_rows",

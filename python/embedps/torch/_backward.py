@@ -20,8 +20,9 @@ from torch.autograd.graph import get_gradient_edge
 
 from embedps._callers import on_behalf_of
 from embedps.torch._devices import adopt, has_streams, stream_of
+from embedps.torch._gradient import Gradient, overflow_of
 from embedps.torch._pulling import Found, Lookup
-from embedps.torch._pushing import Gradient, overflow_of, push
+from embedps.torch._pushing import push
 from embedps.torch._torchrec import Configured, refuse_namesakes
 
 if TYPE_CHECKING:
@@ -55,7 +56,19 @@ class Tracker:
         old, self._last_hook = self._last_hook, new
         if old is not None:
             old.remove()
-        return [Found(each.ids, tracked, each.places) for each, tracked in zip(found, rows, strict=True)]
+        return [each._replace(rows=tracked) for each, tracked in zip(found, rows, strict=True)]
+
+
+def note_unused(found: Found, lookup: Lookup, runs: Sequence[Tensor]) -> None:
+    """For outputs that one split has made, one for each run. As in PyTorch, a table gets no gradient, and not
+    one of zeros, if the loss depends on none of its outputs."""
+
+    def note(grads: Sequence[Tensor | None]) -> None:
+        reached[tables] = {nth for nth, grad in zip(positions, grads, strict=True) if grad is not None}
+
+    if found.rows.grad_fn is not None:
+        reached, tables, positions = found.rows.grad_fn.reached, lookup.tables, lookup.positions.tolist()
+        runs[0].grad_fn.register_prehook(torch.compiler.disable(note))
 
 
 class _Rows(torch.autograd.Function):
@@ -67,10 +80,9 @@ class _Rows(torch.autograd.Function):
         context.stand_in, context.link = stand_in, link
         context.was_prefetched = link.prefetched is not None
         context.callers = link.connection.batches.later_callers()
-        context.keys = [
-            (lookup.table, each.ids, each.rows if link.zero_start.watches(lookup.table) else None)
-            for lookup, each in zip(lookups, found, strict=True)
-        ]
+        context.reached, context.matrices = {}, []
+        for lookup, each in zip(lookups, found, strict=True):
+            context.matrices.append((each.layout, each.rows if link.zero_start.watches(lookup) else None))
         return tuple(each.rows.detach() for each in found)
 
     @staticmethod
@@ -80,14 +92,17 @@ class _Rows(torch.autograd.Function):
         refuse_namesakes(link.configured, backward_pass.configured)
         backward_pass.callers.append(context.callers)
         arrival, link.held.were_diverted = backward_pass.arrivals[link], True
-        for (table, ids, rows), grad in zip(context.keys, grads, strict=True):
-            if grad is not None:
-                values = grad.detach() if len(ids) == grad.shape[0] else grad.detach()[: len(ids)]
-                if rows is not None and len(ids):
-                    link.zero_start.note(table, rows, values, link.held.steps)
-                in_background = context.was_prefetched or has_streams(grad.device)
-                gradient = Gradient(table, ids, values, link.timeout, in_background, 1.0)
-                arrival.gradients.append((gradient, stream_of(values)))
+        for (layout, rows), grad in zip(context.matrices, grads, strict=True):
+            if grad is None:
+                continue
+            in_background = context.was_prefetched or has_streams(grad.device)
+            gradients = [Gradient(layout, grad.detach()[: layout.rows], link.timeout, in_background)]
+            reached = context.reached.get(layout.tables)
+            if rows is not None:
+                link.zero_start.note(gradients[0], rows, reached, link.held.steps)
+            if reached is not None:
+                gradients = gradients[0].only([layout.tables.members[nth] for nth in sorted(reached)])
+            arrival.gradients += [(it, stream_of(grad)) for it in gradients]
         # Only a module's first lookup gives the stand-in a gradient, so that any sum shows another source.
         if arrival.grad is not None:
             return None, None, None, None

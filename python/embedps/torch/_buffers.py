@@ -1,10 +1,12 @@
 """Notices a loader that writes the next batch over one that `prefetch` has yet to yield."""
 
+import ctypes
 import dataclasses
-import sys
-from collections.abc import Iterator, Mapping
+from bisect import bisect_left
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import lru_cache
+from itertools import accumulate
 from types import MemberDescriptorType
 from typing import Any
 
@@ -14,31 +16,27 @@ from torch import Tensor
 
 # No version shows a write through NumPy or by another process, so contents are compared: this many leading
 # elements, or all of them until the loader has shown that its batches share no memory.
-_SAMPLE = 1024
+_SAMPLE, _ALL = 1024, 1 << 26
 # Of all the containers among one object's attributes.
 _CONTAINED_ITEMS = 1024
 
 
-def _members(value: Any) -> Iterator[Any]:
-    """Its tensors and arrays."""
-    if isinstance(value, Tensor):
-        if value.layout == torch.strided and not value.is_nested and value.numel() > 0:
-            yield value
-    elif isinstance(value, np.ndarray):
-        if value.size > 0 and not value.dtype.hasobject:
-            yield value
-    elif isinstance(value, Mapping):
-        yield from _members(list(value.values()))
-    elif isinstance(value, list | tuple):
-        for item in value:
-            yield from _members(item)
-    elif dataclasses.is_dataclass(value):
-        yield from _members([getattr(value, field.name, None) for field in dataclasses.fields(value)])
-    elif hasattr(value, "weights_or_none"):
-        # TorchRec's jagged tensors.
-        yield from _members(value.values())
-    else:
-        yield from _members(_held_by(value))
+def leaves(*values: Any) -> Iterable[Any]:
+    """Their tensors, arrays and TorchRec's jagged tensors, each once."""
+    found, waiting = {}, list(values)
+    # It grows meanwhile.
+    for it in waiting:
+        if isinstance(it, (list, tuple)):
+            waiting += it
+        elif isinstance(it, (Tensor, np.ndarray)) or hasattr(type(it), "weights_or_none"):
+            found[id(it)] = it
+        elif isinstance(it, Mapping):
+            waiting += it.values()
+        elif dataclasses.is_dataclass(it):
+            waiting += (getattr(it, field.name, None) for field in dataclasses.fields(it))
+        else:
+            waiting += _held_by(it)
+    return found.values()
 
 
 def _held_by(value: Any) -> list[Any]:
@@ -67,62 +65,78 @@ def _slots(kind: type) -> list[MemberDescriptorType]:
     return [it for base in bases for it in base.values() if isinstance(it, MemberDescriptorType)]
 
 
-def _span(member: Any) -> tuple[int, int]:
-    """The addresses of its first and last element in memory."""
-    if isinstance(member, Tensor):
-        start, strides = member.data_ptr(), [it * member.element_size() for it in member.stride()]
-    else:
-        start, strides = member.ctypes.data, member.strides
-    ways = [(size - 1) * stride for size, stride in zip(member.shape, strides, strict=True)]
-    return start + sum(it for it in ways if it < 0), start + sum(it for it in ways if it > 0)
+class _Memory:
+    """That of a tensor or an array."""
 
+    def __init__(self, member: Any) -> None:
+        self.member, self.start, self.end, self._is_plain = member, 0, 0, False
+        if isinstance(member, np.ndarray):
+            if member.size and not member.dtype.hasobject:
+                self._span(member.ctypes.data, member.strides)
+                self._is_plain = member.flags.c_contiguous
+        elif member.layout is torch.strided and not member.is_nested and (start := member.data_ptr()):
+            if member.is_contiguous():
+                self.start, self.end, self._is_plain = start, start + member.nbytes, member.is_cpu
+            else:
+                self._span(start, [it * member.itemsize for it in member.stride()])
 
-def _mark(member: Any, elements: int) -> tuple[int, bytes]:
-    """It changes with the contents. A look at those would stall a GPU."""
-    if isinstance(member, np.ndarray):
-        return 0, member.flat[:elements].tobytes()
-    sample = b""
-    if member.is_cpu:
-        # Not all dtypes and subclasses have it.
-        with suppress(TypeError, RuntimeError):
-            first = member.detach().take(torch.arange(min(member.numel(), elements), device="cpu"))
-            sample = first.view(torch.uint8).numpy().tobytes()
-    return 0 if member.is_inference() else member._version, sample
+    def _span(self, first: int, strides: Iterable[int]) -> None:
+        ways = [(size - 1) * stride for size, stride in zip(self.member.shape, strides, strict=True)]
+        self.start = first + sum(it for it in ways if it < 0)
+        self.end = first + sum(it for it in ways if it > 0) + self.member.itemsize
+
+    def mark(self, elements: int) -> tuple[int, bytes]:
+        """It changes with the contents. A look at those would stall a GPU."""
+        member, sample = self.member, b""
+        if self._is_plain:
+            sample = ctypes.string_at(self.start, min(self.end - self.start, elements * member.itemsize))
+        elif isinstance(member, np.ndarray):
+            sample = member.flat[:elements].tobytes()
+        elif member.is_cpu:
+            # Not all dtypes and subclasses have it.
+            with suppress(TypeError, RuntimeError):
+                first = member.detach().take(torch.arange(min(member.numel(), elements), device="cpu"))
+                sample = first.view(torch.uint8).numpy().tobytes()
+        return 0 if isinstance(member, np.ndarray) or member.is_inference() else member._version, sample
 
 
 class Buffers:
     """The memory of a batch and of its IDs."""
 
     def __init__(self, batch: Any, ids: Any) -> None:
-        self._batch, self._ids = batch, [it for it in _members(ids) if isinstance(it, Tensor)]
-        self._copies = [(it, it.clone()) for it in self._ids if it.is_cpu and not it.is_floating_point()]
-        self._members = list(_members(batch))
-        self._marks: list[tuple[Any, tuple[int, bytes]]] = []
+        self._batch, self._ids = batch, ids
+        self._look()
         self._elements = _SAMPLE
+        self._marks: list[tuple[int, bytes]] = []
+
+    def _look(self) -> None:
+        self._parts = list(leaves(self._batch))
+        members = (
+            it if isinstance(it, (Tensor, np.ndarray)) else it.values()
+            for it in leaves(self._parts, self._ids)
+        )
+        self._memories = [it for it in map(_Memory, members) if it.start < it.end]
 
     def note(self, is_suspect: bool) -> None:
         """Just before the loader's turn. The loop itself may change a batch that comes twice."""
-        self._members = list(_members(self._batch))
-        self._elements = sys.maxsize if is_suspect else _SAMPLE
-        self._marks = [(it, _mark(it, self._elements)) for it in (*self._members, *self._ids)]
+        self._look()
+        self._elements = _ALL if is_suspect else _SAMPLE
+        self._marks = [it.mark(self._elements) for it in self._memories]
 
     def refuse_reuse(self, later: "Buffers") -> bool:
         """Otherwise says whether the two share memory."""
-        spans = [*map(_span, (*later._members, *later._ids))]
-        starts, ends = np.array(spans, np.uint64).reshape(-1, 2).T
-        is_shared = is_changed = False
-        for member, (version, contents) in self._marks:
-            start, end = _span(member)
-            if ((starts <= end) & (ends >= start)).any():
-                now = _mark(member, self._elements)
+        spans = sorted((it.start, it.end) for it in later._memories)
+        starts, ends = [start for start, _ in spans], [0, *accumulate((end for _, end in spans), max)]
+        is_shared, again = False, {id(it.member) for it in later._memories}
+        is_changed = later._batch is self._batch and [*map(id, self._parts)] != [*map(id, later._parts)]
+        for memory, (version, contents) in zip(self._memories, self._marks, strict=True):
+            if ends[bisect_left(starts, memory.end)] > memory.start or id(memory.member) in again:
+                # The loader may have given it other memory since.
+                now = _Memory(memory.member).mark(self._elements)
                 # The slices of one tensor share a version, so it counts only for one that comes again.
-                is_changed |= now[1] != contents or (now[0] != version and start in starts)
+                is_changed |= now[1] != contents or (now[0] != version and memory.start in starts)
                 is_shared = True
-        if (
-            is_changed
-            or any(not it.equal(copy) for it, copy in self._copies)
-            or (later._batch is self._batch and [*map(id, later._members)] != [*map(id, self._members)])
-        ):
+        if is_changed:
             raise ValueError(
                 "prefetch reads ahead, and the next batch has overwritten one that is yet to be used; "
                 "have the loader give each batch tensors of its own, such as with clone()"

@@ -1,19 +1,26 @@
 """Many features over many tables, with one pull for all of them.
 
-It reads TorchRec's `KeyedJaggedTensor` through its public methods alone, so TorchRec need not be installed.
+The tables of one dim and wire lie in one matrix, and one kernel serves all its features of one mode.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
 from embedps._table import Table
+from embedps.torch._backward import note_unused
 from embedps.torch._devices import to_device
+from embedps.torch._features import Keyed, Mapped, Names, read
+from embedps.torch._layout import Tables
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule, check_mode, pool, signed_ids
 from embedps.torch._pulling import Lookup
@@ -22,19 +29,25 @@ from embedps.torch._torchrec import (
     KeyedTensor,
     TableConfig,
     bags_of_samples,
+    keyed,
     open_tables,
     select_bags,
-    side_by_side,
 )
 
 
-class _Bags(NamedTuple):
-    ids: Tensor
-    offsets: Tensor | None = None
-    weights: Tensor | None = None
+class _Matrix(NamedTuple):
+    """The outputs that one matrix serves. Those of one mode are neighbours."""
+
+    tables: Tables
+    # For each output, its key, its feature, and the position of its table.
+    keys: list[str]
+    features: Names
+    positions: NDArray[np.int64]
+    # Which outputs each mode has.
+    modes: dict[str, slice]
 
 
-class _Collection(RemoteModule):
+class Collection(RemoteModule):
     def __init__(
         self,
         tables: Mapping[str, Table],
@@ -45,9 +58,13 @@ class _Collection(RemoteModule):
         super().__init__(Link(tables.values(), push_on_backward, gradient_scale, timeout))
         # For each key of the output, the feature that it is made from.
         self._features = {key: key for key in tables}
-        self._configs: list[Any] = [
-            TableConfig(table.name, table.dim, keys) for table, keys in self._keys_by_table().items()
-        ]
+        keys: dict[Table, list[str]] = defaultdict(list)
+        for key, table in tables.items():
+            keys[table].append(key)
+        self._configs: list[Any] = [TableConfig(table.name, table.dim, own) for table, own in keys.items()]
+        self.modes: dict[str, str] = {}
+        # The matrices, and what they were arranged by.
+        self._arranged: tuple[list[_Matrix], Any] = [], None
 
     def _configure(self, outputs: Mapping[str, tuple[str, Configured]]) -> None:
         self._features = {key: feature for key, (feature, _) in outputs.items()}
@@ -62,50 +79,39 @@ class _Collection(RemoteModule):
     def extra_repr(self) -> str:
         return "\n".join(f"{key}: {table.name!r}, {table.dim}" for key, table in self.tables.items())
 
-    def _keys_by_table(self) -> dict[Table, list[str]]:
-        groups: dict[Table, list[str]] = {}
-        for key, table in self.tables.items():
-            groups.setdefault(table, []).append(key)
-        return groups
+    def _matrices(self) -> list[_Matrix]:
+        # Either may be altered.
+        settings = [table._native.wire for table in self._link.tables], dict(self.modes)
+        if self._arranged[1] != settings:
+            groups: dict[Any, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+            for key, table in self.tables.items():
+                groups[table.dim, table.wire][self.modes.get(key, "")].append(key)
+            self._arranged = [self._arrange(it) for it in groups.values()], settings
+        return self._arranged[0]
 
-    def _inputs(self, features: Any) -> dict[str, Any]:
-        if not isinstance(features, Mapping) and not hasattr(features, "to_dict"):
-            raise TypeError(f"expected a KeyedJaggedTensor or a mapping, not {type(features).__name__}")
-        given = features if isinstance(features, Mapping) else features.to_dict()
-        if missing := [feature for feature in self._features.values() if feature not in given]:
-            raise ValueError(f"the input lacks the features {missing}; it has {list(given)}")
-        return {key: given[feature] for key, feature in self._features.items()}
+    def _arrange(self, by_mode: Mapping[str, list[str]]) -> _Matrix:
+        keys, all_tables = [key for some in by_mode.values() for key in some], self.tables
+        tables = Tables(members := [all_tables[key] for key in keys])
+        spans = (slice(*it) for it in pairwise([0, *accumulate(map(len, by_mode.values()))]))
+        features = tuple(self._features[key] for key in keys)
+        return _Matrix(
+            tables, keys, features, tables.positions_of(members), dict(zip(by_mode, spans, strict=True))
+        )
 
     def _lookups(self, input: Any) -> list[Lookup]:
-        ids = {key: _ids_of(value) for key, value in self._inputs(input).items()}
-        return self._describe((table, _join(ids, keys)) for table, keys in self._keys_by_table().items())
+        batch = read(input, self._features.values())
+        return [self._lookup(matrix, batch) for matrix in self._matrices()]
 
-    def _rows(self, inputs: Mapping[str, Any]) -> dict[str, tuple[Tensor, Tensor]]:
-        """For each key, its IDs' places among the rows, and the rows."""
-        ids, rows = {key: _ids_of(value) for key, value in inputs.items()}, {}
-        groups = self._keys_by_table()
-        lookups = self._describe((table, _join(ids, keys)) for table, keys in groups.items())
-        for keys, found in zip(groups.values(), self._find(lookups), strict=True):
-            if len(keys) == 1:
-                rows[keys[0]] = found.places, found.rows
-                continue
-            for key, places in zip(keys, found.places.split([ids[key].numel() for key in keys]), strict=True):
-                rows[key] = places.view(ids[key].shape), found.rows
-        return {key: rows[key] for key in inputs}
+    def _lookup(self, matrix: _Matrix, batch: Mapped | Keyed) -> Lookup:
+        ids, sizes = batch.ids(matrix.features)
+        device = self._device_for(ids[0])
+        if len(ids) > 1 and not ids[0].is_cpu:
+            ids = [torch.cat([to_device(it, device).reshape(-1) for it in ids])]
+        natives = [table._native for table in matrix.tables.members]
+        return Lookup(matrix.tables, natives, ids, matrix.positions, list(accumulate(sizes)), None, device)
 
 
-def _ids_of(value: Any) -> Tensor:
-    if not isinstance(value, Tensor):
-        # A DataLoader turns tuples into lists.
-        value = value[0] if isinstance(value, tuple | list) else value.values()
-    return signed_ids(value)
-
-
-def _join(ids: Mapping[str, Tensor], keys: list[str]) -> Tensor:
-    return ids[keys[0]] if len(keys) == 1 else torch.cat([ids[key].reshape(-1) for key in keys])
-
-
-class EmbeddingBagCollection(_Collection):
+class EmbeddingBagCollection(Collection):
     """An `EmbeddingBag` for each feature, for the price of one: a step makes one pull and one push.
 
     It takes a `KeyedJaggedTensor`, or a mapping from each feature to what `EmbeddingBag` takes: IDs
@@ -148,6 +154,7 @@ class EmbeddingBagCollection(_Collection):
             raise ValueError(f"mode must name the features {list(tables)}, not {list(modes)}")
         self.modes = {feature: check_mode(modes[feature]) for feature in tables}
         self._is_weighted = is_weighted
+        self._dims = {key: table.dim for key, table in tables.items()}
 
     @classmethod
     def from_configs(
@@ -170,7 +177,8 @@ class EmbeddingBagCollection(_Collection):
         Args:
             prefix: Comes before each config's name in the name of its table. Collections whose configs have
                 the same names need different ones.
-            definition: For `Client.table`, such as `optimizer=`.
+            definition: For `Client.table`, such as `optimizer=` or `lifetime=`. Each is one value for all
+                tables, or a mapping from the configs' names. A table that it leaves out gets the default.
         """
         outputs = open_tables(client, list(configs), prefix, definition)
         tables = {key: it.table for key, (_, it) in outputs.items()}
@@ -195,34 +203,51 @@ class EmbeddingBagCollection(_Collection):
 
     @torch.compiler.disable
     def forward(self, features: Any) -> KeyedTensor:
-        inputs, samples, pooled = self._inputs(features), bags_of_samples(features), {}
-        bags = {key: self._read(key, value) for key, value in inputs.items()}
-        for key, (places, rows) in self._rows(inputs).items():
-            _, offsets, weights = bags[key]
-            pooled[key] = pool(places, rows, offsets, weights, self.modes[key])
-            if samples:
-                chosen = to_device(samples[self._features[key]], rows.device)
-                pooled[key] = pooled[key].index_select(0, chosen)
-        return side_by_side(pooled, self.stand_in.dtype, features)
+        batch, matrices = read(features, self._features.values()), self._matrices()
+        lookups = [self._lookup(matrix, batch) for matrix in matrices]
+        parts = []
+        for matrix, lookup, found in zip(matrices, lookups, self._find(lookups), strict=True):
+            starts = np.array([0, *lookup.ends])
+            for mode, span in matrix.modes.items():
+                names, first = matrix.features[span], starts[span.start]
+                self._check_weights(batch.weighted(names), mode)
+                offsets, weights, counts = batch.bags(
+                    names, starts[span.start : span.stop + 1] - first, lookup.device
+                )
+                pooled = pool(found.places[first : starts[span.stop]], found.rows, offsets, weights, mode)
+                parts.append((matrix.keys[span], counts, pooled))
+        values = self._side_by_side(parts, bags_of_samples(features))
+        return keyed(self._dims, values.to(self.stand_in.dtype), features)
 
-    def _read(self, key: str, value: Any) -> _Bags:
-        if isinstance(value, Tensor):
-            return _Bags(value)
-        if isinstance(value, tuple | list):
-            return _Bags(*value)
-        weights = value.weights_or_none()
-        if self._is_weighted and weights is None:
-            raise ValueError("is_weighted is set, but the KeyedJaggedTensor has no weights")
-        if weights is not None and self.modes[key] != "sum":
-            # TorchRec divides by the number of IDs or by the sum of the weights, depending on the sharding.
-            raise ValueError(
-                f"the KeyedJaggedTensor has weights, but {key!r} is pooled by {self.modes[key]}; pool it by "
-                "sum and normalize the weights, or give this collection a batch without weights"
-            )
-        return _Bags(value.values(), value.offsets()[:-1], weights)
+    def _check_weights(self, weighted: Mapping[str, bool], mode: str) -> None:
+        for feature, has_weights in weighted.items():
+            if self._is_weighted and not has_weights:
+                raise ValueError("is_weighted is set, but the KeyedJaggedTensor has no weights")
+            if has_weights and mode != "sum":
+                # TorchRec divides by the number of IDs or by the weights' sum, depending on the sharding.
+                raise ValueError(
+                    f"the KeyedJaggedTensor has weights, but {feature!r} is pooled by {mode}; pool it by "
+                    "sum and normalize the weights, or give this collection a batch without weights"
+                )
+
+    def _side_by_side(
+        self, parts: list[tuple[list[str], list[int], Tensor]], samples: Mapping[str, Tensor]
+    ) -> Tensor:
+        """Each part has some keys, their numbers of bags, and those bags one below the other."""
+        (keys, counts, pooled), *others = parts
+        if not others and not samples and len(set(counts)) == 1:
+            return pooled.unflatten(0, (len(keys), counts[0])).transpose(0, 1).flatten(1).contiguous()
+        outputs = {
+            key: it
+            for keys, counts, pooled in parts
+            for key, it in zip(keys, pooled.split(counts), strict=True)
+        }
+        for key, feature in self._features.items() if samples else ():
+            outputs[key] = outputs[key].index_select(0, to_device(samples[feature], pooled.device))
+        return torch.cat([outputs[key] for key in self._features], dim=1)
 
 
-class EmbeddingCollection(_Collection):
+class EmbeddingCollection(Collection):
     """An `Embedding` for each feature, for sequences: it pools nothing. A step makes one pull and one push.
 
     It takes what `EmbeddingBagCollection` takes, and returns a dict. A `KeyedJaggedTensor`'s feature gives a
@@ -293,25 +318,28 @@ class EmbeddingCollection(_Collection):
 
     @torch.compiler.disable
     def forward(self, features: Any) -> dict[str, Any]:
-        inputs, samples, outputs = self._inputs(features), bags_of_samples(features), {}
-        for key, (places, rows) in self._rows(inputs).items():
-            if isinstance(inputs[key], Tensor | tuple | list):
-                outputs[key] = self._expand(places, rows)
-            else:
-                bags = samples[self._features[key]] if samples else None
-                outputs[key] = self._jagged(inputs[key], bags, places, rows)
-        return outputs
+        batch, matrices = read(features, self._features.values()), self._matrices()
+        lookups = [self._lookup(matrix, batch) for matrix in matrices]
+        rows: dict[str, Tensor] = {}
+        for matrix, lookup, found in zip(matrices, lookups, self._find(lookups), strict=True):
+            expanded = functional.embedding(found.places, found.rows).to(self.stand_in.dtype)
+            # Autograd would not let the parts of a plain split be changed in place.
+            runs = expanded.unsafe_split_with_sizes(np.diff(lookup.ends, prepend=0).tolist())
+            note_unused(found, lookup, runs)
+            rows.update(zip(matrix.keys, runs, strict=True))
+        given = features if isinstance(features, Mapping) else features.to_dict()
+        samples = bags_of_samples(features)
+        return {key: self._shape(rows[key], given[it], samples.get(it)) for key, it in self._features.items()}
 
-    def _expand(self, places: Tensor, rows: Tensor) -> Tensor:
-        return functional.embedding(places, rows).to(self.stand_in.dtype)
-
-    def _jagged(self, given: Any, bags: Tensor | None, places: Tensor, rows: Tensor) -> Any:
+    def _shape(self, rows: Tensor, given: Any, bags: Tensor | None) -> Any:
+        if isinstance(given, Tensor | tuple | list):
+            return rows.view(*(given if isinstance(given, Tensor) else given[0]).shape, rows.shape[1])
         ids, lengths = given.values(), given.lengths()
         if bags is not None:
             lengths, chosen = select_bags(lengths, bags)
-            ids, places = signed_ids(ids)[chosen], places[to_device(chosen, rows.device)]
+            ids, rows = signed_ids(ids)[chosen], rows.index_select(0, to_device(chosen, rows.device))
         return type(given)(
-            values=self._expand(places, rows),
+            values=rows,
             lengths=to_device(lengths, rows.device),
             weights=to_device(ids, rows.device) if self._need_indices else None,
         )

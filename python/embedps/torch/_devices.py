@@ -6,14 +6,25 @@ streams is recorded with the other one, so that its memory is not reused too ear
 copies.
 """
 
+import weakref
+from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cache
 from typing import Any
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
+from torch.utils.weak import WeakIdKeyDictionary
+
+# The system's allocator gives larger blocks back, and their pages would be faulted in anew at each step.
+_LEAST_REUSED_BYTES = 128 << 10
+_SPARES_OF_A_SIZE = 2
+
+_spares: dict[int, deque[NDArray[np.uint8]]] = defaultdict(lambda: deque(maxlen=_SPARES_OF_A_SIZE))
+_originals = WeakIdKeyDictionary()
 
 
 def has_streams(device: torch.device) -> bool:
@@ -24,6 +35,34 @@ def has_streams(device: torch.device) -> bool:
 def _side_stream(device: torch.device, direction: str) -> torch.cuda.Stream:
     # What little it computes should not queue behind the model's kernels.
     return torch.cuda.Stream(device, priority=-1)
+
+
+def host_buffer(size: int, device: torch.device) -> Tensor:
+    """So many bytes of reused memory, to be filled and then given to `upload`."""
+    if has_streams(device) or size < _LEAST_REUSED_BYTES:
+        return torch.empty(size, dtype=torch.uint8, device="cpu", pin_memory=has_streams(device))
+    room = 1 << (size - 1).bit_length()
+    try:
+        block = _spares[room].pop()
+    except IndexError:
+        block = np.empty(room, np.uint8)
+    weakref.finalize(part := block[:size], _spares[room].append, block).atexit = False
+    return torch.from_numpy(part)
+
+
+def upload(buffer: Tensor, device: torch.device) -> Tensor:
+    return buffer.to(device, non_blocking=has_streams(device))
+
+
+def note_copy(copy: Tensor, original: Tensor) -> None:
+    """So that IDs that were moved to a device need not come back, which would wait for all its work."""
+    if copy is not original and not copy.is_inference():
+        _originals[copy] = original, copy._version
+
+
+def original_of(tensor: Tensor) -> Tensor:
+    original, version = _originals.get(tensor, (tensor, None))
+    return original if version is not None and version == tensor._version else tensor
 
 
 def to_device(tensor: Tensor, device: torch.device) -> Tensor:
@@ -65,7 +104,7 @@ class Download:
     """Starts copying tensors to the host, as they will be when their current streams get this far."""
 
     def __init__(self, tensors: Sequence[Tensor]) -> None:
-        self._copies = [it if it.is_cpu or has_streams(it.device) else it.cpu() for it in tensors]
+        self._copies = [it if it.is_cpu or it.is_cuda else it.cpu() for it in tensors]
         self._events = []
         for device in {copy.device for copy in self._copies if not copy.is_cpu}:
             stream = _side_stream(device, "down")

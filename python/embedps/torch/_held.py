@@ -8,15 +8,15 @@ tensor in here is ever changed in place, since another thread may be sending it.
 import math
 import weakref
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any, NoReturn
 
 import torch
 from torch import Tensor
 
 from embedps._table import Table
+from embedps.torch._gradient import Gradient, merge
 from embedps.torch._mark import Mark
-from embedps.torch._pushing import Gradient, merge
 from embedps.torch._ranks import has_other_workers
 from embedps.torch._watch import Watch
 
@@ -40,7 +40,8 @@ class _Factor:
 class Held:
     def __init__(self, tables: Iterable[Table], push_on_backward: bool, gradient_scale: float | None) -> None:
         self.tables = {(table._connection, table.name): table for table in tables}
-        self.names = ", ".join(repr(name) for _, name in self.tables)
+        names = [repr(name) for _, name in self.tables]
+        self.names = ", ".join(names[:3]) + (f" and {len(names) - 3} more" if len(names) > 3 else "")
         # Such a module never holds any.
         self.push_on_backward = push_on_backward
         self.gradient_scale = gradient_scale
@@ -129,7 +130,7 @@ class Held:
 
     def clamp(self, least: float | None, most: float | None) -> None:
         settled = (gradient.settled() for gradient in self.gradients)
-        self.gradients = [replace(it, values=it.values.clamp(least, most)) for it in settled]
+        self.gradients = [it._replace(values=it.values.clamp(least, most)) for it in settled]
 
     def refuse(self, what: str) -> NoReturn:
         """No step pushes these gradients after that, even if the error is caught."""

@@ -6,7 +6,6 @@ A module has one of two modes. By default its gradients are held until an optimi
 
 import warnings
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 from typing import Any, NoReturn
 
 from torch import Tensor
@@ -15,10 +14,11 @@ from embedps._arguments import as_seconds
 from embedps._table import Table
 from embedps.torch import _in_backward, _stand_in
 from embedps.torch._backward import BackwardPass, Tracker, is_in_backward
-from embedps.torch._devices import Download, adopt
+from embedps.torch._devices import adopt
+from embedps.torch._gradient import Gradient
 from embedps.torch._held import Held
-from embedps.torch._pulling import Found, Lookup, Prefetched, pull
-from embedps.torch._pushing import Gradient
+from embedps.torch._prefetched import Prefetched, download_ids
+from embedps.torch._pulling import Found, Lookup, join, pull
 from embedps.torch._ranks import has_other_workers
 from embedps.torch._scalers import refuse_scaled_pass
 from embedps.torch._schedules import refuse_schedule
@@ -84,20 +84,18 @@ class Link:
         return self._tracker.track(stand_in, lookups, found) if trains else found
 
     def _find(self, lookups: Sequence[Lookup], trains: bool) -> list[Found]:
-        ids = Download([lookup.ids for lookup in lookups]).wait()
+        ids = download_ids(lookups)()
         if self.prefetched is not None and self.prefetched.is_of_use(lookups, trains):
-            early = self.prefetched.find(lookups, ids)
-            missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
-            if not missed:
-                return [each for each in early if each is not None]
+            if (early := self.prefetched.find(lookups, ids)) is not None:
+                return early
             warnings.warn(
-                f"a lookup in {missed[0]!r} has IDs that were not prefetched, so it waits for a pull of its "
-                "own; have the function that you give to prefetch name all that the module looks up",
+                f"a lookup in {self.held.names} has IDs that were not prefetched, so it waits for a pull of "
+                "its own; have the function that you give to prefetch name all that the module looks up",
                 stacklevel=1,
             )
         # Otherwise the rows could lack one push more than `max_unacknowledged` allows.
         _, left_s = self.connection.in_order(self.timeout)
-        found = pull(self.connection, lookups, ids, left_s)
+        found = pull(self.connection, lookups, [join(it) for it in ids], left_s)
         for each in found:
             adopt(each.rows)
             adopt(each.places)
@@ -105,10 +103,10 @@ class Link:
 
     def receive(self, stand_in: Tensor, gradients: list[Gradient], backward_pass: BackwardPass) -> None:
         """Takes all of the module's gradients of a pass."""
-        held, self.is_trained = self.held, True
+        held = self.held
         if rates := _in_backward.rate_factors(self.tables, stand_in, self.timeout):
             held.push_on_backward = True
-            gradients = [replace(gradient, rate_factor=rate) for rate in rates for gradient in gradients]
+            gradients = [gradient._replace(rate_factor=rate) for rate in rates for gradient in gradients]
         elif held.push_on_backward:
             refuse_schedule(held, stand_in)
         elif not held.optimizers:
@@ -118,7 +116,9 @@ class Link:
                 "without one, build the module with push_on_backward=True; or freeze it with "
                 "requires_grad_(False). If an optimizer has it already, call embedps.torch.attach(optimizer)"
             )
-        check_optimizers(self.tables)
+        if not self.is_trained:
+            check_optimizers(self.tables)
+            self.is_trained = True
         scale = self._scale()
         gradients = [gradient.times(scale) for gradient in gradients]
         if held.push_on_backward:

@@ -9,10 +9,12 @@ from torch import nn
 
 from embedps._connection import Connection
 from embedps.torch._buffers import Buffers
+from embedps.torch._gradient import Gradient
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule
-from embedps.torch._pulling import Lookup, Prefetched
-from embedps.torch._pushing import Gradient, push
+from embedps.torch._prefetched import Prefetched
+from embedps.torch._pulling import Lookup
+from embedps.torch._pushing import push
 
 Batch = TypeVar("Batch")
 

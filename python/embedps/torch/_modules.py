@@ -5,10 +5,11 @@ network once each way.
 """
 
 import operator
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.fx.experimental.proxy_tensor import get_proxy_mode
@@ -17,6 +18,7 @@ from torch.nn import functional
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._table import Table
 from embedps.torch._devices import to_device
+from embedps.torch._layout import Tables
 from embedps.torch._link import Link
 from embedps.torch._optimizer import register
 from embedps.torch._pulling import Found, Lookup
@@ -24,6 +26,7 @@ from embedps.torch._stand_in import untied
 from embedps.torch._state_dict import WithoutRows
 
 MODES = ("sum", "mean", "max")
+_ONE_RUN = np.zeros(1, np.int64)
 
 
 def signed_ids(ids: Tensor) -> Tensor:
@@ -100,14 +103,14 @@ class RemoteModule(WithoutRows):
         """What a call with this input looks up."""
         raise NotImplementedError
 
-    def _describe(self, ids: Iterable[tuple[Table, Tensor]], padding: int | None = None) -> list[Lookup]:
-        device = self.stand_in.device
+    def _device_for(self, ids: Tensor) -> torch.device:
+        """Where the rows of these IDs are wanted."""
         if _is_recording():
             raise RuntimeError(
                 "a traced, exported or captured graph would bake this batch's rows in; call the embedps "
                 "module outside it, and record the layers that take its output"
             )
-        return [Lookup(table, it, padding, device if it.is_cpu else it.device) for table, it in ids]
+        return self.stand_in.device if ids.is_cpu else ids.device
 
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         trains = torch.is_grad_enabled() and self.stand_in.requires_grad
@@ -119,6 +122,7 @@ class _OneTable(RemoteModule):
         super().__init__(link)
         if padding_idx is not None and not -(2**63) <= operator.index(padding_idx) < 2**64:
             raise ValueError(f"padding_idx must fit in 64 bits, not {padding_idx}")
+        self._tables = Tables(link.tables)
         self.padding_idx = None if padding_idx is None else operator.index(padding_idx)
 
     @property
@@ -135,12 +139,17 @@ class _OneTable(RemoteModule):
 
     def _lookups(self, input: Tensor) -> list[Lookup]:
         signed = None if self.padding_idx is None else (self.padding_idx + 2**63) % 2**64 - 2**63
-        return self._describe([(self.table, signed_ids(input))], signed)
+        device = self._device_for(ids := signed_ids(input))
+        return [Lookup(self._tables, [self.table._native], [ids], _ONE_RUN, [ids.numel()], signed, device)]
 
     def _rows(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
         """Returns each ID's place among the rows, the rows, and the place that stands for padding."""
         (found,) = self._find(self._lookups(ids))
-        return found.places, found.rows, None if self.padding_idx is None else len(found.ids)
+        return (
+            found.places.view(ids.shape),
+            found.rows,
+            None if self.padding_idx is None else found.layout.rows,
+        )
 
 
 class Embedding(_OneTable):

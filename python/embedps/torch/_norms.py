@@ -2,19 +2,23 @@
 
 A row's gradient is the sum over the modules that share its table, and over the workers. So the first of those
 modules answers for the whole table, and workers exchange the gradients of the rows that several of them have.
+That takes three collectives, however many tables and modules there are.
 """
 
 import sys
 import traceback
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, distributed
 from torch.linalg import vector_norm
+from torch.nn import functional
 
-from embedps._table import Table
+from embedps.torch._gradient import Gradient, merge
 from embedps.torch._held import Held
-from embedps.torch._pushing import Gradient, merge
 from embedps.torch._ranks import has_other_workers
 
 
@@ -31,73 +35,116 @@ def is_a_share(held: Held) -> bool:
     return group_of(held) is not None or (has_other_workers() and held.gradient_scale not in (None, 1))
 
 
-def measure(held: Held, order: float) -> Tensor:
-    """Notes in `held.misread` if the answer is not fit to clip by."""
+def measure(helds: Iterable[Held], order: float) -> dict[Held, Tensor]:
+    """Notes in each one's `misread` if its answer is not fit to clip by."""
     # All workers clip, while a norm for a log may be taken by one, which the others would never answer.
-    group, is_clipping = group_of(held), is_called_by("clip_grad_norm_")
-    # Any other caller may yet scale by what it has read before.
-    if is_clipping:
-        held.misread = None
+    is_clipping = is_called_by("clip_grad_norm_")
+    norms, shared = {}, defaultdict(list)
+    for held in dict.fromkeys(helds):
+        group = group_of(held)
+        # Any other caller may yet scale by what it has read before.
+        held.misread = _fault(held, order, group, is_clipping) or (None if is_clipping else held.misread)
+        if group is None or held.misread is not None:
+            norms[held] = norm(held, order)
+        else:
+            shared[group].append(held)
+    for group, some in shared.items():
+        norms.update(zip(some, _norms_of_all(some, order, group), strict=True))
+    return norms
+
+
+def _fault(held: Held, order: float, group: Any, is_clipping: bool) -> str | None:
     if order <= 0:
-        held.misread = f"a norm of order {order} was taken; use a positive order"
-    elif is_a_share(held) and (group is None or not is_clipping):
-        held.misread = (
+        return f"a norm of order {order} was taken; use a positive order"
+    if is_a_share(held) and (group is None or not is_clipping):
+        return (
             "the norm of this worker's share was taken; wrap the model in DistributedDataParallel, and clip "
             "with torch.nn.utils.clip_grad_norm_, which takes the norm of all workers' rows"
         )
-    elif group is not None and held.is_joined:
-        held.misread = (
+    if group is not None and held.is_joined:
+        return (
             "their norm was taken in a Join, where the workers cannot exchange it; give all workers the same "
             "number of batches, or clip with the table optimizer's max_gradient"
         )
-    return norm(held, order, group if held.misread is None else None)
+    return None
 
 
-def norm(held: Held, order: float, group: Any = None) -> Tensor:
-    """Without a `group` it is that of this worker's gradients. It is NaN if another's have overflowed."""
-    flag, sharers = held.flag, held.sharers()
+def norm(held: Held, order: float) -> Tensor:
+    """That of this worker's gradients."""
+    return _total(held, [vector_norm(it.values, order, dim=1) for it in _answered_for(held)], order)
+
+
+def _answered_for(held: Held) -> list[Gradient]:
+    """The summed gradients of the tables that no earlier module has."""
+    sharers = held.sharers()
+    if sharers == [held]:
+        return [it.settled() for it in held.gradients]
+    own = set(held.tables).difference(*(it.tables for it in sharers[: sharers.index(held)]))
+    parts = [
+        part.settled()
+        for gradient in (it for sharer in sharers for it in sharer.gradients)
+        for part in gradient.only([it for it in gradient.tables.members if (it._connection, it.name) in own])
+    ]
+    return merge(parts)
+
+
+def _total(held: Held, parts: list[Tensor], order: float) -> Tensor:
+    """The norm of these vectors together. It is NaN if another worker's gradients have overflowed."""
+    flag = held.flag
     assert flag is not None
-    norms = [(flag.float() * 0).sum()]
-    for key, table in held.tables.items():
-        holders = [it for it in sharers if key in it.tables]
-        if holders[0] is not held:
-            continue
-        parts = [part for it in holders for part in it.gradients if part.table.name == table.name]
-        summed = merge(part.settled() for part in parts if part.table._connection is table._connection)
-        if group is None:
-            norms += (_norm(it.values, order).to(flag.device) for it in summed)
-        else:
-            norms.append(_norm_of_all(table, summed, order, group, flag.device))
-    return vector_norm(torch.stack(norms), order)
+    values = torch.cat([flag.float() * 0, *(it.to(flag.device) for it in parts)])
+    # A CPU would lose digits in so long a sum.
+    return vector_norm(values, order, dtype=torch.float64 if values.is_cpu else None).float()
 
 
-def _norm(values: Tensor, order: float) -> Tensor:
-    # Row by row first. A CPU takes a whole tensor's norm on one thread, and loses digits.
-    rows = torch.cat([vector_norm(values, order, dim=1), values.new_zeros(1)])
-    return vector_norm(rows, order, dtype=torch.float64 if rows.is_cpu else None).float()
+def _norms_of_all(helds: list[Held], order: float, group: Any) -> list[Tensor]:
+    device = helds[0].flag.device  # type: ignore[union-attr]
+    tables = [(nth, table) for nth, held in enumerate(helds) for table in held.tables.values()]
+    numbers = {(nth, table.name): number for number, (nth, table) in enumerate(tables)}
+    parts = [(nth, it) for nth, held in enumerate(helds) for it in _answered_for(held)]
+    keys = [np.zeros((2, 0), np.int64)]
+    for nth, gradient in parts:
+        ids, positions = gradient.layout.keys()
+        keys.append(
+            np.stack([np.array([numbers[nth, it] for it in gradient.tables.positions])[positions], ids])
+        )
+    common, own = _find_common(torch.from_numpy(np.hstack(keys)).to(device), group)
+
+    # One vector has the common rows, module after module, and then each worker's norms of its other rows.
+    owners, dims = torch.tensor([(nth, table.dim) for nth, table in tables], device=device)[common].T
+    sizes, starts = dims.new_zeros(len(helds)).index_add_(0, owners, dims).tolist(), dims.cumsum(0) - dims
+    vector = torch.zeros(sum(sizes) + len(helds) * group.size(), dtype=torch.float32, device=device)
+    others: list[list[Tensor]] = [[] for _ in helds]
+    for (nth, it), places in zip(parts, own.split([len(it.values) for _, it in parts]), strict=True):
+        if len(rows := (places >= 0).nonzero()[:, 0]):
+            vector.unfold(0, it.tables.dim, 1).index_copy_(0, starts[places[rows]], it.values[rows])
+        others[nth].append(vector_norm(it.values, order, dim=1)[places < 0])
+    rests = vector[sum(sizes) :].view(len(helds), -1)
+    rests[:, group.rank()] = torch.stack([_total(*it, order) for it in zip(helds, others, strict=True)])
+    distributed.all_reduce(vector, group=group)
+    sums = vector[: sum(sizes)].split(sizes)
+    return [_total(held, both, order) for held, *both in zip(helds, sums, rests, strict=True)]
 
 
-def _norm_of_all(table: Table, own: list[Gradient], order: float, group: Any, device: torch.device) -> Tensor:
+def _find_common(keys: Tensor, group: Any) -> tuple[Tensor, Tensor]:
+    """Finds the rows that several workers have. `keys` are this one's tables and IDs, `[2, rows]`.
+
+    Returns the tables of those rows, in order, and each key's place among them, or -1.
+    """
+
     def gather(tensor: Tensor) -> list[Tensor]:
         tensors = [torch.empty_like(tensor) for _ in range(group.size())]
         distributed.all_gather(tensors, tensor, group)
         return tensors
 
-    ids = torch.from_numpy(own[0].ids).to(device) if own else torch.zeros(0, dtype=torch.int64, device=device)
-    values = (
-        own[0].values.to(device) if own else torch.zeros(0, table.dim, dtype=torch.float32, device=device)
-    )
-    counts = [int(count) for count in gather(ids.new_tensor([len(ids)]))]
-    padded = gather(torch.cat([ids, ids.new_zeros(1 + max(counts) - len(ids))]))
-    known = torch.cat([theirs[:count] for theirs, count in zip(padded, counts, strict=True)])
-    distinct, workers = known.unique(return_counts=True)
-    common = distinct[workers > 1]
-    is_common = torch.isin(ids, common)
-    sums = values.new_zeros(1 + len(common), table.dim)
-    sums[torch.searchsorted(common, ids[is_common])] = values[is_common]
-    distributed.all_reduce(sums, group=group)
-    rest = gather(_norm(values[~is_common], order)[None])
-    return vector_norm(torch.cat([*rest, _norm(sums, order)[None]]), order)
+    counts = torch.cat(gather(keys.new_tensor([keys.shape[1]]))).tolist()
+    padded = gather(functional.pad(keys, (0, 1 + max(counts) - keys.shape[1])))
+    tables, ids = torch.cat([theirs[:, :count] for theirs, count in zip(padded, counts, strict=True)], dim=1)
+    pairs = tables * (len(ids) + 1) + ids.unique(return_inverse=True)[1]
+    distinct, inverse, workers = pairs.unique(return_inverse=True, return_counts=True)
+    is_common = workers > 1
+    places = is_common.cumsum(0) * is_common - 1
+    return distinct[is_common] // (len(ids) + 1), places[inverse.split(counts)[group.rank()]]
 
 
 def is_called_by(*functions: str) -> bool:

@@ -6,85 +6,25 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from contextlib import suppress
 from copy import copy
-from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
 
-from embedps import _callers, _ending
-from embedps._arguments import as_ids, as_seconds
+from embedps import _callers, _ending, _native
+from embedps._arguments import as_batch, as_seconds
 from embedps._connection import Connection, Late
 from embedps._errors import HugeGradient, ShardUnavailable
-from embedps._table import Table
-from embedps._table import push as push_arrays
-from embedps.torch._devices import Download, adopt, has_streams, to_device
-from embedps.torch._pulling import SignedIds
+from embedps._table import HUGE_GRADIENT, Table, warn_of_huge
+from embedps.torch import _wires
+from embedps.torch._devices import Download, has_streams
+from embedps.torch._gradient import Gradient, have_distinct_tables, merge
+from embedps.torch._layout import Layout
 
-# A push in the background is tried again and again, and copied each time.
+# A push in the background is tried again and again, and planned anew each time.
 LEAST_TRY_S = 1.0
-
-_Batches = dict[Table, tuple[NDArray[Any], NDArray[Any]]]
-
-
-@dataclass
-class Gradient:
-    """For some distinct IDs of one table. Nothing changes `values`, so they can be pushed again."""
-
-    table: Table
-    ids: SignedIds
-    values: Tensor
-    timeout: float
-    # Whoever prefetches or has a GPU does not want to wait for the push either.
-    in_background: bool
-    # What `values` have yet to be multiplied by. A tensor has one element.
-    factor: float | Tensor
-    # What the servers multiply the table's learning rate by. Only an optimizer's step has one.
-    rate_factor: float | None = None
-
-    def times(self, factor: float | Tensor) -> "Gradient":
-        if isinstance(factor, Tensor) and isinstance(self.factor, Tensor):
-            factor = factor.to(self.factor.device)
-        return replace(self, factor=self.factor * factor)
-
-    def settled(self) -> "Gradient":
-        """The same, with a factor of 1."""
-        adopt(self.values)
-        if isinstance(self.factor, Tensor):
-            return replace(self, values=self.values * to_device(self.factor, self.values.device), factor=1.0)
-        return self if self.factor == 1 else replace(self, values=self.values * self.factor, factor=1.0)
-
-
-def overflow_of(gradients: Iterable[Gradient], device: torch.device) -> Tensor:
-    """NaN if any of them is not finite, and otherwise 0. It does not wait for the device."""
-    overflow = torch.zeros((), dtype=torch.float32, device=device)
-    for gradient in gradients:
-        if len(gradient.ids):
-            adopt(gradient.values)
-            ends = replace(gradient, values=torch.stack(gradient.values.aminmax())).settled().values
-            overflow += to_device((ends * 0).sum(), device)
-    return overflow
-
-
-def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
-    """Sums them, so that no row comes twice."""
-    merged: dict[str, Gradient] = {}
-    for new in gradients:
-        old = merged.setdefault(new.table.name, new)
-        if old is not new:
-            if isinstance(old.factor, Tensor) or isinstance(new.factor, Tensor) or old.factor != new.factor:
-                old, new = old.settled(), new.settled()
-            both = torch.from_numpy(np.concatenate([old.ids, new.ids])).to(new.values.device)
-            ids, places = torch.unique(both, return_inverse=True)
-            values = new.values.new_zeros(len(ids), new.table.dim)
-            values.index_add_(0, places[: len(old.ids)], old.values.to(values.device))
-            values.index_add_(0, places[len(old.ids) :], new.values)
-            merged[new.table.name] = replace(new, ids=ids.cpu().numpy(), values=values)
-    return list(merged.values())
-
 
 # For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
 # client's count of resumes.
@@ -93,7 +33,7 @@ _skipped: MutableMapping[Connection, dict[str, list[tuple[int, int]]]] = weakref
 
 def skip(gradients: Iterable[Gradient]) -> None:
     """Notes that the current batch has no push. An earlier life may have left it on some shards."""
-    for table in {gradient.table for gradient in gradients}:
+    for table in {table for gradient in gradients for table in gradient.tables.members}:
         batches = table._connection.batches
         # Only a push needs a number.
         with suppress(ValueError):
@@ -102,13 +42,16 @@ def skip(gradients: Iterable[Gradient]) -> None:
                 skipped.setdefault(table.name, []).append((number, batches.resumes))
 
 
-def _give_up_skipped(connection: Connection, table: Table, batch: int, timeout: float) -> None:
+def _give_up_skipped(table: Table, native: _native.Table, batch: int, timeout: float) -> None:
     """Not before a later batch would pass them, since a loop may try a skipped batch again."""
+    connection = table._connection
     skipped = _skipped.get(connection, {}).get(table.name, [])
     for number, resumes in list(skipped):
         if number < batch and resumes == connection.batches.resumes:
             # What an earlier push has to report must not be taken for a refusal of this number.
             connection.in_order(timeout)
+            table = copy(table)
+            table._native = native
             # The table is past it already, or lacks an earlier batch, as the next push will say.
             with suppress(ValueError):
                 table.push([], np.zeros((0, table.dim), np.float32), timeout, batch=number)
@@ -121,100 +64,163 @@ def push(
     on_accepted: Callable[[Connection], None] = lambda _: None,
 ) -> None:
     """Makes one push for each client."""
-    for connection, group, rates, number in check(gradients):
-        _push(connection, group, rates, number, on_accepted)
+    for each in prepare(gradients):
+        each.start(on_accepted)
 
 
-def check(
-    gradients: Iterable[Gradient],
-) -> list[tuple[Connection, list[Gradient], dict[str, float], int | None]]:
-    """Returns each client's gradients, rate factors and batch number, or raises if one has none."""
+def prepare(gradients: Iterable[Gradient]) -> list["_Push"]:
+    """One for each client. It raises if any lacks a batch's number, or has two rates for a table."""
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
     for gradient in gradients:
-        by_client[gradient.table._connection].append(gradient)
-    # By the time that another thread sends, the training thread may be in its next batch.
-    threads = _callers.threads()
-    return [
-        (it, group, _rate_factors(group), it.batches.number(threads, [each.table.name for each in group]))
-        for it, group in by_client.items()
-    ]
+        by_client[gradient.tables.connection].append(gradient)
+    return [_Push(*it) for it in by_client.items()]
 
 
 def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
     """By the table's name. A row takes one step, at one rate."""
     factors: dict[str, float] = {}
     for each in gradients:
-        if each.rate_factor is not None and not math.isclose(
-            factors.setdefault(each.table.name, each.rate_factor), each.rate_factor, rel_tol=1e-6
-        ):
-            raise ValueError(
-                f"the modules of table {each.table.name!r} have different schedules for their rates; "
-                "put them in one group of parameters"
-            )
+        if each.rate_factor is None:
+            continue
+        for name in factors.keys() & each.tables.positions.keys():
+            if not math.isclose(factors[name], each.rate_factor, rel_tol=1e-6):
+                raise ValueError(
+                    f"the modules of table {name!r} have different schedules for their rates; "
+                    "put them in one group of parameters"
+                )
+        factors |= dict.fromkeys(each.tables.positions, each.rate_factor)
     return factors
 
 
-def _push(
-    connection: Connection,
-    gradients: Sequence[Gradient],
-    rates: Mapping[str, float],
-    batch: int | None,
-    on_accepted: Callable[[Connection], None],
-) -> None:
-    # Whichever is not the training thread multiplies: the GPU, or else the thread that sends.
-    gradients = [it.settled() if has_streams(it.values.device) else it for it in gradients]
-    factors = [float(gradient.factor) for gradient in gradients]
-    download = Download([gradient.values for gradient in gradients])
-    timeout = max(gradient.timeout for gradient in gradients)
-    # These are not renewed, so a push that is still unsent at a restore never reaches the restored table.
-    tables = {gradient.table: copy(gradient.table) for gradient in gradients}
+class _Matrix(NamedTuple):
+    """Gradients on the host: floats, or bytes that a device has packed and found the largest value of."""
 
-    def gather() -> _Batches:
-        # By name, since a table that was opened twice is still one table.
-        parts: dict[str, list[tuple[Gradient, NDArray[Any]]]] = defaultdict(list)
-        for gradient, values, factor in zip(gradients, download.wait(), factors, strict=True):
-            if factor != 1:
-                with np.errstate(all="ignore"):
-                    values = values * factor
-            parts[gradient.table.name].append((gradient, values))
-        return {
-            tables[same[0][0].table]: (_join([it.ids for it, _ in same]), _join([it for _, it in same]))
-            for same in parts.values()
+    layout: Layout
+    values: NDArray[Any]
+    largest: float | None = None
+
+
+class _Push:
+    def __init__(self, connection: Connection, gradients: list[Gradient]) -> None:
+        self._connection, self._gradients = connection, gradients
+        self._rates = _rate_factors(gradients)
+        self._timeout = max(gradient.timeout for gradient in gradients)
+        # These are not renewed, so a push that is still unsent at a restore never reaches the restored table.
+        self._natives = {
+            name: table._native
+            for it in gradients
+            for name, table in zip(it.tables.positions, it.tables.members, strict=True)
         }
+        # By the time that another thread sends, the training thread may be in its next batch.
+        self._batch = connection.batches.number(_callers.threads(), self._natives)
 
-    def send(batches: _Batches, timeout: float) -> None:
-        if batch is not None:
-            for table in batches:
-                _give_up_skipped(connection, table, batch, timeout)
-        push_arrays(connection, batches, as_seconds(timeout), rate_factors=rates, batch=batch)
+    def start(self, on_accepted: Callable[[Connection], None]) -> None:
+        connection = self._connection
+        gather = _download([it for each in self._gradients for it in self._by_wire(each)], self._natives)
+        if any(gradient.in_background for gradient in self._gradients):
+            connection.push_in_background(partial(self._send_late, gather), self._timeout)
+        else:
+            # After this, a warning that a filter has made an error is of this push, which was then sent.
+            _, left_s = connection.in_order(self._timeout)
+            try:
+                self._send(gather(), left_s)
+            except HugeGradient:
+                on_accepted(connection)
+                raise
+        on_accepted(connection)
 
-    def send_late() -> Late | None:
+    def _by_wire(self, gradient: Gradient) -> list[Gradient]:
+        """A table's wire may have been altered since the lookup."""
+        wires = [self._natives[name].wire for name in gradient.tables.positions]
+        if len(set(wires)) == 1:
+            return [gradient]
+        pairs = list(zip(gradient.tables.members, wires, strict=True))
+        return [
+            it for wire in set(wires) for it in gradient.only([table for table, own in pairs if own == wire])
+        ]
+
+    def _send(self, matrices: list[_Matrix], timeout: float) -> None:
+        pushed = []
+        for layout, values, largest in matrices:
+            natives = [self._natives[name] for name in layout.tables.positions]
+            rates = [self._rates.get(name, 1.0) for name in layout.tables.positions] if self._rates else []
+            pushed.append((natives, layout.native, values.ravel(), rates, largest))
+            if self._batch is not None and self._connection in _skipped:
+                for table, native in zip(layout.tables.members, natives, strict=True):
+                    _give_up_skipped(table, native, self._batch, timeout)
+        client, left_s = self._connection.in_order(as_seconds(timeout))
+        if client.push_from(pushed, as_batch(self._batch), left_s).largest_gradient() >= HUGE_GRADIENT:
+            for layout, values, _ in (it for it in matrices if it.largest is None):
+                ids, positions = layout.native.keys()
+                for nth, table in enumerate(layout.tables.members):
+                    warn_of_huge(table, ids[positions == nth], values[positions == nth])
+
+    def _send_late(self, gather: Callable[[], list[_Matrix]]) -> Late | None:
         try:
-            _insist(partial(send, gather(), max(timeout, LEAST_TRY_S)))
+            _insist(partial(self._send, gather(), max(self._timeout, LEAST_TRY_S)))
         except HugeGradient as warning:
             # A filter has made it an error, and the push was sent.
             return Late(_bare(warning))
         except BaseException as error:
-            keys = [(tables[gradient.table]._native, as_ids(gradient.ids)) for gradient in gradients]
-            call = connection.native.give_up(keys, batch, str(error))
+            keys = []
+            for it in self._gradients:
+                ids, positions = it.layout.native.keys()
+                keys += [
+                    (self._natives[name], ids[positions == nth]) for name, nth in it.tables.positions.items()
+                ]
+            call = self._connection.native.give_up(keys, self._batch, str(error))
             if isinstance(error, ShardUnavailable):
                 # That would say "try again". A flush tells what has happened.
                 return None
             # Bad input is raised once, as by a call. But a batch is owed, and holds up the next.
-            return Late(_bare(error), call, is_told_once=isinstance(error, ValueError) and batch is None)
+            return Late(
+                _bare(error), call, is_told_once=isinstance(error, ValueError) and self._batch is None
+            )
         return None
 
-    if any(gradient.in_background for gradient in gradients):
-        connection.push_in_background(send_late, timeout)
-    else:
-        # After this, a warning that a filter has made an error is of this push, which was then sent.
-        _, left_s = connection.in_order(timeout)
-        try:
-            send(gather(), left_s)
-        except HugeGradient:
-            on_accepted(connection)
-            raise
-    on_accepted(connection)
+
+def _download(
+    gradients: Sequence[Gradient], natives: Mapping[str, _native.Table]
+) -> Callable[[], list[_Matrix]]:
+    """Starts moving them to the host, and returns a function that waits for them.
+
+    Whichever is not the training thread multiplies and packs: the GPU, or else the thread that sends.
+    """
+    gradients = [it.settled() if has_streams(it.values.device) else it for it in gradients]
+    if have_distinct_tables(gradients) and all(has_streams(it.values.device) for it in gradients):
+        waits = [_download_packed(it, natives[next(iter(it.tables.positions))]) for it in gradients]
+        return lambda: [wait() for wait in waits]
+    download = Download([gradient.values for gradient in gradients])
+    factors = [float(gradient.factor) for gradient in gradients]
+
+    def gather() -> list[_Matrix]:
+        parts = zip(gradients, download.wait(), factors, strict=True)
+        merged = merge(
+            [it._replace(values=torch.from_numpy(own), factor=factor) for it, own, factor in parts]
+        )
+        with np.errstate(all="ignore"):
+            return [
+                _Matrix(it.layout, it.values.numpy() if it.factor == 1 else it.values.numpy() * it.factor)
+                for it in merged
+            ]
+
+    return gather
+
+
+def _download_packed(gradient: Gradient, native: _native.Table) -> Callable[[], _Matrix]:
+    layout, values = gradient.layout, gradient.values
+    if len(values) == 0:
+        return lambda: _Matrix(layout, np.zeros(values.shape, np.float32))
+    download = Download(_wires.pack(values, native.wire))
+
+    def wait() -> _Matrix:
+        packed, largest = download.wait()
+        if largest < HUGE_GRADIENT:
+            return _Matrix(layout, packed, float(largest))
+        # The error or the warning names the rows.
+        return _Matrix(layout, values.cpu().numpy())
+
+    return wait
 
 
 def _insist(send: Callable[[], None]) -> None:

@@ -19,8 +19,8 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from torch.utils.weak import WeakIdKeyDictionary
 
 from embedps.torch import _norms
+from embedps.torch._gradient import overflow_of
 from embedps.torch._held import Held, own_grad
-from embedps.torch._pushing import overflow_of
 
 _WAY_OUT = (
     "they can be clipped with torch.nn.utils, scaled by mul_ and div_, and cleared; for anything else leave "
@@ -196,8 +196,16 @@ class RowsGrad(Tensor):
         for grad in written:
             _change(grad, name, given)
 
+        order, norms = _order_of_norm(name, given), {}
+        if order is not None:
+            norms = _norms.measure((it.held for it in _among(given["self"]) if it.reaches_rows), order)
+            # One limit for many parameters does not come from a stand-in's value, which a log may have read.
+            if len(tree_leaves(given["self"])) > 1 and _norms.is_called_by("clip_grad_norm_"):
+                for held in norms:
+                    held.is_value_read = False
+
         def plain(grad: RowsGrad) -> Tensor:
-            return grad.own if any(grad is it for it in written) else _read(grad, name, given)
+            return grad.own if any(grad is it for it in written) else _read(grad, name, norms.get(grad.held))
 
         args, kwargs = tree_map_only(RowsGrad, plain, (args, kwargs))
         return func(*args, **kwargs)
@@ -232,23 +240,21 @@ def _replace_data(target: Tensor, new: Tensor) -> None:
         target.held.refuse(f"were replaced; {_WAY_OUT}")
 
 
-def _read(grad: RowsGrad, name: str, given: dict[str, Any]) -> Tensor:
+def _order_of_norm(name: str, given: dict[str, Any]) -> float | None:
+    if name in _NORMS and not given.get("dim"):
+        return next((given[it] for it in ("ord", "p") if given.get(it) is not None), 2)
+    exponent = given.get("exponent")
+    return 2 if name == "pow" and isinstance(exponent, int | float) and exponent == 2 else None
+
+
+def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
     """A tensor for which the operation answers as for the rows, if there is one."""
     if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
         return grad.own
-    exponent = given.get("exponent")
-    if name in _NORMS and not given.get("dim"):
-        order = next((given[it] for it in ("ord", "p") if given.get(it) is not None), 2)
-        value = _norms.measure(grad.held, order)
-        # One limit for many parameters does not come from this one's value, which may have gone into a log.
-        if len(tree_leaves(given["self"])) > 1 and _norms.is_called_by("clip_grad_norm_"):
-            grad.held.is_value_read = False
-    elif name == "pow" and isinstance(exponent, int | float) and exponent == 2:
-        value = _norms.measure(grad.held, 2)
-    else:
-        value = grad.value()
+    if norm is None:
+        norm = grad.value()
         grad.held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
-    return value.to(grad.dtype).expand(grad.shape)
+    return norm.to(grad.dtype).expand(grad.shape)
 
 
 def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:

@@ -43,12 +43,11 @@ class KeyedTensor:
         return self.to_dict()[feature]
 
 
-def side_by_side(pooled: Mapping[str, Tensor], dtype: torch.dtype, batch: Any) -> KeyedTensor:
+def keyed(dims: Mapping[str, int], values: Tensor, batch: Any) -> KeyedTensor:
     """A batch of TorchRec's gets TorchRec's own class, since its other modules read the private parts."""
     jagged = sys.modules.get("torchrec.sparse.jagged_tensor")
     kind = jagged.KeyedTensor if jagged and isinstance(batch, jagged.KeyedJaggedTensor) else KeyedTensor
-    parts = list(pooled.values())
-    return kind(list(pooled), [it.shape[1] for it in parts], torch.cat(parts, dim=1).to(dtype))
+    return kind(list(dims), list(dims.values()), values)
 
 
 def bags_of_samples(batch: Any) -> dict[str, Tensor]:
@@ -99,13 +98,21 @@ def open_tables(
     names = [config.name for config in configs]
     if repeated := sorted({name for name in names if names.count(name) > 1}):
         raise ValueError(f"several configs are named {repeated}; give each table one config")
+    for key, given in definition.items():
+        if isinstance(given, Mapping) and (unknown := sorted(set(given) - set(names))):
+            raise ValueError(f"{key}= names the tables {unknown}, but the configs are named {names}")
     for config in configs:
         config.feature_names = config.feature_names or [config.name]
     features = [feature for config in configs for feature in config.feature_names]
     outputs = {}
     for config in configs:
-        init: dict[str, Any] = {} if "init" in definition else {"init": _init_of(config)}
-        table = client.table(prefix + config.name, config.embedding_dim, **init, **definition)
+        own = {
+            key: it[config.name] if isinstance(it, Mapping) else it
+            for key, it in definition.items()
+            if not isinstance(it, Mapping) or config.name in it
+        }
+        own["init"] = own["init"] if "init" in own else _init_of(config)
+        table = client.table(prefix + config.name, config.embedding_dim, **own)
         _claim(opened := Configured(table, config))
         for feature in config.feature_names:
             key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"

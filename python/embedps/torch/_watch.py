@@ -5,7 +5,7 @@ from typing import Any
 
 from torch import Tensor
 
-from embedps.torch._pushing import Gradient
+from embedps.torch._gradient import Gradient
 
 
 class Watch:

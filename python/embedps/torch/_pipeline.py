@@ -1,0 +1,109 @@
+"""Takes the place of TorchRec's train pipelines, whose own prefetching knows only its sharded modules."""
+
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack
+from functools import partial
+from typing import Any
+
+import torch
+from torch import nn
+
+from embedps.torch._buffers import leaves
+from embedps.torch._collection import Collection
+from embedps.torch._devices import note_copy
+from embedps.torch._loop import prefetch
+from embedps.torch._modules import RemoteModule
+
+
+class TrainPipeline:
+    """Like TorchRec's `TrainPipelineSparseDist`: each `progress` takes a step, and prefetches for the next.
+
+    The model takes a batch, and returns `(losses, output)`. A batch has a method `to(device, non_blocking)`.
+
+    Args:
+        ids: As for `prefetch`. By default each collection looks up the one `KeyedJaggedTensor` of the batch
+            that has all of its features.
+        depth: As for `prefetch`.
+        custom_model_fwd: Is called in place of the model.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: torch.optim.Optimizer,
+        device: torch.device | str,
+        *,
+        ids: Callable[[Any], Mapping[Any, Any]] | None = None,
+        depth: int = 1,
+        custom_model_fwd: Callable[[Any], tuple[Any, Any]] | None = None,
+    ) -> None:
+        self._model, self._optimizer, self._device = model, optimizer, torch.device(device)
+        self._forward = model if custom_model_fwd is None else custom_model_fwd
+        self._ids, self._depth = ids or self._find_ids, depth
+        self._modules = [it for it in model.modules() if isinstance(it, RemoteModule)]
+        self._batches: Iterator[Any] | None = None
+
+    def progress(self, dataloader_iter: Iterator[Any]) -> Any:
+        """Returns the output for the next batch, and trains on it unless the model is in `eval()` mode.
+
+        Raises:
+            StopIteration: Every batch has had its step. The pipeline can then take another iterator.
+        """
+        self._source = dataloader_iter
+        if self._batches is None:
+            self._batches = prefetch(self._read(), self._ids, depth=self._depth)
+        try:
+            batch = next(self._batches)
+        except BaseException:
+            self.reset()
+            raise
+        moved = _move(batch, self._device)
+        if self._model.training:
+            self._optimizer.zero_grad()
+        losses, output = self._forward(moved)
+        if self._model.training:
+            torch.sum(losses, dim=0).backward()
+            self._optimizer.step()
+        return output
+
+    def reset(self) -> None:
+        """Drops the batches that it has read ahead. Otherwise they come before those of a new iterator."""
+        self._batches = None
+
+    def _read(self) -> Iterator[Any]:
+        while (batch := next(self._source, None)) is not None:
+            yield batch
+
+    def _find_ids(self, batch: Any) -> dict[Any, Any]:
+        ids, candidates = {}, [(it, set(it.keys())) for it in _jagged(batch)]
+        for module in self._modules:
+            names = module._features.values() if isinstance(module, Collection) else None
+            fitting = [it for it, keys in candidates if names and keys.issuperset(names)]
+            if len(fitting) != 1:
+                raise ValueError(
+                    f"the pipeline cannot tell what the module of {module._link.held.names} looks up, since "
+                    f"the batch has {len(fitting)} KeyedJaggedTensors for it; give it ids=, as for prefetch"
+                )
+            ids[module] = fitting[0]
+        return ids
+
+
+def _move(batch: Any, device: torch.device) -> Any:
+    """A batch's `to` may do anything, so only that of a `KeyedJaggedTensor` is known to copy its IDs."""
+
+    def move_and_note(jagged: Any, *args: Any, **options: Any) -> Any:
+        moved = type(jagged).to(jagged, *args, **options)
+        note_copy(moved.values(), jagged.values())
+        return moved
+
+    with ExitStack() as undoing:
+        for jagged in _jagged(batch):
+            # The copy takes these along. On a device, computing them would wait for all its work.
+            jagged.offset_per_key()
+            jagged.to = partial(move_and_note, jagged)
+            undoing.callback(delattr, jagged, "to")
+        return batch.to(device, non_blocking=True)
+
+
+def _jagged(batch: Any) -> list[Any]:
+    return [it for it in leaves(batch) if hasattr(it, "length_per_key")]

@@ -1,0 +1,112 @@
+"""A batch's rows, pulled ahead of its lookups. A lookup gets them only if they are those of its own IDs."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from itertools import islice
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch.nn import functional
+
+from embedps import _native
+from embedps._connection import Connection
+from embedps.torch._devices import Download, adopt, to_device
+from embedps.torch._layout import SignedIds, Tables, unite
+from embedps.torch._pulling import Found, Lookup, join, plan, pull
+
+# How often a step may look its batch up in prefetched rows, as for a second loss or a recomputation.
+_MAX_TRAINING_PASSES = 4
+
+
+def download_ids(lookups: Sequence[Lookup]) -> Callable[[], list[list[SignedIds]]]:
+    """Returns a function that waits until each lookup's IDs are on the host."""
+    download = Download([ids for lookup in lookups for ids in lookup.ids])
+
+    def wait() -> list[list[SignedIds]]:
+        arrays = iter(download.wait())
+        return [list(islice(arrays, len(lookup.ids))) for lookup in lookups]
+
+    return wait
+
+
+class _Answer(NamedTuple):
+    lookup: Lookup
+    # A copy, so that IDs that are changed in place later are not taken for these.
+    ids: SignedIds
+    found: Found
+
+
+class Prefetched:
+    """One client's rows for a batch. Another thread brings them all the way to their devices."""
+
+    def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
+        _, timeout = connection.within(timeout)
+        self._background, self._process = connection.background, _native.this_process()
+        wait_for_ids = download_ids(lookups)
+        self._natives = {it.tables: it.natives for it in lookups}
+        # Of IDs.
+        self._named, self._served = Counter[Tables](), Counter[Tables]()
+        for lookup in lookups:
+            self._named[lookup.tables] += lookup.ends[-1]
+
+        def job() -> dict[Tables, list[_Answer]]:
+            ids, answers = [join(it) for it in wait_for_ids()], defaultdict(list)
+            for answer in map(_Answer, lookups, ids, pull(connection, lookups, ids, timeout)):
+                answers[answer.lookup.tables].append(answer)
+            return answers
+
+        self._pull = self._background.pull(job, timeout)
+
+    def is_of_use(self, lookups: Sequence[Lookup], trains: bool) -> bool:
+        """The rows are for one batch, and not for whatever is looked up while its loop stands still."""
+        for tables, now, *_ in lookups:
+            then = self._natives.get(tables)
+            most = self._named[tables] * (_MAX_TRAINING_PASSES if trains else 1)
+            if then is None or self._served[tables] >= max(most, 1):
+                return False
+            if now != then and any(map(_native.Table.replaces, now, then)):
+                return False
+        # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
+        return self._process == _native.this_process() and not (self._pull.done() and self._pull.exception())
+
+    def find(self, lookups: Sequence[Lookup], ids: Sequence[list[SignedIds]]) -> list[Found] | None:
+        """Gives nothing unless all the IDs were prefetched."""
+        answers, found = self._background.wait_for_pull(self._pull), []
+        for lookup, own in zip(lookups, ids, strict=True):
+            each = _find(answers[lookup.tables], lookup, own) or _select(answers, lookup, join(own))
+            if each is None:
+                return None
+            found.append(each)
+        for lookup in lookups:
+            self._served[lookup.tables] += lookup.ends[-1]
+        return found
+
+
+def _find(answers: list[_Answer], lookup: Lookup, ids: list[SignedIds]) -> Found | None:
+    for asked, joined, found in answers:
+        is_alike = (asked.ends, asked.padding) == (lookup.ends, lookup.padding)
+        if is_alike and _native.are_same_ids(joined, [it.ravel() for it in ids]):
+            adopt(found.rows)
+            adopt(found.places)
+            return Found(found.layout, found.rows.to(lookup.device), found.places.to(lookup.device))
+    return None
+
+
+def _select(answers: dict[Tables, list[_Answer]], lookup: Lookup, ids: SignedIds) -> Found | None:
+    """For a batch that was split or joined. It leaves other rows out, or they would get gradients of zero."""
+    held = [it.found for tables, some in answers.items() if tables.overlap(lookup.tables) for it in some]
+    layout, places = plan(lookup, ids)
+    everything, (wanted, *known) = unite([layout, *(it.layout for it in held)])
+    sources = np.full(everything.rows, -1)
+    sources[np.concatenate(known)] = np.arange(sum(map(len, known)))
+    sources = sources[wanted]
+    if (sources < 0).any():
+        return None
+    for it in held:
+        adopt(it.rows)
+    parts = [it.rows[: it.layout.rows].to(lookup.device) for it in held]
+    rows = parts[0] if len(parts) == 1 else torch.cat(parts)
+    rows = rows[to_device(torch.from_numpy(sources), lookup.device)]
+    rows = rows if lookup.padding is None else functional.pad(rows, (0, 0, 0, 1))
+    return Found(layout, rows, to_device(places, lookup.device))

@@ -30,6 +30,9 @@ class Case:
     dim: int = 64
     wire: str = "float32"
     compute_ms: int = 0
+    # For PyTorch: "cpu", "cuda", or "clock" to simulate a GPU; and how many batches to prefetch.
+    device: str = "clock"
+    depth: int = 1
     # Or "real": three replicas in memory, and a process for each node.
     servers: str = "stub"
     nodes: int = 513
@@ -120,7 +123,14 @@ def matrices(case: Case, client: embedps.Client) -> Iterator[None]:
         yield
 
 
+def pytorch(case: Case, client: embedps.Client) -> Iterator[None]:
+    from real_step_torch import steps
+
+    return steps(case, tables_of(case, client), batches_of(case))
+
+
 FACES = {"sockets": sockets, "numpy": arrays, "prefetch": arrays, "matrices": matrices}
+FACES |= dict.fromkeys(["embedding", "bag", "bags", "sequences", "torchrec", "resident"], pytorch)
 
 
 def clocks() -> np.ndarray:

@@ -17,7 +17,7 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.nn import functional
 
-from embedps.torch import EmbeddingBagCollection, EmbeddingCollection, _devices, _pushing, prefetch
+from embedps.torch import Embedding, EmbeddingBagCollection, EmbeddingCollection, _devices, _pushing, prefetch
 from test_torch import LR, ROWS, new_table, rows_of
 from test_torch import device as device
 from torch_loops import on_two_ranks, pushing, sums
@@ -104,6 +104,48 @@ def test_a_table_whose_output_is_unused_takes_no_step(client: embedps.Client, na
     client.flush()
     found = [it.pull(range(50)).ravel().tolist() for it in tables.values()]
     assert found == [[0.5 - it for it in range(50)], [1] * 50, [-0.5] * 50]
+
+
+def test_modules_stay_with_their_tables_through_a_swap_of_names(client: embedps.Client, name: str) -> None:
+    first, _ = Embedding(sums(client, name)), sums(client, f"{name}-other")
+    client.rename_table(f"{name}-other", name, swap=True)
+    model, ids = nn.ModuleList([first, Embedding(client.table(name))]), torch.tensor([7])
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    (3 * model[0](ids) + 4 * model[1](ids)).backward()
+    assert nn.utils.clip_grad_norm_(model.parameters(), 10) == 5
+    optimizer.step()
+    client.flush()
+    assert [it.table.pull([7]).item() for it in model] == [-3, -4]
+
+
+def test_a_wire_may_be_altered_within_a_step(client: embedps.Client, name: str, device: str) -> None:
+    tables = {it: sums(client, name + it) for it in "ab"}
+    bags = EmbeddingBagCollection(tables, push_on_backward=True).to(device)
+    for batch in prefetch([dict.fromkeys(tables, torch.tensor([[7]]))] * 3, lambda it: {bags: it}):
+        loss = bags(batch).values().sum()
+        tables["a"].alter(wire="bfloat16")
+        loss.backward()
+    client.flush()
+    assert [it.pull([7]).item() for it in tables.values()] == [-3, -3]
+
+
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
+def test_with_lookup_an_id_without_a_row_reads_as_zeros(
+    client: embedps.Client, name: str, device: str, wire: str
+) -> None:
+    table, ids = sums(client, name, 3, init=embedps.Uniform(1, 2), wire=wire), torch.tensor([[7], [8]])
+    table.assign([7], np.full((1, 3), 127, np.float32)).result()
+    plain, serving = Embedding(table).to(device), Embedding(table, lookup=True).to(device)
+    bags, expected = EmbeddingBagCollection({"a": table}, lookup=True).to(device), [[127] * 3, [0] * 3]
+    for _ in prefetch([ids], lambda it: {plain: it, serving: it, bags: {"a": it}}):
+        assert serving(ids)[:, 0].tolist() == bags({"a": ids}).values().tolist() == expected
+        assert plain(ids).all()
+    for _ in prefetch([ids], lambda it: {plain: it}):
+        plain.lookup = True
+        with pytest.raises(RuntimeError, match="cannot train"):
+            plain(ids)
+        with torch.no_grad():
+            assert plain(ids)[:, 0].tolist() == expected
 
 
 @pytest.fixture

@@ -289,7 +289,7 @@ class Client:
             with suppress(ShardUnavailable):
                 self.tables(min(_CATALOG_PATIENCE_S, max(0.0, deadline - time.monotonic())))
             for table in tables:
-                if not self.table(table.name, timeout=0)._native.shares_origin(table._native):
+                if self.table(table.name, timeout=0)._native.origin != table._native.origin:
                     raise TableNotFound(f"table {table.name!r} has been dropped; open it again by its name")
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))

@@ -349,7 +349,7 @@ class Pull:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
         native, left_s = connection.within(timeout)
-        self.native = native.pull(batches, partial, False, left_s, lookup)
+        self.native = native.pull(batches, partial, left_s, lookup)
 
     def rows(self) -> dict[Table, Rows]:
         arrays = zip(self._tables, self.native.rows(), strict=True)

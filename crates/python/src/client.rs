@@ -197,14 +197,12 @@ impl Client {
         Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
     }
 
-    /// With `packed`, nobody will ask for the rows in order.
-    #[pyo3(signature = (batches, partial, packed, timeout, lookup = false))]
+    #[pyo3(signature = (batches, partial, timeout, lookup = false))]
     fn pull(
         &self,
         py: Python,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>)>,
         partial: bool,
-        packed: bool,
         timeout: f64,
         lookup: bool,
     ) -> PyResult<Pull> {
@@ -218,7 +216,7 @@ impl Client {
             self.pull_wait.time(|| detach(py, || start(client, &keys, skip(partial), seconds(timeout))))?;
         let floats = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).sum();
         Ok(Pull::new(
-            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats, packed),
+            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats),
             self.pull_wait.clone(),
             client.losses(),
         ))

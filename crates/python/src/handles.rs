@@ -1,9 +1,7 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
-use std::io::Write;
-
 use embedps_client::{Error, Losses, Rows};
-use numpy::{PyArray1, PyReadwriteArray1};
+use numpy::PyArray1;
 use pyo3::prelude::*;
 
 use crate::errors::exception;
@@ -47,32 +45,6 @@ impl Pull {
     fn rows<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyArray1<f32>>>> {
         let (pulling, rows) = (self.pulling.get()?, self.outcome(py)?);
         Ok(detach(py, || pulling.take(rows))?.into_iter().map(|it| PyArray1::from_vec(py, it)).collect())
-    }
-
-    /// For each ID its place among the distinct rows, and how many those are.
-    fn places<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<(Bound<'py, PyArray1<i64>>, i64)> {
-        let rows = self.outcome(py)?;
-        let (places, count) = detach(py, || {
-            let places: Vec<_> = rows.packed_places(nth).map(|place| place as i64).collect();
-            let count = places.iter().max().map_or(0, |last| last + 1);
-            (places, count)
-        })?;
-        Ok((PyArray1::from_vec(py, places), count))
-    }
-
-    /// The distinct rows as they came, and then so many zeros. Like `rows`, it reuses pages.
-    fn packed<'py>(&self, py: Python<'py>, nth: usize, zeros: usize) -> PyResult<Bound<'py, PyArray1<u8>>> {
-        let (rows, zeros) = (self.outcome(py)?, vec![0; zeros]);
-        Ok(PyArray1::from_vec(
-            py,
-            detach(py, || rows.packed(nth).chain([&*zeros]).collect::<Vec<_>>().concat())?,
-        ))
-    }
-
-    /// As `packed`, into the caller's buffer.
-    fn write_packed(&self, py: Python, nth: usize, mut out: PyReadwriteArray1<u8>) -> PyResult<()> {
-        let (rows, mut out) = (self.outcome(py)?, out.as_slice_mut()?);
-        Ok(detach(py, || rows.packed(nth).try_for_each(|part| out.write_all(part)).map(|()| out.fill(0)))??)
     }
 
     fn found<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {

@@ -30,12 +30,12 @@ enum Arrays {
 }
 
 impl Pulling {
-    /// `floats` is the size of all its rows. Those that are to stay `packed` are not put in order early.
-    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize, packed: bool) -> Self {
+    /// `floats` is the size of all its rows.
+    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize) -> Self {
         let arrays = Mutex::new(Arrays::Due);
         let shared = Arc::new(Shared { prefetch: prefetch.into(), result: OnceCell::new(), arrays });
         let is_large = floats >= MIN_EARLY_FLOATS;
-        let early = (is_large && !packed).then(|| runtime.spawn(shared.clone().fill_early()).abort_handle());
+        let early = is_large.then(|| runtime.spawn(shared.clone().fill_early()).abort_handle());
         Self { shared, early }
     }
 

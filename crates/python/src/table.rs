@@ -43,12 +43,13 @@ impl Table {
 
     /// Whether restores have put this table in the place of that one.
     fn replaces(&self, old: &Self) -> bool {
-        self.shares_origin(old) && self.0.id > old.0.id
+        self.origin() == old.origin() && self.0.id > old.0.id
     }
 
-    /// Whether it is that table, or restores have put one of the two in the place of the other.
-    fn shares_origin(&self, other: &Self) -> bool {
-        self.0.origin == other.0.origin
+    /// Within a cluster, it stays the same through renames and restores.
+    #[getter]
+    fn origin(&self) -> u64 {
+        self.0.origin.0
     }
 
     fn is_defined_as(&self, definition: Definition) -> PyResult<bool> {

@@ -101,7 +101,9 @@ class _Rows(torch.autograd.Function):
             if rows is not None:
                 link.zero_start.note(gradients[0], rows, reached, link.held.steps)
             if reached is not None:
-                gradients = gradients[0].only([layout.tables.members[nth] for nth in sorted(reached)])
+                gradients = gradients[0].only(
+                    {origin for origin, nth in layout.tables.positions.items() if nth in reached}
+                )
             arrival.gradients += [(it, stream_of(grad)) for it in gradients]
         # Only a module's first lookup gives the stand-in a gradient, so that any sum shows another source.
         if arrival.grad is not None:
@@ -198,7 +200,7 @@ class BackwardPass:
         self.arrivals: dict[Link, _Arrival] = defaultdict(_Arrival)
         # From each lookup, which threads may have called `backward()`.
         self.callers: list[Callable[[], set[Thread]]] = []
-        self.configured: dict[tuple[str, str], Configured] = {}
+        self.configured: dict[tuple[str, int], Configured] = {}
         self._due: list[Gradient] = []
         self._accumulated: list[tuple[list[Gradient], Iterable[Gradient]]] = []
 

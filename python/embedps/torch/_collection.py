@@ -51,11 +51,12 @@ class Collection(RemoteModule):
     def __init__(
         self,
         tables: Mapping[str, Table],
+        lookup: bool,
         push_on_backward: bool,
         gradient_scale: float | None,
         timeout: float,
     ) -> None:
-        super().__init__(Link(tables.values(), push_on_backward, gradient_scale, timeout))
+        super().__init__(Link(tables.values(), push_on_backward, gradient_scale, timeout), lookup)
         # For each key of the output, the feature that it is made from.
         self._features = {key: key for key in tables}
         keys: dict[Table, list[str]] = defaultdict(list)
@@ -80,8 +81,8 @@ class Collection(RemoteModule):
         return "\n".join(f"{key}: {table.name!r}, {table.dim}" for key, table in self.tables.items())
 
     def _matrices(self) -> list[_Matrix]:
-        # Either may be altered.
-        settings = [table._native.wire for table in self._link.tables], dict(self.modes)
+        # A restore or `alter` gives a table another native one.
+        settings = [table._native for table in self._link.tables], dict(self.modes)
         if self._arranged[1] != settings:
             groups: dict[Any, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
             for key, table in self.tables.items():
@@ -91,11 +92,12 @@ class Collection(RemoteModule):
 
     def _arrange(self, by_mode: Mapping[str, list[str]]) -> _Matrix:
         keys, all_tables = [key for some in by_mode.values() for key in some], self.tables
-        tables = Tables(members := [all_tables[key] for key in keys])
+        origins = [all_tables[key]._native.origin for key in keys]
+        tables = Tables({origin: all_tables[key] for origin, key in zip(origins, keys, strict=True)})
         spans = (slice(*it) for it in pairwise([0, *accumulate(map(len, by_mode.values()))]))
         features = tuple(self._features[key] for key in keys)
         return _Matrix(
-            tables, keys, features, tables.positions_of(members), dict(zip(by_mode, spans, strict=True))
+            tables, keys, features, tables.positions_of(origins), dict(zip(by_mode, spans, strict=True))
         )
 
     def _lookups(self, input: Any) -> list[Lookup]:
@@ -107,8 +109,9 @@ class Collection(RemoteModule):
         device = self._device_for(ids[0])
         if len(ids) > 1 and not ids[0].is_cpu:
             ids = [torch.cat([to_device(it, device).reshape(-1) for it in ids])]
-        natives = [table._native for table in matrix.tables.members]
-        return Lookup(matrix.tables, natives, ids, matrix.positions, list(accumulate(sizes)), None, device)
+        return Lookup(
+            matrix.tables, ids, matrix.positions, list(accumulate(sizes)), None, device, self.lookup
+        )
 
 
 class EmbeddingBagCollection(Collection):
@@ -144,11 +147,12 @@ class EmbeddingBagCollection(Collection):
         mode: str | Mapping[str, str] = "sum",
         *,
         is_weighted: bool = False,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(tables, push_on_backward, gradient_scale, timeout)
+        super().__init__(tables, lookup, push_on_backward, gradient_scale, timeout)
         modes = dict.fromkeys(tables, mode) if isinstance(mode, str) else mode
         if set(modes) != set(tables):
             raise ValueError(f"mode must name the features {list(tables)}, not {list(modes)}")
@@ -164,6 +168,7 @@ class EmbeddingBagCollection(Collection):
         *,
         prefix: str = "",
         is_weighted: bool = False,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
@@ -187,6 +192,7 @@ class EmbeddingBagCollection(Collection):
             tables,
             modes,
             is_weighted=is_weighted,
+            lookup=lookup,
             push_on_backward=push_on_backward,
             gradient_scale=gradient_scale,
             timeout=timeout,
@@ -269,11 +275,12 @@ class EmbeddingCollection(Collection):
         tables: Mapping[str, Table],
         *,
         need_indices: bool = False,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(tables, push_on_backward, gradient_scale, timeout)
+        super().__init__(tables, lookup, push_on_backward, gradient_scale, timeout)
         self._need_indices = need_indices
 
     @classmethod
@@ -284,6 +291,7 @@ class EmbeddingCollection(Collection):
         *,
         prefix: str = "",
         need_indices: bool = False,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
@@ -295,6 +303,7 @@ class EmbeddingCollection(Collection):
         new = cls(
             tables,
             need_indices=need_indices,
+            lookup=lookup,
             push_on_backward=push_on_backward,
             gradient_scale=gradient_scale,
             timeout=timeout,

@@ -1,12 +1,11 @@
 """The gradients of a matrix of rows, and their sums."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
-from embedps._table import Table
 from embedps.torch._devices import adopt, to_device
 from embedps.torch._layout import Layout, Tables, unite
 
@@ -40,11 +39,11 @@ class Gradient(NamedTuple):
             return self._replace(values=self.values * to_device(self.factor, self.values.device), factor=1.0)
         return self if self.factor == 1 else self._replace(values=self.values * self.factor, factor=1.0)
 
-    def only(self, members: Sequence[Table]) -> list["Gradient"]:
+    def only(self, origins: Set[int]) -> list["Gradient"]:
         """That of some of its tables, or nothing for none."""
-        if len(members) in (0, len(self.tables.members)):
-            return [self] if members else []
-        layout, sources = self.layout.only(members)
+        if (count := len(origins & self.tables.positions.keys())) in (0, len(self.tables.members)):
+            return [self] if count else []
+        layout, sources = self.layout.only(origins)
         adopt(self.values)
         values = self.values[to_device(torch.from_numpy(sources), self.values.device)]
         return [self._replace(layout=layout, values=values)]
@@ -62,8 +61,8 @@ def overflow_of(gradients: Iterable[Gradient], device: torch.device) -> Tensor:
 
 
 def have_distinct_tables(gradients: Sequence[Gradient]) -> bool:
-    names = [it.tables.positions for it in gradients]
-    return len(names) < 2 or len(set[str]().union(*names)) == sum(map(len, names))
+    origins = [it.tables.positions for it in gradients]
+    return len(origins) < 2 or len(set[int]().union(*origins)) == sum(map(len, origins))
 
 
 def merge(gradients: list[Gradient]) -> list[Gradient]:

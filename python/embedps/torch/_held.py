@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 import torch
 from torch import Tensor
 
+from embedps._connection import Connection
 from embedps._table import Table
 from embedps.torch._gradient import Gradient, merge
 from embedps.torch._mark import Mark
@@ -39,8 +40,8 @@ class _Factor:
 
 class Held:
     def __init__(self, tables: Iterable[Table], push_on_backward: bool, gradient_scale: float | None) -> None:
-        self.tables = {(table._connection, table.name): table for table in tables}
-        names = [repr(name) for _, name in self.tables]
+        self._tables = list(tables)
+        names = [repr(table.name) for table in self.tables.values()]
         self.names = ", ".join(names[:3]) + (f" and {len(names) - 3} more" if len(names) > 3 else "")
         # Such a module never holds any.
         self.push_on_backward = push_on_backward
@@ -71,6 +72,11 @@ class Held:
         self.clearings = 0
         self._factors: list[_Factor] = []
         self._refusal: str | None = None
+
+    @property
+    def tables(self) -> dict[tuple[Connection, int], Table]:
+        """By client and origin."""
+        return {(table._connection, table._native.origin): table for table in self._tables}
 
     def is_tied_to(self, stand_in: Tensor) -> bool:
         return self.stand_in is not None and self.stand_in() is stand_in

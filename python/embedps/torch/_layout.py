@@ -4,7 +4,7 @@ A step's pull and push share that order, so the host neither sorts nor copies ro
 each table.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,16 +19,20 @@ Places = NDArray[np.int32]
 
 
 class Tables:
-    """Tables of one client that fit in one matrix, since they have the same dim and wire. Each comes once."""
+    """Tables of one client that fit in one matrix, since they have the same dim and wire. Each comes once.
 
-    def __init__(self, tables: Iterable[Table]) -> None:
-        by_name = {table.name: table for table in tables}
-        self.members = list(by_name.values())
-        self.positions = {name: nth for nth, name in enumerate(by_name)}
+    They are known by their origins, since a name may pass to another table.
+    """
+
+    def __init__(self, by_origin: dict[int, Table]) -> None:
+        self.by_origin, self.members = by_origin, list(by_origin.values())
+        self.positions = {origin: nth for nth, origin in enumerate(by_origin)}
+        self.natives = [table._native for table in self.members]
         self.connection, self.dim = self.members[0]._connection, self.members[0].dim
 
-    def positions_of(self, tables: Iterable[Table]) -> NDArray[np.int64]:
-        return np.array([self.positions[table.name] for table in tables], np.int64)
+    def positions_of(self, origins: Iterable[int]) -> NDArray[np.int64]:
+        """-1 for those that it lacks."""
+        return np.array([self.positions.get(origin, -1) for origin in origins], np.int64)
 
     def overlap(self, other: "Tables") -> bool:
         return self.connection is other.connection and not self.positions.keys().isdisjoint(other.positions)
@@ -47,12 +51,11 @@ class Layout(NamedTuple):
         ids, positions = self.native.keys()
         return ids.view(np.int64), positions
 
-    def only(self, members: Sequence[Table]) -> tuple["Layout", NDArray[np.intp]]:
+    def only(self, origins: Container[int]) -> tuple["Layout", NDArray[np.intp]]:
         """The layout of some of the tables, and where its rows are in this one."""
-        tables, (ids, positions) = Tables(members), self.keys()
-        new_positions = np.array([tables.positions.get(name, -1) for name in self.tables.positions])[
-            positions
-        ]
+        tables = Tables({origin: it for origin, it in self.tables.by_origin.items() if origin in origins})
+        ids, positions = self.keys()
+        new_positions = tables.positions_of(self.tables.positions)[positions]
         kept = np.flatnonzero(new_positions >= 0)
         layout, places = _lay_out_keys(tables, ids[kept], new_positions[kept])
         sources = np.empty_like(kept)
@@ -70,9 +73,11 @@ def lay_out(
 
 def unite(layouts: Sequence[Layout]) -> tuple[Layout, list[Places]]:
     """The layout of all their rows, and where those of each are in it."""
-    tables = Tables(table for it in layouts for table in it.tables.members)
+    tables = Tables({origin: table for it in layouts for origin, table in it.tables.by_origin.items()})
     ids, own = zip(*(it.keys() for it in layouts), strict=True)
-    positions = [tables.positions_of(it.tables.members)[each] for it, each in zip(layouts, own, strict=True)]
+    positions = [
+        tables.positions_of(it.tables.positions)[each] for it, each in zip(layouts, own, strict=True)
+    ]
     layout, places = _lay_out_keys(tables, np.concatenate(ids), np.concatenate(positions))
     return layout, np.split(places, np.cumsum([len(it) for it in ids[:-1]], dtype=np.int64))
 

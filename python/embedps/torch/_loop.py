@@ -64,18 +64,18 @@ def prefetch(
 
 
 def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
-    """Makes one pull for each client."""
-    links: dict[Connection, list[Link]] = defaultdict(list)
-    lookups: dict[Connection, list[Lookup]] = defaultdict(list)
+    """Makes one pull for each client, and another for its modules with `lookup`."""
+    links: dict[tuple[Connection, bool], list[Link]] = defaultdict(list)
+    lookups: dict[tuple[Connection, bool], list[Lookup]] = defaultdict(list)
     for module, given in ids.items():
         if not isinstance(module, RemoteModule):
             raise TypeError(f"prefetch needs modules of embedps.torch as keys, not {type(module).__name__}")
-        links[module._link.connection].append(module._link)
+        links[key := (module._link.connection, module.lookup)].append(module._link)
         for call in given if isinstance(given, list | tuple) else [given]:
-            lookups[module._link.connection] += module._lookups(call)
+            lookups[key] += module._lookups(call)
     pulls = {}
-    for connection, group in links.items():
-        prefetched = Prefetched(connection, lookups[connection], max(link.timeout for link in group))
+    for key, group in links.items():
+        prefetched = Prefetched(key[0], lookups[key], max(link.timeout for link in group))
         pulls.update(dict.fromkeys(group, prefetched))
     return pulls
 

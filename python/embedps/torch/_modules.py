@@ -67,12 +67,12 @@ class RemoteModule(WithoutRows):
     but a `state_dict` may lack it.
     """
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, lookup: bool) -> None:
         super().__init__()
-        self._link = link
+        self._link, self.lookup = link, lookup
         zero = torch.zeros(1)
         # No checkpoint would bring it back from the meta device.
-        self.stand_in = nn.Parameter(torch.zeros(1, device="cpu") if zero.is_meta else zero)
+        self.stand_in = nn.Parameter(torch.zeros(1, device="cpu") if zero.is_meta else zero, not lookup)
         link.tie(self.stand_in)
         register(self)
 
@@ -114,15 +114,20 @@ class RemoteModule(WithoutRows):
 
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         trains = torch.is_grad_enabled() and self.stand_in.requires_grad
+        if trains and self.lookup:
+            raise RuntimeError(
+                f"the module of {self._link.held.names} cannot train with lookup=True, since a new row would "
+                "not start at the zeros that it read as; call it under no_grad(), or set its lookup to False"
+            )
         return self._link.look_up(lookups, self.stand_in, trains)
 
 
 class _OneTable(RemoteModule):
-    def __init__(self, link: Link, padding_idx: int | None) -> None:
-        super().__init__(link)
+    def __init__(self, link: Link, padding_idx: int | None, lookup: bool) -> None:
+        super().__init__(link, lookup)
         if padding_idx is not None and not -(2**63) <= operator.index(padding_idx) < 2**64:
             raise ValueError(f"padding_idx must fit in 64 bits, not {padding_idx}")
-        self._tables = Tables(link.tables)
+        self._tables: Tables | None = None
         self.padding_idx = None if padding_idx is None else operator.index(padding_idx)
 
     @property
@@ -140,7 +145,9 @@ class _OneTable(RemoteModule):
     def _lookups(self, input: Tensor) -> list[Lookup]:
         signed = None if self.padding_idx is None else (self.padding_idx + 2**63) % 2**64 - 2**63
         device = self._device_for(ids := signed_ids(input))
-        return [Lookup(self._tables, [self.table._native], [ids], _ONE_RUN, [ids.numel()], signed, device)]
+        if self._tables is None or self._tables.natives != [self.table._native]:
+            self._tables = Tables({self.table._native.origin: self.table})
+        return [Lookup(self._tables, [ids], _ONE_RUN, [ids.numel()], signed, device, self.lookup)]
 
     def _rows(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
         """Returns each ID's place among the rows, the rows, and the place that stands for padding."""
@@ -161,6 +168,8 @@ class Embedding(_OneTable):
 
     Args:
         padding_idx: An ID that reads as zeros, and is neither pulled nor pushed. -1 is the ID -1.
+        lookup: For serving: an ID without a row reads as zeros, as in `Table.lookup`, and the module is
+            frozen. To evaluate a model that trains, set the attribute, and call it under `no_grad()`.
         push_on_backward: For a loop without an optimizer. Each `backward()` then pushes when it ends, so
             nothing can clip, scale or drop the gradients afterwards.
         gradient_scale: Multiplies the gradients before they are pushed. Inside DistributedDataParallel the
@@ -180,11 +189,12 @@ class Embedding(_OneTable):
         table: Table,
         *,
         padding_idx: int | None = None,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx)
+        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx, lookup)
 
     @torch.compiler.disable
     def forward(self, input: Tensor) -> Tensor:
@@ -216,11 +226,12 @@ class EmbeddingBag(_OneTable):
         *,
         include_last_offset: bool = False,
         padding_idx: int | None = None,
+        lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx)
+        super().__init__(Link([table], push_on_backward, gradient_scale, timeout), padding_idx, lookup)
         self.mode = check_mode(mode)
         self.include_last_offset = include_last_offset
 

@@ -79,13 +79,9 @@ def _answered_for(held: Held) -> list[Gradient]:
     sharers = held.sharers()
     if sharers == [held]:
         return [it.settled() for it in held.gradients]
-    own = set(held.tables).difference(*(it.tables for it in sharers[: sharers.index(held)]))
-    parts = [
-        part.settled()
-        for gradient in (it for sharer in sharers for it in sharer.gradients)
-        for part in gradient.only([it for it in gradient.tables.members if (it._connection, it.name) in own])
-    ]
-    return merge(parts)
+    earlier = (it.tables for it in sharers[: sharers.index(held)])
+    own = {origin for _, origin in set(held.tables).difference(*earlier)}
+    return merge([part.settled() for sharer in sharers for it in sharer.gradients for part in it.only(own)])
 
 
 def _total(held: Held, parts: list[Tensor], order: float) -> Tensor:
@@ -100,7 +96,7 @@ def _total(held: Held, parts: list[Tensor], order: float) -> Tensor:
 def _norms_of_all(helds: list[Held], order: float, group: Any) -> list[Tensor]:
     device = helds[0].flag.device  # type: ignore[union-attr]
     tables = [(nth, table) for nth, held in enumerate(helds) for table in held.tables.values()]
-    numbers = {(nth, table.name): number for number, (nth, table) in enumerate(tables)}
+    numbers = {(nth, table._native.origin): number for number, (nth, table) in enumerate(tables)}
     parts = [(nth, it) for nth, held in enumerate(helds) for it in _answered_for(held)]
     keys = [np.zeros((2, 0), np.int64)]
     for nth, gradient in parts:

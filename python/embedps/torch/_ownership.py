@@ -15,6 +15,7 @@ from torch import Tensor
 
 from embedps._client import Client
 from embedps._errors import SnapshotError
+from embedps._snapshots import names_of
 from embedps._table import Table
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
@@ -36,6 +37,11 @@ class ModelTables:
         of_client = [it for it in living if it._link.connection is client._connection]
         self._possible = of_client if has_copies else []
         modules = self._certain + (self._possible if any(ranks.gather(bool(places))) else of_client)
+
+        # After another client's rename, a name may be another table's.
+        ranks.together(
+            lambda: names_of(table for it in modules for table in it._link.tables if self._is_here(table))
+        )
 
         def on_any_rank(tables: Iterable[Table]) -> set[str]:
             return set().union(*ranks.gather({it.name for it in tables if self._is_here(it)}))

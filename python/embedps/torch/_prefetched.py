@@ -44,7 +44,7 @@ class Prefetched:
         _, timeout = connection.within(timeout)
         self._background, self._process = connection.background, _native.this_process()
         wait_for_ids = download_ids(lookups)
-        self._natives = {it.tables: it.natives for it in lookups}
+        self._is_serving = any(lookup.is_serving for lookup in lookups)
         # Of IDs.
         self._named, self._served = Counter[Tables](), Counter[Tables]()
         for lookup in lookups:
@@ -60,12 +60,11 @@ class Prefetched:
 
     def is_of_use(self, lookups: Sequence[Lookup], trains: bool) -> bool:
         """The rows are for one batch, and not for whatever is looked up while its loop stands still."""
-        for tables, now, *_ in lookups:
-            then = self._natives.get(tables)
-            most = self._named[tables] * (_MAX_TRAINING_PASSES if trains else 1)
-            if then is None or self._served[tables] >= max(most, 1):
+        for lookup in lookups:
+            # After a restore a module has other `Tables`.
+            if (named := self._named.get(lookup.tables)) is None or lookup.is_serving != self._is_serving:
                 return False
-            if now != then and any(map(_native.Table.replaces, now, then)):
+            if self._served[lookup.tables] >= max(named * (_MAX_TRAINING_PASSES if trains else 1), 1):
                 return False
         # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
         return self._process == _native.this_process() and not (self._pull.done() and self._pull.exception())

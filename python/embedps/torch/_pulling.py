@@ -12,7 +12,6 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embedps import _native
 from embedps._connection import Connection
 from embedps.torch import _wires
 from embedps.torch._devices import host_buffer, upload, uploading
@@ -23,8 +22,6 @@ class Lookup(NamedTuple):
     """It fills one matrix."""
 
     tables: Tables
-    # As they are at the lookup. A restore or a change of the wire renews them.
-    natives: list[_native.Table]
     # int64, of any shapes and on any device. They count as if they were flattened and joined.
     ids: list[Tensor]
     # The IDs come in runs. Each has the position of its table, and its end.
@@ -34,6 +31,8 @@ class Lookup(NamedTuple):
     padding: int | None
     # Where the rows are wanted.
     device: torch.device
+    # Whether an ID without a row reads as zeros. It is the same for all lookups of a pull.
+    is_serving: bool
 
 
 class Found(NamedTuple):
@@ -72,14 +71,14 @@ def pull(
     """`ids` are those of the lookups, joined."""
     wanted, plans, found = [], [], []
     for lookup, own in zip(lookups, ids, strict=True):
-        (layout, places), natives = plan(lookup, own), lookup.natives
+        (layout, places), natives = plan(lookup, own), lookup.tables.natives
         shape = layout.rows + (lookup.padding is not None), _wires.row_bytes(natives[0].dim, natives[0].wire)
         packed = host_buffer(shape[0] * shape[1], lookup.device)
         array, end = packed.numpy(), layout.rows * shape[1]
         array[end:] = 0
         wanted.append((natives, layout.native, array[:end]))
         plans.append((lookup.device, layout, places, packed.view(shape), natives[0].wire))
-    connection.native.pull_into(wanted, timeout)
+    connection.native.pull_into(wanted, timeout, lookup=any(it.is_serving for it in lookups))
     for device, layout, places, packed, wire in plans:
         with uploading(device):
             rows = _wires.unpack(upload(packed, device), layout.tables.dim, wire)

@@ -28,7 +28,7 @@ LEAST_TRY_S = 1.0
 
 # For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
 # client's count of resumes.
-_skipped: MutableMapping[Connection, dict[str, list[tuple[int, int]]]] = weakref.WeakKeyDictionary()
+_skipped: MutableMapping[Connection, dict[int, list[tuple[int, int]]]] = weakref.WeakKeyDictionary()
 
 
 def skip(gradients: Iterable[Gradient]) -> None:
@@ -39,13 +39,13 @@ def skip(gradients: Iterable[Gradient]) -> None:
         with suppress(ValueError):
             if (number := batches.number(_callers.threads(), [table.name])) is not None:
                 skipped = _skipped.setdefault(table._connection, {})
-                skipped.setdefault(table.name, []).append((number, batches.resumes))
+                skipped.setdefault(table._native.origin, []).append((number, batches.resumes))
 
 
 def _give_up_skipped(table: Table, native: _native.Table, batch: int, timeout: float) -> None:
     """Not before a later batch would pass them, since a loop may try a skipped batch again."""
     connection = table._connection
-    skipped = _skipped.get(connection, {}).get(table.name, [])
+    skipped = _skipped.get(connection, {}).get(native.origin, [])
     for number, resumes in list(skipped):
         if number < batch and resumes == connection.batches.resumes:
             # What an earlier push has to report must not be taken for a refusal of this number.
@@ -76,17 +76,17 @@ def prepare(gradients: Iterable[Gradient]) -> list["_Push"]:
     return [_Push(*it) for it in by_client.items()]
 
 
-def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
-    """By the table's name. A row takes one step, at one rate."""
-    factors: dict[str, float] = {}
+def _rate_factors(gradients: Iterable[Gradient]) -> dict[int, float]:
+    """By the table's origin. A row takes one step, at one rate."""
+    factors: dict[int, float] = {}
     for each in gradients:
         if each.rate_factor is None:
             continue
-        for name in factors.keys() & each.tables.positions.keys():
-            if not math.isclose(factors[name], each.rate_factor, rel_tol=1e-6):
+        for origin in factors.keys() & each.tables.positions.keys():
+            if not math.isclose(factors[origin], each.rate_factor, rel_tol=1e-6):
                 raise ValueError(
-                    f"the modules of table {name!r} have different schedules for their rates; "
-                    "put them in one group of parameters"
+                    f"the modules of table {each.tables.by_origin[origin].name!r} have different schedules "
+                    "for their rates; put them in one group of parameters"
                 )
         factors |= dict.fromkeys(each.tables.positions, each.rate_factor)
     return factors
@@ -107,12 +107,13 @@ class _Push:
         self._timeout = max(gradient.timeout for gradient in gradients)
         # These are not renewed, so a push that is still unsent at a restore never reaches the restored table.
         self._natives = {
-            name: table._native
+            origin: table._native
             for it in gradients
-            for name, table in zip(it.tables.positions, it.tables.members, strict=True)
+            for origin, table in zip(it.tables.positions, it.tables.members, strict=True)
         }
         # By the time that another thread sends, the training thread may be in its next batch.
-        self._batch = connection.batches.number(_callers.threads(), self._natives)
+        names = (table.name for it in gradients for table in it.tables.members)
+        self._batch = connection.batches.number(_callers.threads(), names)
 
     def start(self, on_accepted: Callable[[Connection], None]) -> None:
         connection = self._connection
@@ -131,19 +132,18 @@ class _Push:
 
     def _by_wire(self, gradient: Gradient) -> list[Gradient]:
         """A table's wire may have been altered since the lookup."""
-        wires = [self._natives[name].wire for name in gradient.tables.positions]
-        if len(set(wires)) == 1:
-            return [gradient]
-        pairs = list(zip(gradient.tables.members, wires, strict=True))
-        return [
-            it for wire in set(wires) for it in gradient.only([table for table, own in pairs if own == wire])
-        ]
+        origins = defaultdict(set)
+        for origin in gradient.tables.positions:
+            origins[self._natives[origin].wire].add(origin)
+        return [it for some in origins.values() for it in gradient.only(some)]
 
     def _send(self, matrices: list[_Matrix], timeout: float) -> None:
         pushed = []
         for layout, values, largest in matrices:
-            natives = [self._natives[name] for name in layout.tables.positions]
-            rates = [self._rates.get(name, 1.0) for name in layout.tables.positions] if self._rates else []
+            natives = [self._natives[origin] for origin in layout.tables.positions]
+            rates = (
+                [self._rates.get(origin, 1.0) for origin in layout.tables.positions] if self._rates else []
+            )
             pushed.append((natives, layout.native, values.ravel(), rates, largest))
             if self._batch is not None and self._connection in _skipped:
                 for table, native in zip(layout.tables.members, natives, strict=True):
@@ -166,7 +166,8 @@ class _Push:
             for it in self._gradients:
                 ids, positions = it.layout.native.keys()
                 keys += [
-                    (self._natives[name], ids[positions == nth]) for name, nth in it.tables.positions.items()
+                    (self._natives[origin], ids[positions == nth])
+                    for origin, nth in it.tables.positions.items()
                 ]
             call = self._connection.native.give_up(keys, self._batch, str(error))
             if isinstance(error, ShardUnavailable):
@@ -180,7 +181,7 @@ class _Push:
 
 
 def _download(
-    gradients: Sequence[Gradient], natives: Mapping[str, _native.Table]
+    gradients: Sequence[Gradient], natives: Mapping[int, _native.Table]
 ) -> Callable[[], list[_Matrix]]:
     """Starts moving them to the host, and returns a function that waits for them.
 

@@ -133,7 +133,7 @@ def refuse_old_rates(tables: Iterable[Table], timeout: float) -> None:
             continue
         # Any worker may have set a rate since. A push waits for its shards to know the rate that it has seen.
         present = Client(table._connection).table(table.name, timeout=timeout)._native
-        if present.shares_origin(table._native):
+        if present.origin == table._native.origin:
             table._native = present
         if table._native.has_old_rate:
             raise ValueError(

@@ -28,33 +28,33 @@ class ZeroStart:
 
     def __init__(self, tables: Iterable[Table]) -> None:
         # Each with the step of its first gradient.
-        self._still: dict[str, int | None] = {
-            it.name: None for it in tables if "init" in it._left_out and it.init == Definition.init
+        self._still: dict[Table, int | None] = {
+            it: None for it in tables if "init" in it._left_out and it.init == Definition.init
         }
 
     def watches(self, lookup: Lookup) -> bool:
         if not self._still:
             return False
         used = lookup.positions[np.diff(lookup.ends, prepend=0) > 0]
-        return any(lookup.tables.members[nth].name in self._still for nth in used)
+        return any(lookup.tables.members[nth] in self._still for nth in used)
 
     def note(self, gradient: Gradient, rows: Tensor, reached: set[int] | None, step: int) -> None:
         """`reached` has the positions of the tables that the gradient is for, if that is not all."""
         _, positions = gradient.layout.keys()
         is_moving = (rows[: len(positions)].any(1) | gradient.values.any(1)).cpu().numpy()
         moving, used = (set(np.flatnonzero(np.bincount(it))) for it in (positions[is_moving], positions))
-        for name, nth in gradient.tables.positions.items():
+        for nth, table in enumerate(gradient.tables.members):
             if nth in moving:
-                self._still.pop(name, None)
+                self._still.pop(table, None)
             elif nth in used and (reached is None or nth in reached):
-                self._note_still(name, step)
+                self._note_still(table, step)
 
-    def _note_still(self, name: str, step: int) -> None:
-        if (first := self._still.get(name, step)) is None:
-            self._still[name] = step
+    def _note_still(self, table: Table, step: int) -> None:
+        if (first := self._still.get(table, step)) is None:
+            self._still[table] = step
         elif step - first >= MAX_STEPS_AT_ZERO:
             raise ValueError(
-                f"table {name!r} was given no init, so its rows start at zero, and there they have had "
+                f"table {table.name!r} was given no init, so its rows start at zero, and there they have had "
                 f"no gradient in {step - first} steps; define it with init=embedps.Normal(...) or the like, "
                 "or with init=embedps.Zeros() if that is meant"
             )

@@ -83,9 +83,10 @@ class Configured:
     table: Table
     config: Any
 
-    def shares_rows(self, other: "Configured") -> bool:
-        one, two = self.table, other.table
-        return one._connection.cluster == two._connection.cluster and one._native.shares_origin(two._native)
+    @property
+    def rows(self) -> tuple[str, int]:
+        """The same for all that share them."""
+        return self.table._connection.cluster, self.table._native.origin
 
 
 _configured: WeakSet[Configured] = WeakSet()
@@ -125,7 +126,7 @@ def _claim(new: Configured) -> None:
 
     def is_taken() -> bool:
         features = set(new.config.feature_names)
-        return any(it.shares_rows(new) and set(it.config.feature_names) != features for it in _configured)
+        return any(it.rows == new.rows and set(it.config.feature_names) != features for it in _configured)
 
     if is_taken():
         # A model that is no longer in use may linger in a cycle.
@@ -135,10 +136,10 @@ def _claim(new: Configured) -> None:
     _configured.add(new)
 
 
-def refuse_namesakes(new: list[Configured], trained: dict[tuple[str, str], Configured]) -> None:
+def refuse_namesakes(new: list[Configured], trained: dict[tuple[str, int], Configured]) -> None:
     """Collections that one backward pass reaches are of one model, whatever their features."""
     for it in new:
-        if trained.setdefault((it.table._connection.cluster, it.table.name), it) is not it:
+        if trained.setdefault(it.rows, it) is not it:
             raise ValueError(_name_clash(it.table))
 
 

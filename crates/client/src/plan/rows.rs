@@ -135,23 +135,6 @@ impl Rows {
         }
     }
 
-    /// The rows of the distinct IDs as they came, in the table's [`embedps_table::Wire`] form, shard after shard.
-    /// Missing shards are left out.
-    pub fn packed(&self, nth_keys: usize) -> impl Iterator<Item = &[u8]> {
-        let (split, words) = (&self.layout.splits[nth_keys], self.tables[nth_keys].spec.wire_words());
-        self.answers.iter().enumerate().filter_map(move |(shard, answer)| {
-            let at = self.origins[nth_keys * self.layout.shards + shard]
-                .wrapping_add(split.starts[shard].wrapping_mul(words));
-            answer.get(4 * at as usize..)?.get(..4 * words as usize * split.rows_of(shard).len())
-        })
-    }
-
-    /// For each ID, which of the [`Rows::packed`] rows is its own, provided that no shard is missing.
-    pub fn packed_places(&self, nth_keys: usize) -> impl Iterator<Item = usize> {
-        let split = &self.layout.splits[nth_keys];
-        split.places.iter().map(|place| split.rows[place.turn as usize] as usize)
-    }
-
     /// For each ID, whether its shard answered.
     pub fn available(&self, nth_keys: usize) -> Vec<bool> {
         let places = self.layout.splits[nth_keys].places.iter();

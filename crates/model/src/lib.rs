@@ -1,0 +1,6 @@
+//! Small models of the protocol, checked in every state within their bounds. The tests are the checks.
+
+#![cfg(test)]
+
+mod search;
+mod split;

@@ -2,6 +2,8 @@
 //!
 //! A name that a table gives up stays reserved. Otherwise a worker that restarts would create it anew, and train on empty rows.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Alteration, Rate, Table, TableId, TableSet};
@@ -87,6 +89,15 @@ impl TableSet {
     /// Whether the table has not been dropped or renamed since it was opened, as far as this set knows.
     pub fn keeps_name_of(&self, table: &Table) -> bool {
         !self.has_dropped(table.id) && self.latest(table).name == table.name
+    }
+
+    /// The table with the wire that it was last given. It keeps its version, or requests would wait for shards to hear of that.
+    pub fn with_present_wire<'a>(&self, table: &'a Table) -> Cow<'a, Table> {
+        let (wire, mut table) = (self.latest(table).spec.wire, Cow::Borrowed(table));
+        if wire != table.spec.wire {
+            table.to_mut().spec.wire = wire;
+        }
+        table
     }
 
     /// The table as it was last edited, as far as this set knows.

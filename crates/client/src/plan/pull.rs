@@ -48,8 +48,7 @@ impl PullPlan {
     }
 
     fn of_keys(map: &WorkerMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
-        // A table's wire may have been altered since it was opened.
-        let tables = keys.iter().map(|keys| map.tables.latest(keys.table).clone()).collect();
+        let tables = keys.iter().map(|keys| map.tables.with_present_wire(keys.table).into_owned()).collect();
         Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?, is_lookup)
     }
 

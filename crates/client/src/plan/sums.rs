@@ -47,10 +47,9 @@ impl PushPlan {
                 )));
             }
         }
-        // A table's wire may have been altered since it was opened.
-        let gradients = &Vec::from_iter(
-            gradients.iter().map(|it| Gradients { table: map.tables.latest(it.table), ..*it }),
-        );
+        let tables = Vec::from_iter(gradients.iter().map(|it| map.tables.with_present_wire(it.table)));
+        let gradients =
+            &Vec::from_iter(tables.iter().zip(gradients).map(|(table, it)| Gradients { table, ..*it }));
         let layout = &Layout::of(map, gradients.iter().map(|it| it.ids))?;
         let sums =
             Sums { gradients, layout, repeats: layout.splits.iter().map(|split| split.repeats()).collect() };

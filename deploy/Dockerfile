@@ -27,5 +27,5 @@ COPY --from=build /source/target/release/embedps /usr/local/bin/embedps
 # A new volume that is mounted here takes over this owner.
 RUN install -d -o 65532 -g 65532 -m 700 /data
 USER 65532:65532
-EXPOSE 7400 7480
+EXPOSE 7400 7480 7500 7580
 ENTRYPOINT ["embedps"]

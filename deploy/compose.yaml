@@ -49,6 +49,13 @@ services:
     networks: {default: {ipv4_address: 172.30.74.13}}
     volumes: ["data3:/data", "/dev/shm/embedps:/marks"]
 
+  # Lookups over gRPC. After `init`, start it with `docker compose up -d gateway`.
+  gateway:
+    <<: *node
+    profiles: [gateway]
+    command: gateway --listen 172.30.74.20:7500 --http 0.0.0.0:7580 --insecure
+    networks: {default: {ipv4_address: 172.30.74.20}}
+
 volumes:
   data1:
   data2:

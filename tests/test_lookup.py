@@ -1,10 +1,12 @@
 """Lookups tell an ID without a row from one that has one, and both from an ID whose shard is unavailable."""
 
+from typing import Any
+
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster
+from cluster import PATIENCE_S, StartCluster, eventually
 from embedps._definitions import Wire
 
 
@@ -45,7 +47,16 @@ def test_an_unavailable_shard_is_not_taken_for_unseen_ids(start_cluster: StartCl
         lost = cluster.leader(0)
         shards = [shard for shard in range(3) if lost in cluster.replicas(shard)]
         lost.kill()
-        rows, found, ok = table.lookup_available(ids, PATIENCE_S)
+
+        def all_that_is_left() -> Any:
+            # On a machine that stalls, a sound shard can be left out for a moment too.
+            answer = table.lookup_available(ids, PATIENCE_S)
+            return answer if answer[2][~np.isin(table.shard_of(ids), shards)].all() else None
+
+        rows, found, ok = eventually(all_that_is_left, "the other shards to answer")
+        np.testing.assert_equal(
+            client.lookup_many_available({table: ids[~ok]}), {table: (rows[~ok], ok[~ok], ok[~ok])}
+        )
         np.testing.assert_array_equal(ok, ~np.isin(table.shard_of(ids), shards))
         np.testing.assert_array_equal(found, ok & (ids < 100))
         np.testing.assert_array_equal(rows[:, 0], np.where(ok, found, np.nan))

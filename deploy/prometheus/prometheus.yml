@@ -12,3 +12,7 @@ scrape_configs:
   # - job_name: follow
   #   static_configs:
   #     - targets: ["host-d:7481"]
+  # And one for the gateways' --http addresses.
+  # - job_name: gateway
+  #   static_configs:
+  #     - targets: ["host-e:7580"]

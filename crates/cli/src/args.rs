@@ -101,6 +101,10 @@ pub(crate) enum Command {
     /// Its place is kept at --to, so it can be killed and started again anywhere. A second follower of the same
     /// table ends the first.
     Follow(crate::follow::Follow),
+    /// Serve lookups over gRPC, until Ctrl-C
+    ///
+    /// Callers send a token of their own, and read what that allows. It keeps no rows, so run as many as you need.
+    Gateway(crate::gateway::Gateway),
     /// Print a token that can only train, or only read, for a client's $EMBEDPS_TOKEN
     ///
     /// It is derived from the cluster's secret, and lasts as long as that does. With several secrets it prints

@@ -8,10 +8,10 @@ use embedps_client::{Config, Sources};
 use embedps_follow::{Metrics, Options};
 use embedps_protocol::Address;
 use embedps_table::{Storage, Wire};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::options::{address, duration};
 use crate::output::Outcome;
+use crate::service::{serve_metrics, stop_signal};
 
 #[derive(Args)]
 pub(crate) struct Follow {
@@ -51,20 +51,14 @@ pub(crate) async fn run(args: Follow) -> Outcome {
     let Follow { tables, from, to, overwrite, from_token_file, to_token_file, wire, storage, interval, http } =
         args;
     let (from, to) = (config(from, from_token_file), config(to, to_token_file));
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let metrics = Metrics::default();
-    if let Some(address) = http {
-        let listener = tokio::net::TcpListener::bind(address.as_str()).await;
-        let listener = listener.map_err(|error| format!("cannot listen on {address}: {error}"))?;
-        let metrics = metrics.clone();
-        embedps_node::serve_metrics(listener, move || metrics.text())?;
-    }
+    let (metrics, stop) = (Metrics::default(), stop_signal()?);
+    let shown = metrics.clone();
+    serve_metrics(http, move || shown.text()).await?;
     let options = Options { from, to, tables, overwrite, interval, wire, storage };
     // It may be ended at any moment, so there is nothing to finish.
     tokio::select! {
         Err(error) = embedps_follow::follow(options, &metrics) => Err(error.into()),
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop => Ok(()),
     }
 }
 

@@ -7,9 +7,11 @@ mod admin;
 mod allocator;
 mod args;
 mod follow;
+mod gateway;
 mod options;
 mod output;
 mod serve;
+mod service;
 mod transfer;
 mod up;
 
@@ -53,6 +55,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Cut(args) => block_on(transfer::cut(args)),
         Command::Restore(args) => block_on(transfer::restore(args)),
         Command::Follow(args) => block_on(follow::run(args)),
+        Command::Gateway(args) => gateway::run(args),
         Command::Token(args) => admin::token(args),
         Command::Demo => passed(embedps_bench::demo(&this)),
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),

@@ -19,10 +19,14 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn admin(self) -> Outcome<Admin> {
+        Ok(Admin::new(self.addresses()?, Credentials::from_env()?))
+    }
+
+    pub(crate) fn addresses(self) -> Outcome<Vec<Address>> {
         if self.address.is_empty() {
             return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS".into());
         }
-        Ok(Admin::new(self.address, Credentials::from_env()?))
+        Ok(self.address)
     }
 }
 

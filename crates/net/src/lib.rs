@@ -43,6 +43,7 @@ pub use life::{Arrivals, LOOK_PERIOD, MAX_SILENT_LOOKS, PULSE_BYTES, keep_pulsin
 pub use outbox::Outbox;
 pub use reader::Reader;
 pub use sources::{SettingError, Sources};
+pub use tls::acceptor as tls_acceptor;
 pub use traffic::{Traffic, traffic};
 pub use writer::Writer;
 

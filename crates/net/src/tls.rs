@@ -58,7 +58,8 @@ pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError
     Ok(Arc::new(config).into())
 }
 
-pub(crate) fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
+/// For a server with these certificates and this key, both in PEM.
+pub fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
     let chain = certificates(Sources::TLS_CERT, chain)?;
     // The parser's own error may quote the file.
     let key = PrivateKeyDer::from_pem_slice(key)

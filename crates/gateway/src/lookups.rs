@@ -1,0 +1,190 @@
+//! The calls of the service: their limits, their deadlines, and what the client's errors mean in gRPC.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use embedps_client::{Client, Error, Keys, Skip};
+use embedps_protocol::Refusal;
+use embedps_table::Table;
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status};
+
+use crate::proto::embeddings_server::{Embeddings, EmbeddingsServer};
+use crate::proto::{self, ListTablesRequest, ListTablesResponse, LookupRequest, LookupResponse};
+use crate::{Limits, Metrics};
+
+const MAX_KEYS: usize = 1024;
+/// What one of a request's keys takes besides its IDs, with the longest name.
+const KEYS_HEAD_BYTES: usize = 280;
+/// With the tag that it has if it is not packed.
+const ID_BYTES: usize = 9;
+/// The rows that all calls together wait for may take as much as so many of the largest responses.
+const LARGEST_AT_ONCE: usize = 8;
+
+pub(crate) struct Lookups {
+    limits: Limits,
+    room_bytes: Semaphore,
+    metrics: Arc<Metrics>,
+}
+
+struct Floats(Vec<f32>);
+
+impl AsRef<[u8]> for Floats {
+    fn as_ref(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+}
+
+#[tonic::async_trait]
+impl Embeddings for Lookups {
+    async fn lookup(&self, request: Request<LookupRequest>) -> Result<Response<LookupResponse>, Status> {
+        let (client, deadline) = (client_of(&request), Instant::now() + self.patience(&request));
+        let request = request.get_ref();
+        let ids = request.keys.iter().map(|keys| keys.ids.len()).sum();
+        within(request.keys.len(), MAX_KEYS, "tables; split it")?;
+        within(ids, self.limits.ids, "IDs; split it, or raise --max-ids")?;
+        let rows = loop {
+            let tables = open(client, request, deadline).await.map_err(status)?;
+            let floats = tables
+                .iter()
+                .zip(&request.keys)
+                .map(|(table, keys)| keys.ids.len() * table.spec.dim as usize);
+            let bytes = floats.sum::<usize>() * size_of::<f32>();
+            within(
+                bytes,
+                self.limits.row_bytes as usize,
+                "bytes of rows; split it, or raise --max-response",
+            )?;
+            // To queue would let calls that wait for a shard that is down make all others late.
+            let _room = self
+                .room_bytes
+                .try_acquire_many(bytes as u32)
+                .map_err(|_| Status::unavailable("the gateway is overloaded; try again, or add gateways"))?;
+            match look_up(client, &tables, request, left(deadline)).await {
+                // Another table may have its name by now.
+                Err(Error::TableDropped(_)) if !left(deadline).is_zero() => {
+                    client.tables(left(deadline)).await.map_err(status)?;
+                }
+                other => break other.map_err(status)?,
+            }
+        };
+        rows.iter().for_each(|rows| self.metrics.count_ids(rows));
+        Ok(Response::new(LookupResponse { rows }))
+    }
+
+    async fn list_tables(
+        &self,
+        request: Request<ListTablesRequest>,
+    ) -> Result<Response<ListTablesResponse>, Status> {
+        let tables = client_of(&request).tables(self.patience(&request)).await.map_err(status)?;
+        let tables = tables.into_iter().map(|it| proto::Table { name: it.name, dim: it.spec.dim }).collect();
+        Ok(Response::new(ListTablesResponse { tables }))
+    }
+}
+
+impl Lookups {
+    pub(crate) fn service(limits: Limits, metrics: Arc<Metrics>) -> EmbeddingsServer<Self> {
+        let room_bytes = Semaphore::new(limits.row_bytes as usize * LARGEST_AT_ONCE);
+        EmbeddingsServer::new(Self { limits, room_bytes, metrics })
+            .max_decoding_message_size(limits.ids * ID_BYTES + MAX_KEYS * KEYS_HEAD_BYTES)
+    }
+
+    /// A fifth of the caller's time is left for the answer, which names the late shards or has the others' rows.
+    fn patience<T>(&self, request: &Request<T>) -> Duration {
+        let given = request.metadata().get("grpc-timeout").and_then(|it| parse_timeout(it.to_str().ok()?));
+        given.map_or(self.limits.timeout, |given| (given - given / 5).min(self.limits.timeout))
+    }
+}
+
+fn client_of<T>(request: &Request<T>) -> &Client {
+    request.extensions().get().expect("every call has been admitted")
+}
+
+fn left(deadline: Instant) -> Duration {
+    deadline.saturating_duration_since(Instant::now())
+}
+
+fn within(count: usize, limit: usize, what: &str) -> Result<(), Status> {
+    if count > limit {
+        return Err(Status::resource_exhausted(format!(
+            "the call asks for {count} and may have {limit} {what}"
+        )));
+    }
+    Ok(())
+}
+
+/// Only a name that the client's map lacks needs the catalog.
+async fn open(client: &Client, request: &LookupRequest, deadline: Instant) -> Result<Vec<Table>, Error> {
+    let (map, mut tables) = (client.map(), Vec::new());
+    for keys in &request.keys {
+        tables.push(match map.tables.named(&keys.table) {
+            Some(table) => table.clone(),
+            None => client.open_table(&keys.table, left(deadline)).await?,
+        });
+    }
+    Ok(tables)
+}
+
+async fn look_up(
+    client: &Client,
+    tables: &[Table],
+    request: &LookupRequest,
+    timeout: Duration,
+) -> Result<Vec<proto::Rows>, Error> {
+    let keys =
+        Vec::from_iter(tables.iter().zip(&request.keys).map(|(table, it)| Keys { table, ids: &it.ids }));
+    let skip = if request.skip_unavailable { Skip::Unavailable } else { Skip::Nothing };
+    let rows = client.lookup_many(&keys, skip, timeout)?.await?;
+    let answer = |(nth, values): (usize, _)| proto::Rows {
+        dim: tables[nth].spec.dim,
+        values: Bytes::from_owner(Floats(values)),
+        found: rows.found(nth),
+        available: rows.available(nth),
+    };
+    Ok(rows.to_vecs().into_iter().enumerate().map(answer).collect())
+}
+
+fn status(error: Error) -> Status {
+    let message = error.to_string();
+    match error {
+        // The name is the caller's own text, and the message must fit into a header.
+        Error::NoSuchTable(name) => Status::not_found(format!("there is no table \"{name:.255}\"")),
+        Error::TableDropped(_) | Error::TableRenamed { .. } => Status::not_found(message),
+        Error::Unavailable(_) | Error::Connect(_) | Error::Refused(Refusal::Halted) => {
+            Status::unavailable(message)
+        }
+        Error::Invalid(_) => Status::invalid_argument(message),
+        Error::Refused(Refusal::TooLarge { .. }) => Status::resource_exhausted(message),
+        Error::Refused(Refusal::Invalid(_)) => Status::permission_denied(message),
+        _ => Status::internal(message),
+    }
+}
+
+/// As gRPC over HTTP/2 defines it: a number, and a letter for its unit.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(count.parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_is_read_in_every_unit() {
+        let nanos = |text| parse_timeout(text).map(|it| it.as_nanos() as f64);
+        let read = ["2H", "2M", "2S", "2m", "2u", "2n"].map(nanos);
+        assert_eq!(read, [7.2e12, 1.2e11, 2e9, 2e6, 2e3, 2.0].map(Some));
+        assert_eq!(["", "S", "-1S", "5", "5s", "99999999999H"].map(nanos), [None; 6]);
+    }
+}

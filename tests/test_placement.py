@@ -94,6 +94,17 @@ def test_a_drained_node_can_be_destroyed(start_cluster: StartCluster, start_load
     load.finish()
 
 
+def test_several_nodes_are_drained_together_or_not_at_all(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(5)
+    addresses = [node.address for node in cluster.nodes]
+    for refused in (addresses[2:], [addresses[4], "127.0.0.1:1"]):
+        assert cluster.run("drain", *refused, check=False).returncode == 1
+    assert all(node["state"] == "active" for node in cluster.wait_healthy()["nodes"])
+    # It is refused while a busy machine makes one of the others seem down.
+    eventually(lambda: cluster.run("drain", *addresses[3:], check=False).returncode == 0, "the drain")
+    cluster.wait_settled(away_from=cluster.nodes[3:])
+
+
 def test_a_zone_holds_one_replica_of_each_shard(start_cluster: StartCluster, start_load: StartLoad) -> None:
     zones = iter("aabbcc")
 

@@ -1,5 +1,6 @@
 //! The operations that the catalog decides: draining a node, pausing repairs, and dropping a table.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,44 +17,48 @@ const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(500);
 
 impl Admin {
-    /// Has every replica on the node rebuilt elsewhere, and waits for that however long it takes.
+    /// Has every replica on the nodes rebuilt elsewhere, and waits for that however long it takes.
     ///
     /// A map that still has a replica there would call the node back, even with an empty folder. So it also waits
     /// until no node that answers has such a map.
     ///
     /// The catalog goes on with it if the caller stops waiting.
-    pub async fn drain(&self, node: &Address, progress: impl FnMut(&str)) -> Result<(), Error> {
+    pub async fn drain(&self, nodes: &BTreeSet<Address>, progress: impl FnMut(&str)) -> Result<(), Error> {
         let mut progress = without_repeats(progress);
         let survey = self.survey_from(self.leaders_map().await?).await;
         let mut map = survey.map;
-        check_known(&map, node)?;
-        if let Some(why) = map.lacks_nodes_without(node, |other| survey.reports.contains_key(other)) {
+        check_known(&map, nodes)?;
+        if let Some(why) = map.lacks_nodes_without(nodes, |other| survey.reports.contains_key(other)) {
             return Err(Error::Invalid(why));
         }
-        self.set_node_state(map.clone(), node, NodeState::Draining).await?;
+        self.set_node_state(map.clone(), nodes, NodeState::Draining).await?;
 
+        let named = Address::name_all(nodes);
         let (mut confirmed, mut free_since) = (false, None);
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
             map = survey.map;
-            let held =
-                status.groups().filter(|group| group.members.iter().any(|member| member.node == *node));
-            let held = held.count().max(survey.reports.get(node).map_or(0, |report| report.replicas.len()));
-            let state = map.nodes.get(node).map(|info| info.state);
-            if confirmed && state == Some(NodeState::Active) {
+            let members = status.groups().flat_map(|group| &group.members);
+            let reported =
+                nodes.iter().filter_map(|node| survey.reports.get(node)).map(|it| it.replicas.len());
+            let held = members.filter(|member| nodes.contains(&member.node)).count().max(reported.sum());
+            let any_that_is =
+                |state| nodes.iter().find(|it| map.nodes.get(it).is_some_and(|it| it.state == state));
+            let active = any_that_is(NodeState::Active);
+            if let Some(node) = active.filter(|_| confirmed) {
                 return Err(Error::Invalid(format!("somebody has called off the draining of {node}")));
             }
-            confirmed |= state == Some(NodeState::Draining);
+            confirmed |= active.is_none() && any_that_is(NodeState::Draining).is_some();
             // Either this map is from before the drain, or that was called off before any survey saw it.
-            if state == Some(NodeState::Active)
+            if active.is_some()
                 && let Ok(latest) = self.latest_map_within(map.clone(), CATALOG_PATIENCE).await
             {
                 (map, confirmed) = (latest, true);
                 continue;
             }
             let is_placed = map.placements().any(|(_, it)| {
-                it.target.contains(node) || it.members.members().any(|member| member.node == *node)
+                it.members.members().map(|member| &member.node).chain(&it.target).any(|it| nodes.contains(it))
             });
             // The map may go on changing, and the others need not keep up with that.
             free_since = (!is_placed).then(|| free_since.unwrap_or(map.version));
@@ -65,14 +70,14 @@ impl Admin {
                         let behind =
                             survey.reports.iter().filter(|(_, it)| (1..version).contains(&it.map_version));
                         let behind: Vec<_> =
-                            behind.map(|(other, _)| other).filter(|it| *it != node).collect();
+                            behind.map(|(other, _)| other).filter(|it| !nodes.contains(it)).collect();
                         if behind.is_empty() {
                             return Ok(());
                         }
                         listed(&behind)
                     }
                 };
-                progress(&format!("no replicas left on {node}; waiting for {unaware} to learn of that"));
+                progress(&format!("no replicas left on {named}; waiting for {unaware} to learn of that"));
                 sleep(DRAIN_POLL).await;
                 continue;
             }
@@ -82,16 +87,16 @@ impl Admin {
                 Some(_) => "; some replicas fit nowhere, see `embedps status`",
                 None => "",
             };
-            progress(&format!("replicas left on {node}: {held}{remark}"));
+            progress(&format!("replicas left on {named}: {held}{remark}"));
             sleep(DRAIN_POLL).await;
         }
     }
 
-    /// Lets a draining or drained node take its share again.
-    pub async fn undo_drain(&self, node: &Address) -> Result<(), Error> {
+    /// Lets draining or drained nodes take their share again.
+    pub async fn undo_drain(&self, nodes: &BTreeSet<Address>) -> Result<(), Error> {
         let map = self.leaders_map().await?;
-        check_known(&map, node)?;
-        self.set_node_state(map, node, NodeState::Active).await
+        check_known(&map, nodes)?;
+        self.set_node_state(map, nodes, NodeState::Active).await
     }
 
     /// Pauses or resumes repairs, or changes the grace period. Returns both as they then are.
@@ -122,10 +127,10 @@ impl Admin {
     async fn set_node_state(
         &self,
         map: Arc<ClusterMap>,
-        node: &Address,
+        nodes: &BTreeSet<Address>,
         state: NodeState,
     ) -> Result<(), Error> {
-        let op = Op::SetNodeState { node: node.clone(), state };
+        let op = Op::SetNodeState { nodes: nodes.iter().cloned().collect(), state };
         self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
     }
 
@@ -203,10 +208,8 @@ fn whole_map(answer: Answer) -> Result<Arc<ClusterMap>, Error> {
     }
 }
 
-fn check_known(map: &ClusterMap, node: &Address) -> Result<(), Error> {
-    if map.nodes.contains_key(node) {
-        return Ok(());
-    }
+fn check_known(map: &ClusterMap, nodes: &BTreeSet<Address>) -> Result<(), Error> {
+    let Some(node) = nodes.iter().find(|node| !map.nodes.contains_key(node)) else { return Ok(()) };
     let nodes: Vec<_> = map.nodes.keys().collect();
     Err(Error::Invalid(format!("the cluster has no node {node}; its nodes are {}", listed(&nodes))))
 }

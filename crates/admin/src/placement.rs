@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Address, ClusterMap, FailureDomain, ShardId, Shortfall};
+use embedps_protocol::{Address, ClusterMap, FailureDomain, Settings, ShardId, Shortfall};
 
 use crate::text::{group_names, listed};
 
@@ -16,13 +16,21 @@ pub(crate) fn problems(shortfall: Option<&Shortfall>) -> Option<String> {
     ))
 }
 
-pub(crate) fn warnings(map: &ClusterMap) -> Vec<String> {
+pub(crate) fn warnings(map: &ClusterMap, is_down: impl Fn(&Address) -> bool) -> Vec<String> {
     let mut warnings = Vec::new();
     if map.repairs_paused {
         warnings.push(
             "Repairs are paused, so no lost replica is rebuilt elsewhere. `embedps repairs resume` ends that"
                 .into(),
         );
+    } else {
+        let patience = map.settings.grace.saturating_mul(Settings::ZONE_GRACES);
+        warnings.extend(map.absent_zones(is_down).into_iter().map(|zone| {
+            format!(
+                "Most of zone {zone} is down. Its replicas are rebuilt elsewhere only after {patience:?}. To rebuild \
+                 them now, `embedps drain` its nodes; to wait longer, run `embedps repairs pause`"
+            )
+        }));
     }
     let stalled: Vec<_> = map.nodes.iter().filter(|(_, info)| info.stalled).map(|(node, _)| node).collect();
     if !stalled.is_empty() {

@@ -249,7 +249,7 @@ impl Admin {
     ) -> Result<(), Error> {
         while let Some(&node) = dead.first() {
             progress(&format!("giving up {node}"));
-            let op = Op::SetNodeState { node: node.clone(), state: NodeState::Dead };
+            let op = Op::SetNodeState { nodes: vec![node.clone()], state: NodeState::Dead };
             match self.ask_catalog(map.clone(), op, Instant::now() + SLOW).await {
                 // The catalog may have given it up by itself, and already forgotten it.
                 Ok(_) | Err(Error::Refused(_)) => _ = dead.remove(0),

@@ -184,7 +184,7 @@ impl Status {
         let (times, loads) = (outliers::times(reports), lately::loads(reports));
         nodes.iter_mut().for_each(|node| node.times = times.get(&node.address).copied().unwrap_or_default());
         shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
-        let mut warnings = placement::warnings(map);
+        let mut warnings = placement::warnings(map, |node| !reports.contains_key(node));
         warnings.extend(outliers::mark(&mut nodes, &mut shards));
         let shortfall = catalog.leader.as_ref().and_then(|leader| reports.get(leader)?.shortfall.clone());
         let mut problems = problems::list(map, &nodes, &groups);

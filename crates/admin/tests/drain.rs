@@ -63,7 +63,7 @@ async fn drain(lag: [bool; 3], state: NodeState) -> Result<(), Error> {
         }));
     }
     let (admin, drained) =
-        (Admin::new(vec![nodes[0].into()], Credentials::default()), Address::from(drained));
+        (Admin::new(vec![nodes[0].into()], Credentials::default()), [Address::from(drained)].into());
     let waits = AtomicBool::new(false);
     let mut draining = pin!(admin.drain(&drained, |_| waits.store(true, Ordering::Relaxed)));
     if lag != NONE {
@@ -119,7 +119,7 @@ async fn drain_at_once(is_later: bool, state: NodeState, last_version: u64) -> R
         }));
     }
     let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
-    timeout(PATIENCE, admin.drain(&DRAINED.into(), |_| ())).await.expect("it ends")
+    timeout(PATIENCE, admin.drain(&[DRAINED.into()].into(), |_| ())).await.expect("it ends")
 }
 
 /// As one that was drained before, and waits with an empty folder for another cluster.

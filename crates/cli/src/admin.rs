@@ -57,14 +57,15 @@ pub(crate) async fn tables(args: args::Tables) -> Outcome {
 
 pub(crate) async fn drain(args: args::Drain) -> Outcome {
     Credentials::from_env()?.require_owner()?;
-    let (admin, node) = (args.cluster.admin()?, args.node);
-    if args.undo {
-        admin.undo_drain(&node).await?;
-        show(format_args!("{node} takes its share again.\n"))
+    let (admin, nodes) = (args.cluster.admin()?, args.nodes.into_iter().collect());
+    let outcome = if args.undo {
+        admin.undo_drain(&nodes).await?;
+        "takes its share again"
     } else {
-        admin.drain(&node, tell).await?;
-        show(format_args!("{node} is empty, and can be shut down.\n"))
-    }
+        admin.drain(&nodes, tell).await?;
+        "is empty, and can be shut down"
+    };
+    nodes.iter().try_for_each(|node| show(format_args!("{node} {outcome}.\n")))
 }
 
 pub(crate) async fn repairs(args: args::Repairs) -> Outcome {

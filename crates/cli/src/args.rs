@@ -56,9 +56,9 @@ pub(crate) enum Command {
     Verify(Verify),
     /// List the tables, or drop one
     Tables(Tables),
-    /// Move every replica off a node, so that it can be shut down for good
+    /// Move every replica off some nodes, so that they can be shut down for good
     ///
-    /// It waits until the node is empty. The move goes on if the command is interrupted.
+    /// It waits until the nodes are empty. The moves go on if the command is interrupted.
     Drain(Drain),
     /// Pause or resume repairs, or change the grace period; with no arguments, show both
     ///
@@ -263,10 +263,10 @@ pub(crate) enum TableAction {
 pub(crate) struct Drain {
     #[command(flatten)]
     pub(crate) cluster: Cluster,
-    /// The node, as `embedps status` names it
-    #[arg(value_parser = address)]
-    pub(crate) node: Address,
-    /// Let the node take its share again
+    /// The nodes, as `embedps status` names them. Name all at once, so that each replica moves only once
+    #[arg(value_parser = address, value_name = "NODE", required = true)]
+    pub(crate) nodes: Vec<Address>,
+    /// Let the nodes take their share again
     #[arg(long)]
     pub(crate) undo: bool,
 }

@@ -5,6 +5,7 @@ use embedps_table::{TableEdit, TableId};
 
 /// No host's name is longer, with its port.
 const MAX_NAME_CHARS: usize = 260;
+const MAX_NAMES: usize = 8;
 
 /// What the caller asks for, if it is one of those.
 pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
@@ -18,9 +19,13 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::EditTable { id, edit: TableEdit::Rename(_) | TableEdit::SwapWith(_), .. } => {
             format!("rename {}", table(id))
         }
-        Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {}", shown(node)),
-        Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {}", shown(node)),
-        Op::SetNodeState { node, state: NodeState::Dead } => format!("give {} up for dead", shown(node)),
+        Op::SetNodeState { nodes, state: NodeState::Draining } => format!("drain {}", all_shown(nodes)),
+        Op::SetNodeState { nodes, state: NodeState::Active } => {
+            format!("undo the drain of {}", all_shown(nodes))
+        }
+        Op::SetNodeState { nodes, state: NodeState::Dead } => {
+            format!("give {} up for dead", all_shown(nodes))
+        }
         Op::Recover(order) => {
             let Order { shard, force, .. } = &**order;
             let group =
@@ -34,6 +39,11 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),
         _ => return None,
     })
+}
+
+fn all_shown(nodes: &[Address]) -> String {
+    let first = Vec::from_iter(nodes.iter().take(MAX_NAMES).map(shown)).join(", ");
+    if nodes.len() > MAX_NAMES { format!("{first} and {} more", nodes.len() - MAX_NAMES) } else { first }
 }
 
 /// The name is the caller's own text. Any but a plain one is quoted, so that it cannot pass for the log's own words.

@@ -23,6 +23,7 @@ pub mod spare;
 mod time;
 mod worker_map;
 mod writer;
+mod zones;
 
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};

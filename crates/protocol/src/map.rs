@@ -339,24 +339,6 @@ impl ClusterMap {
         (0..).map(ShardId).zip(&self.shards).chain([(ShardId::CATALOG, &self.catalog)])
     }
 
-    /// Why too few nodes would remain without this one, if they would.
-    pub fn lacks_nodes_without(&self, node: &Address, is_up: impl Fn(&Address) -> bool) -> Option<String> {
-        let usable = self.nodes.iter().filter(|(_, info)| info.state == NodeState::Active && !info.stalled);
-        let left = usable.filter(|(other, _)| *other != node && is_up(other)).count();
-        // The catalog has three replicas even where shards have one, and never shrinks.
-        let (catalog, replicas) = (&self.catalog.target, self.settings.replicas as usize);
-        let (who, needed) = if catalog.len() > replicas && catalog.contains(node) {
-            ("the catalog", catalog.len())
-        } else {
-            ("each shard", replicas)
-        };
-        (left < needed).then(|| {
-            format!(
-                "{who} needs {needed} nodes, and without {node} only {left} would be active and up; add a node first"
-            )
-        })
-    }
-
     /// Applies the delta if it starts from this version, and says whether it did.
     pub fn apply(&mut self, delta: &MapDelta) -> bool {
         if delta.from != self.lineage.last() || delta.to.index <= self.version {

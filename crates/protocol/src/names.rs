@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -40,6 +41,14 @@ impl Address {
     /// As `host:port`.
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// For a message: one node by its name, and several by their number.
+    pub fn name_all(nodes: &BTreeSet<Self>) -> String {
+        match nodes.first() {
+            Some(node) if nodes.len() == 1 => node.to_string(),
+            _ => format!("these {} nodes", nodes.len()),
+        }
     }
 
     /// Without the port.

@@ -266,6 +266,10 @@ pub struct Announcement {
     pub found_replicas: bool,
     /// Whether its `--join` leads to the recipient. Otherwise it only takes that for a member of the catalog.
     pub is_to_seed: bool,
+    /// Whether its `--join` leads to itself.
+    pub is_seed: bool,
+    /// For how much of the time it has lately had work, in hundredths.
+    pub busy_percent: u8,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

@@ -78,8 +78,8 @@ pub enum Op {
     CreateTable { name: String, spec: Box<TableSpec> },
     /// To the catalog's leader, for [`Answer::Done`].
     DropTable { id: TableId },
-    /// To the catalog's leader, for [`Answer::Done`]: drains a node, takes that back, or gives it up for dead.
-    SetNodeState { node: Address, state: NodeState },
+    /// To the catalog's leader, for [`Answer::Done`]: drains nodes, takes that back, or gives them up for dead, all or none.
+    SetNodeState { nodes: Vec<Address>, state: NodeState },
 
     /// To any node, for [`Answer::Map`]. `cluster` is drawn by the asker, so that a retry is no second `init`.
     Init { cluster: ClusterId, nodes: u32, settings: Settings },

@@ -185,7 +185,8 @@ impl World {
     /// As [`Self::drain`], where the catalog may refuse.
     pub fn try_drain(&mut self, node: usize) -> Result<(), String> {
         self.machines[node].draining = true;
-        let op = Op::SetNodeState { node: self.machines[node].address.clone(), state: NodeState::Draining };
+        let op =
+            Op::SetNodeState { nodes: vec![self.machines[node].address.clone()], state: NodeState::Draining };
         let deadline = self.now + JOINING_TIME;
         loop {
             match self.repeat("a drain", |world| world.leader(ShardId::CATALOG), &op) {
@@ -205,7 +206,8 @@ impl World {
         tracing::info!("DRAINS n{node}");
         self.count("fault: drain");
         self.machines[node].draining = true;
-        let op = Op::SetNodeState { node: self.machines[node].address.clone(), state: NodeState::Draining };
+        let op =
+            Op::SetNodeState { nodes: vec![self.machines[node].address.clone()], state: NodeState::Draining };
         self.tell(leader, op);
     }
 
@@ -220,7 +222,7 @@ impl World {
 
     /// As `embedps recover`. The catalog may refuse only because it has given the node up, and forgotten it.
     pub(crate) fn give_up(&mut self, node: Address) {
-        let op = Op::SetNodeState { node: node.clone(), state: NodeState::Dead };
+        let op = Op::SetNodeState { nodes: vec![node.clone()], state: NodeState::Dead };
         let answer = self.repeat("giving up a node", |world| world.leader(ShardId::CATALOG), &op);
         let state = self.map().expect("a node has answered").nodes.get(&node).map(|info| info.state);
         let is_refused = matches!(answer, Answer::Refused(_));

@@ -1,6 +1,6 @@
 //! The map with which `embedps init` begins a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{
     Address, ClusterId, ClusterMap, Lineage, Member, Membership, NodeInfo, Placement, Ranges, ReplicaId,
@@ -13,10 +13,11 @@ use crate::group::FIRST_POSITION;
 pub(crate) fn first_map(
     cluster: ClusterId,
     nodes: BTreeMap<Address, NodeInfo>,
+    seeds: &BTreeSet<Address>,
     settings: Settings,
     mut nonce: impl FnMut() -> u64,
 ) -> ClusterMap {
-    let (shards, catalog) = placement::initial(&nodes, settings.shards, settings.replicas);
+    let (shards, catalog) = placement::initial(&nodes, seeds, settings.shards, settings.replicas);
     let seed = nonce();
     let mut place = |target: Vec<Address>| {
         let voters =

@@ -1,5 +1,6 @@
 //! What only the catalog's group decides and keeps: where each shard belongs, and how far it has got.
 
+mod absent_zones;
 mod first_map;
 mod former_nodes;
 pub(crate) mod placement;

@@ -71,19 +71,23 @@ impl Requests<'_> {
         edit(Change::DropTable(id))
     }
 
-    pub(crate) fn set_state(self, node: Address, state: NodeState) -> Checked {
+    pub(crate) fn set_state(self, nodes: Vec<Address>, state: NodeState) -> Checked {
+        let nodes = BTreeSet::from_iter(nodes);
+        let change = |node: &Address| match self.map.nodes.get(node) {
+            Some(info) => Ok(Change::Node(node.clone(), Some(NodeInfo { state, ..info.clone() }))),
+            None => Err(format!("{node} is not a node of this cluster; see `embedps status`")),
+        };
+        let changes = require(nodes.iter().map(change).collect())?;
         if state == NodeState::Draining && self.leads {
             // A change that is under way may be another drain.
             let Some((steward, map)) = self.steward.zip(self.settled_map) else {
                 return Break(Err(Decline::Busy));
             };
-            if let Some(objection) = steward.object_to_drain(self.env, map, &node) {
+            if let Some(objection) = steward.object_to_drain(self.env, map, &nodes) {
                 return Break(objection.map(invalid));
             }
         }
-        let unknown = || format!("{node} is not a node of this cluster; see `embedps status`");
-        let info = require(self.map.nodes.get(&node).ok_or_else(unknown))?;
-        edit(Change::Node(node, Some(NodeInfo { state, ..info.clone() })))
+        Continue(Command::Catalog(changes))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Who is up, as far as the catalog's leader has heard, and what the map should therefore say of each node.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,7 +8,8 @@ use embedps_protocol::peer::Announcement;
 use embedps_protocol::{Address, Change, ClusterMap, NodeInfo, NodeState, ShardId, Time};
 
 use super::FormerNodes;
-use super::placement::{Facts, Quarantine, Usage, Weights, is_empty};
+use super::absent_zones::AbsentZones;
+use super::placement::{Facts, Quarantine, Usage, Weights};
 use super::silences::EarlierSilences;
 use crate::context::{Env, Outbox};
 
@@ -19,6 +21,7 @@ pub(super) struct Roster {
     led: BTreeMap<ShardId, Time>,
     heard: BTreeMap<Address, Heard>,
     quarantine: Quarantine,
+    absent_zones: AbsentZones,
 }
 
 struct Heard {
@@ -31,8 +34,8 @@ struct Heard {
 
 impl Roster {
     pub(super) fn new(since: Time) -> Self {
-        let (earlier, led, heard, quarantine) = Default::default();
-        Self { since, earlier, led, heard, quarantine }
+        let (earlier, led, heard, quarantine, absent_zones) = Default::default();
+        Self { since, earlier, led, heard, quarantine, absent_zones }
     }
 
     pub(super) fn listening_since(&self) -> Time {
@@ -44,7 +47,9 @@ impl Roster {
         self.since = now;
     }
 
-    pub(super) fn hear(&mut self, now: Time, map: &ClusterMap, node: &Address, mut said: Announcement) {
+    pub(super) fn hear(&mut self, env: &Env, map: &ClusterMap, node: &Address, mut said: Announcement) {
+        let now = env.now;
+        let returns = (self.silence(now, node) > env.grace(map)).then_some(now);
         for (other, silent) in std::mem::take(&mut said.silences) {
             if map.nodes.contains_key(&other) && self.last_heard(&other).is_none() {
                 self.earlier.hear_of(other, silent, now - self.since);
@@ -53,7 +58,7 @@ impl Roster {
         self.earlier.forget(node);
         let led = said.led.iter().filter(|shard| map.placement(**shard).is_some());
         self.led.extend(led.map(|shard| (*shard, now)));
-        let returned = self.heard.get(node).and_then(|heard| heard.returned);
+        let returned = returns.or(self.heard.get(node).and_then(|heard| heard.returned));
         self.heard.insert(node.clone(), Heard { at: now, said, returned });
     }
 
@@ -91,7 +96,8 @@ impl Roster {
     pub(super) fn facts(&self, env: &Env, map: &ClusterMap, weights: Weights) -> Facts {
         let mut facts = Facts { weights, ..Facts::default() };
         for (node, said) in self.up(env, map) {
-            let usage = Usage { used_bytes: said.used_bytes, sizes: said.sizes.clone() };
+            let usage =
+                Usage { used_bytes: said.used_bytes, sizes: said.sizes.clone(), is_seed: said.is_seed };
             facts.up.insert(node.clone(), usage);
             facts.stalled.extend(said.stalled.iter().cloned());
         }
@@ -131,7 +137,7 @@ impl Roster {
             match known {
                 Some(known) if known.state != NodeState::Dead => {
                     (info.state, info.founder) = (known.state, known.founder);
-                    // What its replicas missed while it was dead is no fault of the node that has returned.
+                    // What its replicas missed while it was away is no fault of the node that has returned.
                     let is_blamed =
                         blamed.contains(node) && heard.returned.is_none_or(|at| env.now - at > grace);
                     info.stalled = match known.stalled {
@@ -166,17 +172,57 @@ impl Roster {
     pub(super) fn judge_the_silent(&mut self, env: &Env, map: &ClusterMap) -> Vec<Change> {
         let grace = env.grace(map);
         self.heard.retain(|node, heard| env.now - heard.at <= grace || map.nodes.contains_key(node));
-        let is_gone = |node| self.knows_who_is_up(env, map) && self.silence(env.now, node) > grace;
         let mut changes = Vec::new();
-        for (node, info) in map.nodes.iter().filter(|(node, _)| is_gone(node)) {
-            if info.state == NodeState::Active && !map.repairs_paused {
+        if !self.knows_who_is_up(env, map) {
+            return changes;
+        }
+        let mut zones = std::mem::take(&mut self.absent_zones);
+        zones.observe(env.now, grace, map, |node| {
+            self.silence(env.now, node) >= env.down_after(map.nodes.len())
+        });
+        self.absent_zones = zones;
+        let holders = LazyCell::new(|| {
+            let placements = map.placements().map(|(_, it)| it);
+            let nodes = placements.flat_map(|it| {
+                it.members
+                    .members()
+                    .map(|member| &member.node)
+                    .filter(|node| !it.target.contains(node))
+                    .chain(&it.target)
+            });
+            nodes.collect::<BTreeSet<_>>()
+        });
+        for (node, info) in &map.nodes {
+            let silence = self.silence(env.now, node);
+            if silence <= grace {
+                continue;
+            }
+            if info.state != NodeState::Active {
+                changes.extend((!holders.contains(node)).then(|| Change::Node(node.clone(), None)));
+            } else if !map.repairs_paused && !self.absent_zones.excuse(&info.zone, silence, grace) {
                 tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
-                let info = NodeInfo { state: NodeState::Dead, ..info.clone() };
-                changes.push(Change::Node(node.clone(), Some(info)));
-            } else if info.state != NodeState::Active && is_empty(map, node) {
-                changes.push(Change::Node(node.clone(), None));
+                changes.push(give_up(node, info));
             }
         }
         changes
     }
+
+    /// What would give up the nodes that are waited for only because their zone is away.
+    pub(super) fn absences(&self, env: &Env, map: &ClusterMap) -> Vec<Change> {
+        let (active, grace) =
+            (map.nodes.iter().filter(|(_, it)| it.state == NodeState::Active), env.grace(map));
+        let is_awaited = |(node, info): &(&Address, &NodeInfo)| {
+            let silence = self.silence(env.now, node);
+            silence > grace && self.absent_zones.excuse(&info.zone, silence, grace)
+        };
+        active
+            .filter(is_awaited)
+            .filter(|_| !map.repairs_paused)
+            .map(|(node, it)| give_up(node, it))
+            .collect()
+    }
+}
+
+fn give_up(node: &Address, info: &NodeInfo) -> Change {
+    Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Dead, ..info.clone() }))
 }

@@ -3,17 +3,17 @@
 //! It only sets targets. Each group's own leader gets there one safe step at a time, so a mistake here can
 //! cost time, but no data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
-    Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, RestoreStep, ShardId,
-    Shortfall, Time,
+    Address, Change, ClusterMap, Decline, Membership, NodeState, Progress, RestoreStep, ShardId, Shortfall,
+    Time,
 };
 use embedps_table::TableSpec;
 
 use super::FormerNodes;
-use super::placement::{self, Facts, Heat};
+use super::placement::{Facts, Heat, Planner};
 use super::roster::Roster;
 use super::table_room::NewTables;
 use crate::context::{Env, Outbox};
@@ -28,11 +28,12 @@ pub(crate) struct Steward {
     /// What the shards' leaders have reported since they were last recorded.
     progress: BTreeMap<ShardId, Progress>,
     heat: Heat,
+    planner: Planner,
     next_sample: Time,
     /// When the nodes that have not been heard are next called on.
     next_call: Time,
-    /// A version of the map, and the facts, for which there was nothing to do.
-    settled: (u64, Facts),
+    /// A version of the map, the facts and the absences, for which there was nothing to do.
+    settled: (u64, Facts, Vec<Change>),
     shortfall: Option<Shortfall>,
     new_tables: NewTables,
 }
@@ -46,6 +47,7 @@ impl Steward {
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),
             heat: Heat::default(),
+            planner: Planner::default(),
             next_sample: now,
             next_call: now,
             settled: Default::default(),
@@ -66,7 +68,7 @@ impl Steward {
         said.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == env.address);
         self.groups.extend(std::mem::take(&mut said.groups));
         let holds_silences = !said.silences.is_empty();
-        self.roster.hear(env.now, map, node, said);
+        self.roster.hear(env, map, node, said);
         let is_member = map.catalog.members.members().any(|member| member.node == *node);
         let silences = if is_member { self.roster.silences(env, map) } else { Vec::new() };
         if holds_silences || !silences.is_empty() {
@@ -106,28 +108,31 @@ impl Steward {
         self.shortfall.clone()
     }
 
-    /// Why the node may not be drained, or why that cannot be said now.
+    /// Why the nodes may not be drained, or why that cannot be said now.
     pub(super) fn object_to_drain(
         &self,
         env: &Env,
         map: &ClusterMap,
-        node: &Address,
+        nodes: &BTreeSet<Address>,
     ) -> Option<Result<String, Decline>> {
-        let info = map.nodes.get(node).filter(|info| info.state == NodeState::Active)?;
+        let is_active = |node: &&Address| map.nodes.get(node).is_some_and(|it| it.state == NodeState::Active);
+        nodes.iter().find(is_active)?;
         let facts = self.facts(env, map);
         if !self.roster.knows_who_is_up(env, map) && map.nodes.keys().any(|it| !facts.up.contains_key(it)) {
             return Some(Err(Decline::Busy));
         }
-        if let Some(why) = map.lacks_nodes_without(node, |other| facts.up.contains_key(other)) {
+        if let Some(why) = map.lacks_nodes_without(nodes, |other| facts.up.contains_key(other)) {
             return Some(Ok(why));
         }
         let mut next = map.clone();
-        next.edit(&Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Draining, ..info.clone() })));
-        let after = placement::shortfall(&next, &facts)?;
-        (placement::shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
+        let drained = next.nodes.iter_mut().filter(|(node, _)| nodes.contains(node));
+        drained.for_each(|(_, info)| info.state = NodeState::Draining);
+        let after = self.planner.shortfall(&next, &facts)?;
+        (self.planner.shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
             Ok(format!(
-                "the replicas of {node} do not fit on the other nodes, counting the drains and repairs that are \
+                "the replicas of {} do not fit on the other nodes, counting the drains and repairs that are \
                  under way. {}",
+                Address::name_all(nodes),
                 after.remedy()
             ))
         })
@@ -166,18 +171,22 @@ impl Steward {
         changes.extend(self.roster.judge_the_silent(env, map));
         changes.extend(self.judge_restores(env, map, unfit_restore));
 
-        let is_settled =
-            changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
+        let absences = self.roster.absences(env, map);
+        let is_settled = changes.is_empty()
+            && (self.settled.0, &self.settled.2) == (map.version, &absences)
+            && facts.is_like(&self.settled.1, map);
         if self.roster.knows_who_is_up(env, map) && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
-            changes.extend(placement::plan(&next, &facts));
+            changes.extend(self.planner.plan(&next, &facts));
             // It looks at every move that is still to come, which is not worth doing while they go well.
             if changes.is_empty() || self.shortfall.is_some() {
-                self.shortfall = placement::shortfall(&next, &facts);
+                // The operator should know beforehand if an absent zone could not be rebuilt.
+                absences.iter().for_each(|change| next.edit(change));
+                self.shortfall = self.planner.shortfall(&next, &facts);
             }
-            if changes.is_empty() {
-                self.settled = (map.version, facts);
+            if changes.is_empty() && !self.planner.has_put_off() {
+                self.settled = (map.version, facts, absences);
             }
         }
         changes
@@ -234,7 +243,7 @@ impl Steward {
 mod tests {
     use std::time::Duration;
 
-    use embedps_protocol::{ClusterId, Durability, Settings};
+    use embedps_protocol::{ClusterId, Durability, NodeInfo, Settings};
 
     use super::*;
     use crate::Limits;
@@ -248,7 +257,8 @@ mod tests {
         let nodes = names.iter().map(|it| (it.clone(), NodeInfo::new(String::new(), 1 << 30))).collect();
         let settings = Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: GRACE };
         let mut nonces = 1..;
-        let mut map = first_map(ClusterId(1), nodes, settings, || nonces.next().unwrap());
+        let mut map =
+            first_map(ClusterId(1), nodes, &Default::default(), settings, || nonces.next().unwrap());
         let mut env = Env::new(names[1].clone(), Limits::default(), Time::default());
         let (mut out, mut steward) = (Outbox::new(&env.limits), Steward::new(env.now));
         env.now = env.now + pause;

@@ -210,6 +210,7 @@ impl Node {
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             silences: self.discovery.silences.clone(),
             found_replicas: self.found_replicas,
+            is_seed: self.discovery.seeds.lead_to(&self.cx.address),
             ..Announcement::default()
         };
         for (shard, replica) in &self.replicas {

@@ -38,7 +38,8 @@ impl Discovery {
             ))));
         }
         let nodes = self.lobby.enlist(cx, &self.seeds, nodes)?;
-        let map = Arc::new(first_map(cluster, nodes, settings, || cx.nonce()));
+        let seeds = nodes.keys().filter(|node| self.seeds.lead_to(node)).cloned().collect();
+        let map = Arc::new(first_map(cluster, nodes, &seeds, settings, || cx.nonce()));
         let write = cx.write(Record::Map(map.clone()));
         self.lobby.first_map = Some((map, write));
         Err(Decline::Enlisting { nodes: vec![cx.address.clone()] })

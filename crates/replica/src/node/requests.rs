@@ -204,8 +204,8 @@ impl Node {
             Op::EditTable { id, version, edit } => {
                 return self.ask_catalog(map, asker, |it| it.edit_table(id, version, edit));
             }
-            Op::SetNodeState { node, state } => {
-                return self.ask_catalog(map, asker, |it| it.set_state(node, state));
+            Op::SetNodeState { nodes, state } => {
+                return self.ask_catalog(map, asker, |it| it.set_state(nodes, state));
             }
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),

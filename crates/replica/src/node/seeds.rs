@@ -84,7 +84,7 @@ impl Seeds {
             || self.nodes.values().any(Vec::is_empty)
     }
 
-    fn lead_to(&self, name: &Address) -> bool {
+    pub(super) fn lead_to(&self, name: &Address) -> bool {
         self.nodes.values().flatten().any(|node| node.name == *name)
     }
 

@@ -389,7 +389,7 @@ fn no_copy_takes_the_place_of_pushes_that_former_members_cannot_read() {
             }
             world.mend(cut);
             world.run_for(ms(5000));
-            let op = Op::SetNodeState { node: "n0".into(), state: NodeState::Active };
+            let op = Op::SetNodeState { nodes: vec!["n0".into()], state: NodeState::Active };
             world.ask(world.leader(ShardId::CATALOG).unwrap(), op).unwrap().unwrap();
             world.destroy(3);
             world.run_for(ms(8000));

@@ -102,7 +102,7 @@ fn no_copy_takes_the_place_of_a_former_members_checkpoint() {
             world.report(0).unwrap().relics.iter().find(|it| it.shard == SHARD).map(|it| it.position)
         };
         let before = kept(world).unwrap();
-        let op = Op::SetNodeState { node: "n0".into(), state: NodeState::Active };
+        let op = Op::SetNodeState { nodes: vec!["n0".into()], state: NodeState::Active };
         world.ask(world.leader(ShardId::CATALOG).unwrap(), op).unwrap().unwrap();
         world.destroy(3);
         world.run_for(ms(10_000));

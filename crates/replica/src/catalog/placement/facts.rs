@@ -20,13 +20,15 @@ pub(crate) struct Facts {
     pub(crate) weights: Weights,
 }
 
-/// A node's memory.
+/// What a node says of itself.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Usage {
     /// Without the replicas that are still being copied or loaded.
     pub(crate) used_bytes: u64,
     /// What each of the others takes.
     pub(crate) sizes: Vec<(ShardId, u64)>,
+    /// Whether its own `--join` leads to it.
+    pub(crate) is_seed: bool,
 }
 
 impl Facts {
@@ -34,7 +36,8 @@ impl Facts {
     pub(crate) fn is_like(&self, other: &Self, map: &ClusterMap) -> bool {
         let is_like = |((node, ours), theirs): ((&Address, &Usage), &Usage)| {
             let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
-            ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
+            ours.is_seed == theirs.is_seed
+                && ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
         };
         (&self.stalled, &self.leaderless, &self.weights)
             == (&other.stalled, &other.leaderless, &other.weights)

@@ -10,6 +10,8 @@
 
 use std::collections::BTreeMap;
 
+use embedps_protocol::Ranges;
+
 /// A shard becomes hot at this many times the median shard's load.
 const HOT_RATIO: f64 = 3.0;
 /// A sample within this factor of a weight confirms it.
@@ -17,6 +19,8 @@ const TOLERANCE: f64 = 1.5;
 /// Hot shards add at most one in this many to the shards' total weight, because the nodes that take over their
 /// neighbours need the memory for them.
 const SHARDS_PER_EXTRA_WEIGHT: usize = 4;
+/// No range counts as more than this many of the narrowest.
+const MAX_WIDTH_RATIO: f64 = 1024.0;
 
 /// Leadership moves for nothing, so it follows the load within seconds. A replica moves by a copy.
 const LEADERS_PATIENCE: Patience = Patience { rise_samples: 6, fall_samples: 120 };
@@ -40,6 +44,20 @@ pub(super) struct Scale {
 impl Scale {
     pub(super) fn of(&self, shard: usize) -> usize {
         self.hot.get(&shard).copied().unwrap_or(1)
+    }
+
+    /// Lets each shard weigh at least as much as its range is wide. Heat is measured against the median shard.
+    pub(super) fn with_ranges(&self, ranges: &Ranges) -> Self {
+        let widths =
+            || ranges.owners().filter_map(|shard| Some((shard.0 as usize, ranges.of(shard)?.width() as f64)));
+        let narrowest = widths().map(|(_, width)| width).fold(f64::MAX, f64::min);
+        let quarters = |width: f64| (4.0 * (width / narrowest).min(MAX_WIDTH_RATIO)).round() as usize;
+        let mut all = Vec::from_iter(widths().map(|(_, width)| quarters(width)));
+        all.sort_unstable();
+        let unit = [4, 2].into_iter().find(|unit| all.iter().all(|it| it % unit == 0)).unwrap_or(1);
+        let heat = |shard| self.hot.get(&shard).map_or(0, |weight| weight * all[all.len() / 2]);
+        let weights = widths().map(|(shard, width)| (shard, quarters(width).max(heat(shard)) / unit));
+        Self { hot: weights.filter(|(_, weight)| *weight > 1).collect(), is_rising: self.is_rising }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState, ShardId};
+use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState, ShardId, Tenure};
 
 use super::room::{self, FULL_SIZE, Room};
 use super::{Facts, Weights, Zones};
@@ -13,6 +13,9 @@ pub(super) struct Node<'a> {
     pub(super) up: bool,
     /// See [`embedps_protocol::NodeInfo::stalled`].
     pub(super) stalled: bool,
+    pub(super) is_seed: bool,
+    /// Nodes that are alike in this go into one set.
+    pub(super) memory_size: usize,
     /// Its share of the replicas follows this.
     pub(super) size: usize,
     pub(super) room: Room,
@@ -20,6 +23,8 @@ pub(super) struct Node<'a> {
     held: &'a [(ShardId, u64)],
     /// Shards whose target names it, each by its weight. The catalog is too small to count, here and below.
     pub(super) replicas: usize,
+    /// What those shards take.
+    placed_bytes: u128,
     /// Copies that it is receiving, or is about to.
     pub(super) inbound: usize,
 }
@@ -51,6 +56,8 @@ pub(super) struct Group {
     pub(super) learners: Vec<usize>,
     /// Without a majority that elects a leader it cannot change its members, so there is no point in asking it to.
     pub(super) has_majority: bool,
+    /// A change of members would cancel that.
+    is_splitting: bool,
     /// The nodes on which its replica is stalled.
     pub(super) stalled: Vec<usize>,
     /// Of its largest replica. The catalog is too small to count.
@@ -60,20 +67,23 @@ pub(super) struct Group {
 /// Groups are numbered like shards, and the catalog is the last.
 pub(super) struct Layout<'a> {
     map: &'a ClusterMap,
-    pub(super) weights: &'a Weights,
+    pub(super) weights: Weights,
     pub(super) nodes: Vec<Node<'a>>,
     pub(super) zones: Zones,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
-    /// How many groups each pair of nodes shares, the lesser first.
-    partners: BTreeMap<(usize, usize), usize>,
-    /// What all replicas take of the active nodes' memory.
-    whole_percent: u128,
+    /// Whether it has one node that is not active, and only as many others as a shard needs.
+    is_smallest: bool,
+    pub(super) sets: Vec<Vec<usize>>,
+    /// The set of each shard, unless the nodes are too few for any.
+    pub(super) homes: Vec<usize>,
 }
 
 impl<'a> Layout<'a> {
     pub(super) fn new(map: &'a ClusterMap, facts: &'a Facts) -> Self {
-        let weights = &facts.weights;
+        let [leaders, replicas] =
+            [&facts.weights.leaders, &facts.weights.replicas].map(|it| it.with_ranges(&map.ranges));
+        let weights = Weights { leaders, replicas };
         let node = |address: &'a Address, size| {
             let (info, usage) = (map.nodes.get(address), facts.up.get(address));
             Node {
@@ -81,6 +91,8 @@ impl<'a> Layout<'a> {
                 state: info.map_or(NodeState::Dead, |info| info.state),
                 up: usage.is_some(),
                 stalled: info.is_some_and(|info| info.stalled),
+                is_seed: usage.is_some_and(|usage| usage.is_seed),
+                memory_size: size,
                 size,
                 room: Room {
                     limit_bytes: info.map_or(0, |info| info.limit_bytes),
@@ -89,6 +101,7 @@ impl<'a> Layout<'a> {
                 },
                 held: usage.map_or(&[], |usage| &usage.sizes),
                 replicas: 0,
+                placed_bytes: 0,
                 inbound: 0,
             }
         };
@@ -96,12 +109,13 @@ impl<'a> Layout<'a> {
         let mut nodes: Vec<Node> =
             map.nodes.keys().zip(sizes).map(|(address, size)| node(address, size)).collect();
         let mut numbers: BTreeMap<&Address, usize> = map.nodes.keys().zip(0..).collect();
-        let (mut zones, mut groups, mut targets) = (Zones::new(&map.nodes), Vec::new(), Vec::new());
+        let mut zones = Zones::new(&Vec::from_iter(&map.nodes), map.settings.replicas);
+        let (mut groups, mut targets) = (Vec::new(), Vec::new());
         for (shard, placement) in map.placements() {
             let mut number = |address: &'a Address| {
                 *numbers.entry(address).or_insert_with(|| {
                     // A group may still name a node that has left the map.
-                    zones.0.push(nodes.len());
+                    zones.push();
                     nodes.push(node(address, FULL_SIZE));
                     nodes.len() - 1
                 })
@@ -113,8 +127,23 @@ impl<'a> Layout<'a> {
                 (numbers(&placement.members.voters), numbers(&placement.members.learners));
             let has_majority = voters.iter().filter(|voter| nodes[**voter].up).count()
                 >= placement.members.majority()
-                && !facts.leaderless.contains(&shard);
-            groups.push(Group { voters, learners, has_majority, stalled: Vec::new(), bytes: 0 });
+                && !facts.leaderless.contains(&shard)
+                && (shard == ShardId::CATALOG || map.ranges.of(shard).is_some());
+            groups.push(Group {
+                voters,
+                learners,
+                has_majority,
+                is_splitting: false,
+                stalled: Vec::new(),
+                bytes: 0,
+            });
+        }
+        for tenure in map.ranges.tenures() {
+            if let Tenure::Pending { parent, .. } = tenure
+                && let Some(group) = groups.get_mut(parent.0 as usize)
+            {
+                group.is_splitting = true;
+            }
         }
         let catalog = map.shards.len();
         for (shard, node) in &facts.stalled {
@@ -133,11 +162,16 @@ impl<'a> Layout<'a> {
         }
         // Hashing makes shards alike, so one that is still being loaded everywhere is taken to be like the largest.
         let largest_bytes = groups.iter().map(|group| group.bytes).max().unwrap_or(0);
-        groups[..catalog].iter_mut().filter(|it| it.bytes == 0).for_each(|it| it.bytes = largest_bytes);
+        for (shard, group) in (0..).map(ShardId).zip(&mut groups[..catalog]) {
+            if group.bytes == 0 && map.ranges.of(shard).is_some() {
+                group.bytes = largest_bytes;
+            }
+        }
         for (shard, (group, target)) in groups.iter().zip(&targets).take(map.shards.len()).enumerate() {
             for node in target {
                 let node = &mut nodes[*node];
                 node.replicas += weights.replicas.of(shard);
+                node.placed_bytes += u128::from(group.bytes);
                 if node.held_bytes(shard).is_none() {
                     node.room.peak_bytes = node.room.peak_bytes.saturating_add(group.bytes);
                 }
@@ -148,17 +182,14 @@ impl<'a> Layout<'a> {
                 invited.chain(&group.learners).for_each(|node| nodes[*node].inbound += 1);
             }
         }
-        let pairs = targets
-            .iter()
-            .flat_map(|target| target.iter().flat_map(move |a| target.iter().map(|b| (*a, *b))));
-        let mut partners = BTreeMap::new();
-        pairs.filter(|(a, b)| a < b).for_each(|pair| *partners.entry(pair).or_default() += 1);
-        let bytes =
-            groups.iter().zip(&targets).map(|(it, target)| u128::from(it.bytes) * target.len() as u128);
-        let active = nodes.iter().filter(|node| node.state == NodeState::Active);
-        let limit_bytes: u128 = active.map(|node| u128::from(node.room.limit_bytes)).sum();
-        let whole_percent = bytes.sum::<u128>() * 100 / limit_bytes.max(1);
-        Self { map, weights, nodes, zones, groups, targets, partners, whole_percent }
+        let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();
+        let is_smallest = active == map.settings.replicas as usize && nodes.len() == active + 1;
+        Self { map, weights, nodes, zones, groups, targets, is_smallest, sets: Vec::new(), homes: Vec::new() }
+    }
+
+    /// How many a shard should have.
+    pub(super) fn replicas(&self) -> usize {
+        self.map.settings.replicas.clamp(1, 5) as usize
     }
 
     pub(super) fn catalog(&self) -> usize {
@@ -174,16 +205,18 @@ impl<'a> Layout<'a> {
         (0..self.nodes.len()).filter(|node| self.nodes[*node].is_usable()).collect()
     }
 
-    /// The replicas that a node of full size has in the busiest zone on average, rounded up. None unless there are
-    /// several zones.
-    pub(super) fn busiest_zone_mean(&self) -> Option<usize> {
-        let mut zones: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
-        for (info, node) in self.map.nodes.values().zip(&self.nodes).filter(|(_, node)| node.is_usable()) {
-            let (replicas, size) = zones.entry(&info.zone).or_default();
-            (*replicas, *size) = (*replicas + node.replicas, *size + node.size);
-        }
-        let means = zones.values().map(|(replicas, size)| (replicas * FULL_SIZE).div_ceil(*size));
-        means.max().filter(|_| zones.len() > 1)
+    /// The nodes of the set that should hold the group. The catalog has none.
+    pub(super) fn home(&self, group: usize) -> &[usize] {
+        self.homes.get(group).map_or(&[], |set| &self.sets[*set])
+    }
+
+    pub(super) fn is_at_home(&self, shard: usize) -> bool {
+        self.targets[shard].iter().all(|node| self.home(shard).contains(node))
+    }
+
+    /// Of the nodes that could join the group, the one for which this is least does.
+    pub(super) fn cost(&self, group: usize, node: usize) -> (bool, usize) {
+        (group == self.catalog() && self.nodes[node].is_seed, self.nodes[node].level_with(1))
     }
 
     /// Whether the group's replica on this node is given up. A node that is merely down is left to the grace period.
@@ -193,21 +226,28 @@ impl<'a> Layout<'a> {
     }
 
     /// Whether the node has room for the group. One that still has the rows needs only to be able to keep them.
-    pub(super) fn fits(&self, group: usize, node: usize) -> bool {
+    pub(super) fn fits(&self, group: usize, node: usize, percent: u64) -> bool {
         let (room, held_bytes) = (self.nodes[node].room, self.nodes[node].held_bytes(group));
         match held_bytes {
             _ if group == self.catalog() => true,
             Some(bytes) => Room { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
                 .fits(bytes, room::MOST_PERCENT),
-            None => room.fits(self.groups[group].bytes, room::MOST_PERCENT),
+            None => room.fits(self.groups[group].bytes, percent),
         }
     }
 
-    /// Whether the node may stand in for a lost replica, though that leaves its rows little room to grow. It may become
-    /// as full as the whole cluster will be, if all replicas fit there.
-    pub(super) fn may_stand_in(&self, group: usize, node: usize) -> bool {
+    /// Whether the group fits on the node, and leaves it no fuller than any of its other nodes. Those would stop the rows
+    /// as soon, so a new node can replace a dead one however full the cluster is. In the smallest cluster each node must
+    /// hold every shard, even one that it gave to the new node during the grace period.
+    pub(super) fn is_like_partners(&self, group: usize, node: usize) -> bool {
         let bytes = if self.targets[group].contains(&node) { 0 } else { self.groups[group].bytes };
-        self.whole_percent < 100 && self.nodes[node].room.stays_near(self.whole_percent as u64, bytes)
+        let (it, partners) =
+            (&self.nodes[node], self.staying(group, Some(node)).map(|other| &self.nodes[other]));
+        let share =
+            |node: &Node, bytes| (node.placed_bytes + u128::from(bytes)) as f64 / node.memory_size as f64;
+        let least = partners.filter(|other| other.is_usable()).map(|other| share(other, 0)).reduce(f64::min);
+        it.room.peak_bytes.saturating_add(bytes) < it.room.limit_bytes
+            && (self.is_smallest || Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least)
     }
 
     /// Whether the group has yet to reach its target.
@@ -220,7 +260,10 @@ impl<'a> Layout<'a> {
 
     /// Whether the group can afford a move that it does not need.
     pub(super) fn is_at_rest(&self, group: usize) -> bool {
-        !self.is_moving(group) && self.targets[group].iter().all(|node| self.nodes[*node].is_usable())
+        self.groups[group].has_majority
+            && !self.groups[group].is_splitting
+            && !self.is_moving(group)
+            && self.targets[group].iter().all(|node| self.nodes[*node].is_usable())
     }
 
     /// Whether a place in the group would start a copy to the node.
@@ -233,29 +276,9 @@ impl<'a> Layout<'a> {
         self.zones.neighbours(node, self.staying(group, leaving))
     }
 
-    /// How many partners `node` would gain in the place of `leaving`.
-    pub(super) fn new_partners(&self, group: usize, leaving: Option<usize>, node: usize) -> usize {
-        self.staying(group, leaving).filter(|other| self.shared(node, *other) == 0).count()
-    }
-
-    /// How many groups a member shares with the rest of this one. It is least for a stand-in from another replica set.
-    pub(super) fn ties(&self, group: usize, member: usize) -> usize {
-        self.staying(group, Some(member)).map(|other| self.shared(member, other)).sum()
-    }
-
-    fn shared(&self, a: usize, b: usize) -> usize {
-        self.partners.get(&pair(a, b)).copied().unwrap_or(0)
-    }
-
     /// Takes `leaving` out of the target, and puts `joining` last.
     pub(super) fn replace(&mut self, group: usize, leaving: Option<usize>, joining: usize) {
         self.targets[group].retain(|node| Some(*node) != leaving);
-        for &other in &self.targets[group] {
-            *self.partners.entry(pair(joining, other)).or_default() += 1;
-            if let Some(shared) = leaving.and_then(|node| self.partners.get_mut(&pair(node, other))) {
-                *shared = shared.saturating_sub(1);
-            }
-        }
         self.targets[group].push(joining);
         if group == self.catalog() {
             return;
@@ -263,6 +286,7 @@ impl<'a> Layout<'a> {
         let (weight, bytes) = (self.weight(group), self.groups[group].bytes);
         if let Some(node) = leaving.map(|node| &mut self.nodes[node]) {
             node.replicas -= weight;
+            node.placed_bytes -= u128::from(bytes);
             match node.held_bytes(group) {
                 Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_add(bytes),
                 None => node.room.peak_bytes = node.room.peak_bytes.saturating_sub(bytes),
@@ -271,6 +295,7 @@ impl<'a> Layout<'a> {
         let needs_copy = self.needs_copy(group, joining);
         let node = &mut self.nodes[joining];
         node.replicas += weight;
+        node.placed_bytes += u128::from(bytes);
         node.inbound += usize::from(needs_copy);
         match node.held_bytes(group) {
             Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_sub(bytes),
@@ -290,8 +315,4 @@ impl<'a> Layout<'a> {
     fn staying(&self, group: usize, leaving: Option<usize>) -> impl Iterator<Item = usize> {
         self.targets[group].iter().copied().filter(move |node| Some(*node) != leaving)
     }
-}
-
-fn pair(a: usize, b: usize) -> (usize, usize) {
-    (a.min(b), a.max(b))
 }

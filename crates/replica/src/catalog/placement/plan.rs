@@ -1,70 +1,80 @@
 //! Repairs and balances the placement, a few moves at a time and the most urgent first.
 //!
 //! It cannot flap. Every move lowers one of these and raises none that comes before it: places missing, or given to
-//! nodes that are not active or on which they have stalled; bytes on nodes that are full; crowding in zones; and the
-//! sum of the squares of the nodes' replica counts, each over its node's size, in which a hot shard counts as several.
+//! nodes that are not active or on which they have stalled; bytes on nodes that are full; crowding on hosts and in zones;
+//! shards that lie in several sets; and the sum of the squares of the sets' loads, and then of the nodes', each over its size.
 //!
-//! No move fills a node. One that fits nowhere waits, since a shard that is short of a replica still takes pushes, and
-//! one with a replica on a full node does not. Only a repair may leave a node nearly full, if all nodes must be so to hold every replica.
+//! No move fills a node, and a repair leaves rows room to grow. One that fits nowhere waits, since a shard that is short of
+//! a replica still takes pushes, and one with a replica on a full node does not.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Change, ClusterMap, NodeState, ShardId, Shortfall};
+use embedps_protocol::{NodeState, ShardId, Shortfall};
 
 use super::layout::Layout;
-use super::room::{AMPLE_PERCENT, FULL_SIZE};
-use super::{Facts, catalog_replicas, leaders};
+use super::room::{ADVISED_PERCENT, AMPLE_PERCENT, MOST_PERCENT};
+use super::search::{Found, Search, may_join};
+use super::zones::SAME_HOST;
+use super::{balance, catalog_replicas, leaders};
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
-/// Of the mean in the busiest zone. Up to this, keeping replica sets whole is worth more than evening them out.
-const TOLERATED_LOAD_PERCENT: usize = 115;
-/// With about one replica for each node, a new cluster itself has nodes with none beside nodes with two.
-const TOLERATED_BESIDE_EMPTY_NODE: usize = 2;
+/// An estimate takes the best of the first so many nodes that would do.
+const SAMPLE_NODES: usize = 16;
 
-/// The targets to change next. Apply them before calling again.
-pub(crate) fn plan(map: &ClusterMap, facts: &Facts) -> Vec<Change> {
-    let mut layout = Layout::new(map, facts);
-    let (usable, movable) = (layout.usable_nodes(), movable(&layout));
+pub(super) fn plan(layout: &mut Layout, search: &mut Search, is_paused: bool) {
+    let movable = movable(layout);
+    let shards = Vec::from_iter(movable.iter().copied().filter(|group| *group != layout.catalog()));
 
-    movable.iter().for_each(|group| call_off_needless_copies(&mut layout, *group));
-    for (group, leaving) in to_vacate(&layout, &movable) {
+    movable.iter().for_each(|group| call_off_needless_copies(layout, *group));
+    for (group, leaving) in to_vacate(layout, &movable) {
         // A pause waits for voters to return. A newcomer is none, and nor is a node that `recover` has given up.
         let is_repair = layout.is_lost(group, leaving) && layout.groups[group].voters.contains(&leaving);
-        if !(map.repairs_paused && is_repair) {
-            vacate(&mut layout, group, leaving, &usable);
+        if !(is_paused && is_repair) {
+            vacate(layout, search, group, leaving);
         }
     }
-    relieve_full_nodes(&mut layout, &movable, &usable);
-    grow_catalog(&mut layout, catalog_replicas(usable.len(), map.settings.replicas), &usable);
-    if !map.repairs_paused {
-        spread_over_zones(&mut layout, &movable, &usable);
-        if !facts.weights.replicas.is_rising {
-            balance_replicas(&mut layout, usable);
+    relieve_full_nodes(layout, search, &shards);
+    grow_catalog(layout, search);
+    if !is_paused {
+        let is_calm = !layout.weights.replicas.is_rising;
+        shards.iter().filter(|_| is_calm).for_each(|shard| balance::go_home(layout, *shard));
+        movable.iter().for_each(|group| spread_over_zones(layout, search, *group));
+        if is_calm {
+            balance::share_within_sets(layout);
         }
+        balance::leave_seeds(layout);
     }
-    choose_leaders(&mut layout);
-    layout.changes()
+    choose_leaders(layout);
 }
 
-/// What would be left if all repairs and drains were carried out as far as memory allows.
-pub(crate) fn shortfall(map: &ClusterMap, facts: &Facts) -> Option<Shortfall> {
-    if map.nodes.values().all(|info| info.state == NodeState::Active && !info.stalled) {
-        return None;
-    }
-    let mut layout = Layout::new(map, facts);
-    let usable = layout.usable_nodes();
+/// Carries out all repairs and drains as far as they fit, and returns what is left.
+pub(super) fn shortfall(mut layout: Layout) -> Option<Shortfall> {
     let mut left = BTreeMap::<usize, u32>::new();
-    for (group, leaving) in to_vacate(&layout, &movable(&layout)) {
+    let (usable, mut places) = (layout.usable_nodes(), to_vacate(&layout, &movable(&layout)));
+    places.retain(|(group, _)| *group != layout.catalog());
+    // A node that has turned many replicas down is not asked again, or the time would grow as nodes times shards.
+    let (mut open, mut refusals) = (usable.clone(), vec![0; layout.nodes.len()]);
+    for (shard, leaving) in places {
+        let suits =
+            |node: &usize| may_join(&layout, (shard, Some(leaving)), *node, percent(&layout, shard, leaving));
+        let cost = |node: &usize| layout.cost(shard, *node);
+        let joining = layout.home(shard).iter().copied().filter(suits).min_by_key(cost).or_else(|| {
+            if usable.len() > SAMPLE_NODES {
+                open.retain(|node| refusals[*node] < SAMPLE_NODES);
+            }
+            let asked = open.iter().copied().inspect(|node| {
+                let is_full = !layout.targets[shard].contains(node)
+                    && !layout.fits(shard, *node, percent(&layout, shard, leaving));
+                refusals[*node] += usize::from(is_full);
+            });
+            asked.filter(suits).take(SAMPLE_NODES).min_by_key(cost)
+        });
         // A drain among too few nodes only waits for one, whatever its memory.
-        let has_choice = usable.iter().any(|node| !layout.targets[group].contains(node));
-        let counts = group != layout.catalog() && (has_choice || layout.is_lost(group, leaving));
-        match candidates(&layout, group, Some(leaving), &usable)
-            .min_by_key(|it| layout.nodes[*it].level_with(1))
-        {
-            Some(joining) => layout.replace(group, Some(leaving), joining),
-            None if counts => *left.entry(group).or_default() += 1,
+        let has_choice = usable.iter().any(|node| !layout.targets[shard].contains(node));
+        match joining {
+            Some(joining) => layout.replace(shard, Some(leaving), joining),
+            None if has_choice || layout.is_lost(shard, leaving) => *left.entry(shard).or_default() += 1,
             None => {}
         }
     }
@@ -73,7 +83,12 @@ pub(crate) fn shortfall(map: &ClusterMap, facts: &Facts) -> Option<Shortfall> {
     // while the operator finds a machine.
     let bytes = left.keys().map(|group| layout.groups[*group].bytes).fold(0, u64::saturating_add);
     let shards = left.into_keys().map(|group| ShardId(group as u32)).collect();
-    Some(Shortfall { shards, nodes, limit_bytes: bytes.saturating_mul(100).div_ceil(AMPLE_PERCENT) })
+    Some(Shortfall { shards, nodes, limit_bytes: bytes.saturating_mul(100).div_ceil(ADVISED_PERCENT) })
+}
+
+/// How full the successor of this replica may become. An operator has asked for a drain, but nobody for a repair.
+fn percent(layout: &Layout, group: usize, leaving: usize) -> u64 {
+    if layout.is_lost(group, leaving) { AMPLE_PERCENT } else { MOST_PERCENT }
 }
 
 /// The groups that can change their members. Those that are closest to losing their majority come first.
@@ -105,18 +120,19 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
         let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
         let voter = voters[at];
         let is_sound = layout.nodes[voter].is_usable() && !layout.groups[group].stalled.contains(&voter);
-        if target.contains(&voter) || !is_sound || !layout.fits(group, voter) {
+        if target.contains(&voter) || !is_sound || !layout.fits(group, voter, MOST_PERCENT) {
             continue;
         }
         let needless = target.iter().copied().filter(|node| !voters.contains(node)).find(|&newcomer| {
             let neighbours = |node| layout.neighbours(group, Some(newcomer), node);
             let weight = layout.weight(group);
+            let is_away = |node| !layout.home(group).contains(&node);
             // The newcomer's load already includes this replica.
-            let (ours, theirs) = match group == layout.catalog() {
+            let (ours, theirs) = match is_away(voter) {
                 true => (0, 0),
                 false => (layout.nodes[voter].level_with(weight), layout.nodes[newcomer].level(weight)),
             };
-            (neighbours(voter), ours) < (neighbours(newcomer), theirs)
+            (neighbours(voter), is_away(voter), ours) < (neighbours(newcomer), is_away(newcomer), theirs)
         });
         if needless.is_some() {
             layout.replace(group, needless, voter);
@@ -124,11 +140,13 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
     }
 }
 
-fn vacate(layout: &mut Layout, group: usize, leaving: usize, usable: &[usize]) {
-    // With nowhere else to go, a move to a node that is itself leaving is called off.
-    let nowhere = || candidates(layout, group, Some(leaving), usable).next().is_none();
-    let joining = successor(layout, group, Some(leaving), usable)
-        .or_else(|| displaced(layout, group, leaving).filter(|_| nowhere()));
+fn vacate(layout: &mut Layout, search: &mut Search, group: usize, leaving: usize) {
+    let joining = match search.successor(layout, (group, Some(leaving)), percent(layout, group, leaving)) {
+        Found::Node(node) => Some(node),
+        Found::NotYet => None,
+        // A move to a node that is itself leaving is called off.
+        Found::Nowhere => displaced(layout, group, leaving),
+    };
     if let Some(joining) = joining {
         layout.replace(group, Some(leaving), joining);
     }
@@ -137,21 +155,23 @@ fn vacate(layout: &mut Layout, group: usize, leaving: usize, usable: &[usize]) {
 /// The voter that is to give way to this node, if the node is a newcomer.
 fn displaced(layout: &Layout, group: usize, newcomer: usize) -> Option<usize> {
     let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
-    voters.iter().copied().find(|voter| !target.contains(voter)).filter(|_| !voters.contains(&newcomer))
+    let may_stay = |voter: &usize| {
+        !target.contains(voter) && layout.neighbours(group, Some(newcomer), *voter) < SAME_HOST
+    };
+    voters.iter().copied().find(may_stay).filter(|_| !voters.contains(&newcomer))
 }
 
 /// Takes replicas off the nodes that are full, or would be: first those that have yet to arrive.
 ///
 /// Rows may have grown since a move was decided. If it now fits nowhere, it is called off. A node that has returned empty
 /// displaces nobody, and so keeps its places unless another has room.
-fn relieve_full_nodes(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
-    let shards = groups.iter().filter(|group| **group != layout.catalog());
-    let places = shards.flat_map(|shard| layout.targets[*shard].iter().map(|node| (*shard, *node)));
+fn relieve_full_nodes(layout: &mut Layout, search: &mut Search, shards: &[usize]) {
+    let places = shards.iter().flat_map(|shard| layout.targets[*shard].iter().map(|node| (*shard, *node)));
     let is_full =
         |layout: &Layout, node: usize| layout.nodes[node].is_usable() && layout.nodes[node].room.is_full();
     let mut places: Vec<_> = places.filter(|(_, node)| is_full(layout, *node)).collect();
     places.sort_by_cached_key(|&(shard, node)| {
-        (layout.groups[shard].voters.contains(&node), layout.ties(shard, node))
+        (layout.groups[shard].voters.contains(&node), layout.home(shard).contains(&node))
     });
     for (shard, node) in places {
         let has_arrived = layout.groups[shard].voters.contains(&node);
@@ -159,143 +179,41 @@ fn relieve_full_nodes(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
             continue;
         }
         let can_stay = |voter: &usize| {
-            let is_repair = layout.is_lost(shard, *voter) && layout.may_stand_in(shard, node);
+            let is_repair = layout.is_lost(shard, *voter) && layout.is_like_partners(shard, node);
             !is_full(layout, *voter) && !is_repair
         };
-        let joining = successor(layout, shard, Some(node), usable)
-            .or_else(|| displaced(layout, shard, node).filter(can_stay));
+        let joining = match search.successor(layout, (shard, Some(node)), MOST_PERCENT) {
+            Found::Node(node) => Some(node),
+            _ => displaced(layout, shard, node).filter(can_stay),
+        };
         if let Some(joining) = joining {
             layout.replace(shard, Some(node), joining);
         }
     }
 }
 
-/// The best node to join the group. If the candidates are all busy, the group waits for them.
-fn successor(layout: &Layout, group: usize, leaving: Option<usize>, usable: &[usize]) -> Option<usize> {
-    let is_free = |node: &usize| {
-        group == layout.catalog()
-            || layout.nodes[*node].inbound < MAX_INBOUND_COPIES
-            || !layout.needs_copy(group, *node)
-    };
-    candidates(layout, group, leaving, usable).filter(is_free).min_by_key(|&node| {
-        (
-            layout.needs_copy(group, node),
-            layout.nodes[node].level_with(1),
-            layout.new_partners(group, leaving, node),
-        )
-    })
-}
-
-/// Of the nodes that have room for the group, those in the best zones.
-fn candidates(
-    layout: &Layout,
-    group: usize,
-    leaving: Option<usize>,
-    usable: &[usize],
-) -> impl Iterator<Item = usize> {
-    let may_join = move |node: &usize| {
-        !layout.targets[group].contains(node) && !layout.groups[group].stalled.contains(node)
-    };
-    let others = usable.iter().copied().filter(may_join);
-    let is_last_resort = leaving.is_some_and(|node| layout.is_lost(group, node))
-        && !others.clone().any(|node| layout.fits(group, node));
-    let all = others.filter(move |node| {
-        if is_last_resort { layout.may_stand_in(group, *node) } else { layout.fits(group, *node) }
-    });
-    let neighbours = move |node| layout.neighbours(group, leaving, node);
-    let fewest = all.clone().map(neighbours).min();
-    all.filter(move |node| Some(neighbours(*node)) == fewest)
-}
-
-fn grow_catalog(layout: &mut Layout, replicas: usize, usable: &[usize]) {
+fn grow_catalog(layout: &mut Layout, search: &mut Search) {
     let catalog = layout.catalog();
+    let replicas = catalog_replicas(layout.usable_nodes().len(), layout.replicas() as u32);
     while layout.targets[catalog].len() < replicas
-        && let Some(joining) = successor(layout, catalog, None, usable)
+        && let Found::Node(joining) = search.successor(layout, (catalog, None), MOST_PERCENT)
     {
         layout.replace(catalog, None, joining);
     }
 }
 
-fn spread_over_zones(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
-    let most_replicas = layout.targets.iter().map(Vec::len).max().unwrap_or(0);
-    let ideal = layout.zones.spread(usable, most_replicas);
-    for &group in groups {
-        let target = &layout.targets[group];
-        let Some(ideal) = ideal.get(..target.len()).filter(|_| layout.is_at_rest(group)) else { continue };
-        if layout.zones.crowding(target) <= layout.zones.crowding(ideal) {
-            continue;
-        }
-        let neighbours = |node| layout.neighbours(group, Some(node), node);
-        let leaving =
-            target.iter().copied().max_by_key(|node| (neighbours(*node), layout.nodes[*node].level(1)));
-        if let Some(joining) = successor(layout, group, leaving, usable)
-            && Some(layout.neighbours(group, leaving, joining)) < leaving.map(neighbours)
-        {
-            layout.replace(group, leaving, joining);
-        }
+/// For a group that cannot go home as a whole.
+fn spread_over_zones(layout: &mut Layout, search: &mut Search, group: usize) {
+    if !layout.is_at_rest(group) || !search.is_crowded(layout, group) {
+        return;
     }
-}
-
-/// Lets the emptiest nodes take replicas from the busiest, where that crowds no zone and they have room.
-///
-/// Zones can keep a set's spares below the others. Filling them up would join many sets into one, and leave the
-/// busiest node as busy. So with zones, nodes get new partners only to relieve a busy node or to use an empty one.
-fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
-    let tolerated =
-        layout.busiest_zone_mean().map_or(0, |mean| (mean * TOLERATED_LOAD_PERCENT).div_ceil(100));
-    for _ in 0..MAX_INBOUND_COPIES {
-        let at_rest = (0..layout.catalog()).filter(|shard| layout.is_at_rest(*shard));
-        let mut offers: Vec<(usize, usize, usize)> = Vec::new();
-        for shard in at_rest {
-            offers.extend(
-                layout.targets[shard].iter().map(|&giver| (layout.nodes[giver].level(1), shard, giver)),
-            );
-        }
-        offers.sort_by_key(|(level, ..)| Reverse(*level));
-        takers.retain(|node| layout.nodes[*node].inbound < MAX_INBOUND_COPIES);
-        takers.sort_by_key(|node| layout.nodes[*node].level_with(1));
-        let (mut offers_by_zone, mut moved) = (BTreeMap::new(), false);
-        for &taker in &takers {
-            let own_level = layout.nodes[taker].level_with(1);
-            let is_empty = layout.nodes[taker].replicas == 0;
-            let tolerated = if is_empty { tolerated.min(TOLERATED_BESIDE_EMPTY_NODE) } else { tolerated };
-            // Takers come emptiest first, so the first of a zone finds all that the others could take.
-            let for_zone: &Vec<_> = offers_by_zone.entry(layout.zones.0[taker]).or_insert_with(|| {
-                let crowds_no_zone = |&&(_, shard, giver): &&(usize, usize, usize)| {
-                    layout.neighbours(shard, Some(giver), taker)
-                        <= layout.neighbours(shard, Some(giver), giver)
-                };
-                offers.iter().take_while(|(level, ..)| *level > own_level).filter(crowds_no_zone).collect()
-            });
-            let offers = for_zone.iter().copied().filter(|&&(_, shard, giver)| {
-                let (from, to, weight) = (&layout.nodes[giver], &layout.nodes[taker], layout.weight(shard));
-                from.level(weight) > to.level_with(weight)
-                    && to.room.may_relieve(&from.room, layout.groups[shard].bytes)
-                    && !layout.targets[shard].contains(&taker)
-                    && !layout.is_moving(shard)
-                    && (from.replicas * FULL_SIZE > tolerated * from.size
-                        || layout.new_partners(shard, Some(giver), taker) == 0)
-            });
-            let best = offers.min_by_key(|&&(_, shard, giver)| {
-                let gives_up_lead = layout.targets[shard][0] == giver;
-                (
-                    Reverse(layout.nodes[giver].level(1)),
-                    // A hot shard fits into the gap only if it shares its node with another, or the taker is new.
-                    Reverse(layout.weight(shard)),
-                    layout.new_partners(shard, Some(giver), taker),
-                    // So a node that comes for a dead one collects that one's replicas, and makes its set whole again.
-                    layout.ties(shard, giver),
-                    gives_up_lead,
-                )
-            });
-            if let Some(&(_, shard, giver)) = best {
-                layout.replace(shard, Some(giver), taker);
-                moved = true;
-            }
-        }
-        if !moved {
-            return;
-        }
+    let neighbours = |node| layout.neighbours(group, Some(node), node);
+    let leaving = (layout.targets[group].iter().copied())
+        .max_by_key(|it| (neighbours(*it), !layout.home(group).contains(it), layout.nodes[*it].level(1)));
+    if let Found::Node(joining) = search.successor(layout, (group, leaving), AMPLE_PERCENT)
+        && Some(layout.neighbours(group, leaving, joining)) < leaving.map(neighbours)
+    {
+        layout.replace(group, leaving, joining);
     }
 }
 

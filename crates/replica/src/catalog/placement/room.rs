@@ -5,13 +5,13 @@
 
 /// No move takes a node beyond this much of its limit, which leaves rows some room to grow.
 pub(super) const MOST_PERCENT: u64 = 90;
-/// Beyond this, a move that only evens out the load must also even out the memory.
+/// A repair takes no node beyond this, and a move that only evens out the load must then also even out the memory.
 pub(super) const AMPLE_PERCENT: u64 = 80;
 /// Beyond this, replicas leave the node. It is well above what a move may leave, so that none comes back.
 pub(super) const FULL_PERCENT: u64 = 95;
 
-/// Replicas of one shard differ a little in size, and each counts as the largest.
-const LIKE_PERCENT: u64 = 3;
+/// How full a node should be once it has taken the replicas that `status` asks it for.
+pub(super) const ADVISED_PERCENT: u64 = 70;
 
 /// The size of the largest nodes.
 pub(super) const FULL_SIZE: usize = 1 << 10;
@@ -63,11 +63,6 @@ impl Room {
     /// Whether it stays full though all leaves that is to.
     pub(super) fn is_full(&self) -> bool {
         self.peak_bytes.saturating_sub(self.leaving_bytes) > self.part(FULL_PERCENT)
-    }
-
-    /// Whether so much more leaves it below its limit, and hardly fuller than this.
-    pub(super) fn stays_near(&self, percent: u64, bytes: u64) -> bool {
-        self.peak_bytes.saturating_add(bytes) < self.limit_bytes && self.fits(bytes, percent + LIKE_PERCENT)
     }
 
     /// Whether taking so much from the giver is safe, for a move that nothing calls for but the load.

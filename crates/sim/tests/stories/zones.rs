@@ -1,0 +1,127 @@
+//! A whole zone goes away, and comes back or does not.
+
+use std::collections::BTreeSet;
+
+use embedps_protocol::{Durability, NodeState, Settings};
+use embedps_sim::{Plan, World, ms};
+
+use crate::{assert_no_errors, tell};
+
+const NODES: usize = 9;
+const GRACE_MS: u64 = 2000;
+
+fn three_zones(plan: &mut Plan) {
+    (plan.nodes, plan.zones, plan.settings.shards, plan.settings.grace) = (NODES, 3, 9, ms(GRACE_MS));
+    plan.workload.step = ms(200);
+}
+
+fn zone(number: usize) -> impl Iterator<Item = usize> {
+    (number..NODES).step_by(3)
+}
+
+fn copies(world: &World) -> u64 {
+    world.running().into_iter().map(|node| world.report(node).unwrap().counters.copies).sum()
+}
+
+fn sets(world: &World) -> BTreeSet<BTreeSet<usize>> {
+    world.shards().into_iter().map(|shard| world.voters(shard).into_iter().collect()).collect()
+}
+
+#[test]
+fn a_zone_that_returns_node_by_node_after_many_grace_periods_is_not_copied() {
+    tell(three_zones, |world| {
+        let before = sets(world);
+        assert_no_errors(world, |world| {
+            zone(0).for_each(|node| world.power_off(node));
+            world.run_for(ms(6 * GRACE_MS));
+            let status = world.status().unwrap();
+            assert!(status.warnings.iter().any(|it| it.contains("Most of zone z0 is down")), "{status}");
+            for node in zone(0) {
+                world.start(node);
+                world.run_for(ms(GRACE_MS / 4));
+            }
+            world.settle();
+        });
+        assert_eq!((copies(world), sets(world)), (0, before));
+    });
+}
+
+#[test]
+fn a_node_that_does_not_return_with_its_zone_is_given_up_soon() {
+    tell(three_zones, |world| {
+        zone(0).for_each(|node| world.power_off(node));
+        world.run_for(ms(2 * GRACE_MS));
+        zone(0).skip(1).for_each(|node| world.start(node));
+        world.run_for(ms(3 * GRACE_MS));
+        assert!(world.map().unwrap().nodes.get(&"n0".into()).is_none_or(|it| it.state == NodeState::Dead));
+    });
+}
+
+#[test]
+fn the_sets_are_whole_again_when_a_zone_returns_after_it_was_rebuilt() {
+    tell(three_zones, |world| {
+        assert_no_errors(world, |world| {
+            zone(0).for_each(|node| world.power_off(node));
+            world.run_for(ms(GRACE_MS) * Settings::ZONE_GRACES);
+            for (whole, count) in [("without the zone", 2), ("with it", 3)] {
+                world.eventually(|world| {
+                    let sets = sets(world);
+                    let is_whole =
+                        sets.len() == count && BTreeSet::from_iter(sets.iter().flatten()).len() == 3 * count;
+                    (is_whole && world.status().unwrap().healthy)
+                        .then_some(())
+                        .ok_or(format!("{whole}: {sets:?}"))
+                });
+                zone(0).for_each(|node| world.start(node));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_drain_rebuilds_an_absent_zone_at_once() {
+    let stage = |plan: &mut Plan| {
+        three_zones(plan);
+        plan.settings.grace = Settings::DEFAULT_GRACE;
+    };
+    tell(stage, |world| {
+        zone(0).for_each(|node| world.destroy(node));
+        zone(0).for_each(|node| world.drain(node));
+        assert!(world.run_until(ms(30_000), |world| sets(world).iter().flatten().all(|node| node % 3 != 0)));
+    });
+}
+
+/// The routine of docs/operations.md, with reboots that outlast the wait for a zone.
+#[test]
+fn a_reboot_by_zones_fails_no_call_and_moves_no_replica() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let stage = |plan: &mut Plan| {
+            three_zones(plan);
+            plan.settings.durability = durability;
+        };
+        tell(stage, |world| {
+            let before = sets(world);
+            assert_no_errors(world, |world| {
+                world.set_repairs(Some(true), None);
+                for (number, graces) in [1, Settings::ZONE_GRACES + 2, 2].into_iter().enumerate() {
+                    zone(number).for_each(|node| world.stop(node));
+                    assert!(world.run_until(ms(10_000), |world| world.running().len() == 6));
+                    zone(number).for_each(|node| world.power_off(node));
+                    world.run_for(ms(GRACE_MS) * graces);
+                    zone(number).for_each(|node| world.start(node));
+                    world.eventually(|world| {
+                        world
+                            .status()
+                            .unwrap()
+                            .healthy
+                            .then_some(())
+                            .ok_or("the zone does not catch up".into())
+                    });
+                }
+                world.set_repairs(Some(false), None);
+                world.settle();
+            });
+            assert_eq!(sets(world), before);
+        });
+    }
+}

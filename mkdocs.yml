@@ -33,6 +33,7 @@ nav:
       - python.md
       - life.md
       - inference.md
+      - gateway.md
       - snapshots.md
       - following.md
       - export.md

@@ -13,7 +13,10 @@
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in a [`Wire`] form, in which `dim` counts words instead of floats. Two more bits of the
 //! action [name that form](Section::wire), so that a table's can be altered while requests are under way.
+//! The action's upper nine bits are a [link](Linker) to a later section, which changes no result.
 
+use crate::links;
+pub use crate::links::Linker;
 use crate::{Optimizer, Table, TableId, TableSet, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
@@ -199,7 +202,7 @@ pub fn import_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES]
 
 /// Whether its rows may go into the last of a full node's room. They are applied like any others.
 pub fn is_import(batch: &[u8]) -> bool {
-    batch.first_chunk().is_some_and(|header| u32::from((u128::from_le_bytes(*header) >> 80) as u16) == IMPORT)
+    batch.first_chunk().is_some_and(|header| u32::from((links::unlinked(*header) >> 80) as u16) == IMPORT)
 }
 
 /// The sections of a batch. Nothing follows an error.
@@ -319,7 +322,8 @@ impl Keeper {
 #[inline(always)]
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
-    let header = u128::from_le_bytes(*header);
+    links::follow(*header, bytes);
+    let header = links::unlinked(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
     let (dim, flags) = (dim & 0xffff, dim >> 16);
     let (code, refits_state, is_lookup) = (flags & CODE_MASK, flags & REFITS_STATE != 0, flags & LOOKUP != 0);

@@ -25,6 +25,7 @@ mod floats;
 mod hash;
 mod index;
 mod init;
+mod links;
 mod optimizer;
 mod pass;
 mod piece;

@@ -71,7 +71,9 @@ impl Wire {
             head.copy_from_slice(&step.to_le_bytes());
             let bytes = &mut bytes[..row.len()];
             for at in 0..row.len() {
-                bytes[at] = (within(row[at] * scale, 127.0) + ROUNDER).to_bits() as u8;
+                let steps = (row[at] * scale + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits());
+                // CPUs narrow integers with saturation, so this clamp is cheaper than none.
+                bytes[at] = steps.cast_signed().clamp(i8::MIN.into(), i8::MAX.into()) as u8;
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use super::Store;
 use crate::batch::Section;
-use crate::cpu::{Spot, prefetch_each};
+use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch_each};
 use crate::index::BLOCK_IDS;
 
 /// Enough for their misses to overlap, and few enough to look through for each that is added.
@@ -71,6 +71,7 @@ impl<'a> Window<'a> {
             Vec::with_capacity(self.runs.iter().map(|run| run.stores.len()).sum());
         self.runs.iter().for_each(|run| locks.extend(run.stores));
         prefetch_each(locks.iter().map(|store| Spot::at(*store)), super::HOT_BYTES);
+        prefetch_each(self.runs.iter().map(|run| Spot::of(run.section.ids, 0)), 4 * CACHE_LINE_BYTES);
         let stores: Vec<_> = locks.into_iter().map(Store::lock).collect();
         // A lock may wait for all that comes before it, so this is a loop of its own.
         for store in &stores {

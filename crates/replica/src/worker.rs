@@ -1,7 +1,7 @@
 //! Runs the jobs that a replica hands to its rows, wherever the driver has a thread for them.
 
 use bytes::Bytes;
-use embedps_table::{Pass, Rows, Striping};
+use embedps_table::{Census, Pass, Rows, Striping};
 
 use crate::disk::Ticket;
 use crate::{RowJob, RowResult};
@@ -29,6 +29,11 @@ impl RowJob {
 }
 
 impl BegunJob {
+    /// One that has been [run](RowWorker::run), with this result.
+    pub fn done(result: Option<(Ticket, RowResult)>) -> Self {
+        Self(Rest::Nothing(result))
+    }
+
     /// A bit for each stripe that it has yet to visit.
     pub fn unvisited(&self) -> u32 {
         match &self.0 {
@@ -69,9 +74,16 @@ impl RowWorker {
         Self { rows: Rows::hollow(0), striping }
     }
 
-    /// Runs the next job from its beginning to its end.
+    /// Runs the next job from its beginning to its end, in all stripes at once. No earlier one has a stripe left.
     pub fn run(&mut self, job: RowJob) -> Option<(Ticket, RowResult)> {
-        self.begin(job).finish()
+        match job {
+            RowJob::Apply { ticket, index, batch } => {
+                self.rows.apply(index, &batch);
+                Some((ticket, RowResult::Applied))
+            }
+            RowJob::Gather { ticket, keys } => Some((ticket, RowResult::Gathered(self.rows.gather(&keys)))),
+            other => self.begin(other).finish(),
+        }
     }
 
     /// Begins the next job. Unless it [may overlap](RowJob::may_overlap), no earlier one has a stripe left.
@@ -143,15 +155,15 @@ impl RowWorker {
             }
             RowJob::Measure { ticket, node_bytes } => {
                 rows.collect_evicted();
-                let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
+                let Census { bytes, staged_bytes, largest_crowd, tables } = rows.census(node_bytes);
                 Some((
                     ticket,
                     RowResult::Measured {
                         bytes,
-                        largest_crowd: rows.largest_crowd(node_bytes),
-                        staged_bytes: rows.staged_bytes(),
-                        change_bytes,
-                        tables: rows.usage(),
+                        largest_crowd,
+                        staged_bytes,
+                        change_bytes: rows.change_bytes(),
+                        tables,
                         frozen_bytes: rows.frozen_bytes(),
                         lost_cuts: rows.lost_cuts(),
                     },

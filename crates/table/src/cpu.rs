@@ -71,6 +71,14 @@ fn prefetch_runs<const NEAR: bool>(spots: impl Iterator<Item = Spot>, bytes: usi
     }
 }
 
+/// Starts loading every line of a value.
+#[inline(always)]
+pub(crate) fn prefetch_whole<T>(value: &T) {
+    for line in 0..=size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line::<true>(Spot::at(value).0.wrapping_add(line * CACHE_LINE_BYTES));
+    }
+}
+
 /// As `prefetch`, for a run that may start within a line and so end in one more, as NumPy's rows do, and a message's.
 #[inline(always)]
 pub fn prefetch_unaligned<T>(values: &[T]) {

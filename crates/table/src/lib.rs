@@ -57,7 +57,7 @@ pub use init::initial_row;
 pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rate::Rate;
-pub use rows::{Growth, Rows};
+pub use rows::{Census, Growth, Rows};
 pub use slab::count_small_pages;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,

@@ -4,11 +4,14 @@
 //! an entry is applied only to the ranges whose pieces are older than it: every row gets every entry exactly
 //! once. Stamps never fall along the cursor order, so those ranges are always a prefix of it.
 
+mod census;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
+pub use self::census::Census;
 use crate::batch::{Action, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::cut::{Cut, CutRoom, Unread};
@@ -19,13 +22,8 @@ use crate::stripes::{Stripes, Striping};
 use crate::table_map::TableMap;
 use crate::work::{Share, Sieve};
 use crate::{
-    BadPiece, Cursor, Digest, Piece, Portion, Sweep, Table, TableChanges, TableId, TableSet, TableSpec,
-    Tally, Usage, mix,
+    BadPiece, Cursor, Piece, Portion, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, Tally,
 };
-
-/// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
-const MAX_DIGEST_ROWS: usize = 16 << 10;
-const MAX_DIGEST_BYTES: usize = 5 << 20;
 
 /// The rows of one shard. No argument can make it panic.
 ///
@@ -215,11 +213,6 @@ impl Rows {
         growth
     }
 
-    /// No rows that a piece cannot part are more than this part of [`crate::FULL_CROWD`].
-    pub fn largest_crowd(&self, node_bytes: u64) -> u64 {
-        self.tables.values().map(|table| table.whole().largest_crowd(node_bytes)).max().unwrap_or(0)
-    }
-
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.
     pub fn sweep(&mut self, index: u64, sweep: &Sweep) {
         self.reach(index);
@@ -380,50 +373,6 @@ impl Rows {
         self.ahead.push_back((piece.stamp, piece.to));
         (self.installed_to, self.newest_index) = (piece.to, piece.stamp);
         Ok(())
-    }
-
-    /// A fingerprint of the next range of rows. Shards with equal rows choose equal ranges.
-    pub fn digest(&self, from: Cursor) -> Digest {
-        let max_rows = |spec: &TableSpec| MAX_DIGEST_ROWS.min(MAX_DIGEST_BYTES / encoded_row_bytes(spec));
-        match self.range(from, |table| !table.is_empty(), max_rows) {
-            Some(Range { table, store, span, to }) => Digest {
-                to,
-                rows: span.slots.len() as u64,
-                hash: mix(table.0) ^ store.whole().fingerprint(&span),
-            },
-            None => Digest { to: Cursor::END, rows: 0, hash: 0 },
-        }
-    }
-
-    /// The memory that the rows and their indexes occupy.
-    pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(|store| store.memory_bytes() as u64).sum()
-    }
-
-    /// The part of that which is in the tables that a restore is loading.
-    pub fn staged_bytes(&self) -> u64 {
-        self.staged.iter().filter_map(|id| self.tables.get(id)).map(|store| store.memory_bytes() as u64).sum()
-    }
-
-    /// How many rows there are, for each table in order.
-    pub fn row_counts(&self) -> Vec<(TableId, u64)> {
-        self.tables.iter().map(|(id, store)| (*id, store.len() as u64)).collect()
-    }
-
-    /// Of each table, in order.
-    pub fn usage(&self) -> Vec<(TableId, Usage)> {
-        let usage = |id, table: &Stripes| {
-            let bytes = table.memory_bytes() as u64;
-            let row_bytes = bytes.saturating_sub(table.spec().count_bytes());
-            let reserved_bytes = self.reserved_bytes(id).saturating_sub(row_bytes);
-            Usage { rows: table.len() as u64, bytes, reserved_bytes, tally: table.tally() }
-        };
-        self.tables.iter().map(|(id, table)| (*id, usage(*id, table))).collect()
-    }
-
-    /// See [`Table::has_reserved_room`].
-    fn reserved_bytes(&self, id: TableId) -> u64 {
-        if self.staged.contains(&id) { 0 } else { self.tables[&id].spec().reserved_bytes(self.portion) }
     }
 
     /// The tables of which a piece would have anything, in order.

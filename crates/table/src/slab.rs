@@ -111,6 +111,8 @@ pub(crate) struct Slab<T> {
     /// A chunk holds `1 << chunk_bits` records.
     chunk_bits: u32,
     chunks: Vec<Chunk>,
+    /// Kept here, so that measuring a small table costs no miss for its chunks.
+    memory_bytes: usize,
     values: PhantomData<T>,
 }
 
@@ -122,7 +124,15 @@ impl<T: Pod> Slab<T> {
     fn empty(width: usize, is_mapped: bool) -> Self {
         let min_chunk_bytes = if is_mapped { MIN_MAPPED_CHUNK_BYTES } else { MIN_HEAP_CHUNK_BYTES };
         let chunk_bits = chunk_bits(min_chunk_bytes, width * size_of::<T>());
-        Self { width, len: 0, is_mapped, chunk_bits, chunks: Vec::new(), values: PhantomData }
+        Self {
+            width,
+            len: 0,
+            is_mapped,
+            chunk_bits,
+            chunks: Vec::new(),
+            memory_bytes: 0,
+            values: PhantomData,
+        }
     }
 
     pub(crate) fn width(&self) -> usize {
@@ -152,6 +162,7 @@ impl<T: Pod> Slab<T> {
             lines.reserve_exact(allocated_lines(bytes) - lines.len());
             lines.resize(allocated_lines(bytes), CacheLine::zeroed());
         }
+        self.count_memory();
         record
     }
 
@@ -173,6 +184,7 @@ impl<T: Pod> Slab<T> {
             Some(heap) => heap.bytes_mut()[kept..used].fill(0),
             None => {}
         }
+        self.count_memory();
         if self.is_mapped && len * self.record_bytes() <= MIN_MAPPED_BYTES {
             self.relocate(false);
         }
@@ -227,11 +239,15 @@ impl<T: Pod> Slab<T> {
 
     /// What it takes if the kernel hands out huge pages wherever it can.
     pub(crate) fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    fn count_memory(&mut self) {
         let of_chunk = |at: usize| self.chunks[at].memory_bytes(self.used_bytes(at));
         // All but the last are full, and alike.
         let of_chunks =
             self.chunks.len().checked_sub(1).map_or(0, |last| last * of_chunk(0) + of_chunk(last));
-        self.chunks.capacity() * size_of::<Chunk>() + of_chunks
+        self.memory_bytes = self.chunks.capacity() * size_of::<Chunk>() + of_chunks;
     }
 
     fn used_bytes(&self, chunk: usize) -> usize {

@@ -5,10 +5,11 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use crate::cpu::prefetch_whole;
 use crate::cut::Unread;
 use crate::hash::Order;
 use crate::store::{Division, Moment, Store, Whole};
-use crate::{TableSpec, Tally};
+use crate::{TableSpec, Tally, Usage};
 
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
 const USUAL_ROW_BYTES: usize = 256;
@@ -191,6 +192,23 @@ impl Stripes {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.all().map(|store| store.memory_bytes()).sum::<usize>()
+        self.census(0).0.bytes as usize
+    }
+
+    /// Its usage but for what is reserved, and its largest crowd.
+    pub(crate) fn census(&self, node_bytes: u64) -> (Usage, u64) {
+        let (mut usage, mut crowd) = (Usage { bytes: size_of::<Self>() as u64, ..Usage::default() }, 0);
+        for store in self.all() {
+            usage.rows += store.len() as u64;
+            usage.bytes += store.memory_bytes() as u64;
+            (usage.tally, crowd) = (usage.tally + store.tally, store.largest_crowd(node_bytes).max(crowd));
+        }
+        (usage, crowd)
+    }
+
+    /// Starts its first store on its way.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self) {
+        prefetch_whole(&self.stores[0]);
     }
 }

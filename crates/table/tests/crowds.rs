@@ -40,7 +40,8 @@ fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
         let mut index = 0;
         let refused = loop {
             let batch = section(Action::Assign, 1024, hashes(index));
-            let bound = rows.largest_crowd(NODE_BYTES) + most_crowding(&batch, &tables, SEED, NODE_BYTES);
+            let bound =
+                rows.census(NODE_BYTES).largest_crowd + most_crowding(&batch, &tables, SEED, NODE_BYTES);
             if rows.weigh(&batch, NODE_BYTES).overcrowds {
                 assert!(bound > FULL_CROWD, "a leader would not have looked this batch up");
                 break batch;
@@ -56,7 +57,8 @@ fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
         assert!(!rows.weigh(&section(Action::Update, 1024, known.chain(ordinary)), NODE_BYTES).overcrowds);
         rows.apply(index + 1, &section(Action::Delete, 0, (0..index).flat_map(hashes)));
         assert!(
-            !rows.weigh(&refused, NODE_BYTES).overcrowds && rows.largest_crowd(NODE_BYTES) < FULL_CROWD / 2
+            !rows.weigh(&refused, NODE_BYTES).overcrowds
+                && rows.census(NODE_BYTES).largest_crowd < FULL_CROWD / 2
         );
     }
 }
@@ -91,7 +93,7 @@ fn ordinary_ids_need_not_be_looked_up() {
         let (mut rows, tables) = shard(dim, None);
         for index in 1..=30 {
             let batch = section(Action::Update, dim, (index * count..(index + 1) * count).map(mix));
-            assert!(rows.largest_crowd(NODE_BYTES) < FULL_CROWD / 4);
+            assert!(rows.census(NODE_BYTES).largest_crowd < FULL_CROWD / 4);
             assert!(most_crowding(&batch, &tables, SEED, NODE_BYTES) < FULL_CROWD / 32);
             rows.apply(index, &batch);
         }

@@ -32,11 +32,6 @@ impl Whole<'_> {
         self.stores[self.stripe_of(id)].index.search(id).is_ok()
     }
 
-    /// No [crowd](crate::crowds) is larger.
-    pub(crate) fn largest_crowd(&self, node_bytes: u64) -> u64 {
-        self.stores.iter().map(|store| store.crowds.largest(node_bytes)).max().unwrap_or(0)
-    }
-
     /// Whether rows for these IDs, which have none, would make some crowd too large. An ID may repeat.
     pub(crate) fn would_overcrowd(&self, ids: impl Iterator<Item = u64>, node_bytes: u64) -> bool {
         let (order, rule) = (self.stores[0].order, self.stores[0].crowds.rule);

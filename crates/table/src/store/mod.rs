@@ -122,6 +122,11 @@ impl Store {
         size_of::<Self>() + self.index.memory_bytes() + row_bytes - hole_bytes + count_bytes
     }
 
+    /// No [crowd](crate::crowds) is larger.
+    pub(crate) fn largest_crowd(&self, node_bytes: u64) -> u64 {
+        self.crowds.largest(node_bytes)
+    }
+
     /// Replaces a row or creates it, whatever its count. Without state among the values, the state starts anew.
     pub(crate) fn assign(&mut self, id: u64, values: &[[u8; 4]], age_s: u32) {
         self.forget_count(id);

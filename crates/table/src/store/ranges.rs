@@ -11,7 +11,7 @@ use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
 use super::marks::Use;
 use super::{AHEAD_ROWS, Mark, Marks, Store, record_floats};
 use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
-use crate::cpu::{Spot, prefetch};
+use crate::cpu::{Spot, prefetch, vectorized};
 use crate::hash::{Order, STEP, stripe_of};
 use crate::index::Slot;
 use crate::{BadPiece, Storage, TableSpec, mix};
@@ -21,7 +21,7 @@ const ID_BYTES: usize = size_of::<u64>();
 /// What lies between two cursors.
 pub(crate) struct Span {
     pub(crate) slots: Vec<Slot>,
-    buckets: Range<usize>,
+    pub(crate) buckets: Range<usize>,
     /// Where the rest of the table starts, if there is any.
     pub(crate) to_hash: Option<u32>,
 }
@@ -162,12 +162,18 @@ impl<'a> Whole<'a> {
     pub(crate) fn fingerprint(&self, span: &Span) -> u64 {
         let of_row = |(slot, record): (&Slot, &[f32])| {
             let Mark { age_s, heat } = self.mark(slot);
-            let (mut key, mut sum) = (mix(slot.id) ^ mix(mix(age_s.into()) ^ heat.cast_unsigned()), 0);
-            for value in record.iter().chain([&slot.state]) {
-                key = key.wrapping_add(STEP);
-                sum = mix(key ^ u64::from(value.to_bits())).wrapping_add(sum);
-            }
-            sum
+            let key = mix(slot.id) ^ mix(mix(age_s.into()) ^ heat.cast_unsigned());
+            vectorized(
+                #[inline(always)]
+                || {
+                    let mut sum = mix(key ^ u64::from(slot.state.to_bits()));
+                    for at in 0..record.len() {
+                        let key = key.wrapping_add(STEP).wrapping_add(STEP.wrapping_mul(at as u64));
+                        sum = mix(key ^ u64::from(record[at].to_bits())).wrapping_add(sum);
+                    }
+                    sum
+                },
+            )
         };
         let of_counts =
             self.counts().map(|counts| counts.fingerprint(span.buckets.clone())).fold(0, u64::wrapping_add);

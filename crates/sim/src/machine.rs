@@ -345,7 +345,9 @@ impl World {
             .or_insert_with(|| Rows { worker: RowWorker::new(striping), ..Rows::default() });
         rows.busy_until = rows.busy_until.max(now) + takes * slowdown;
         rows.later_time += takes;
-        if let Some((ticket, result)) = rows.worker.run(job) {
+        let is_hot = rows.unanswered.len() % 2 == 1;
+        let done = if is_hot { rows.worker.begin(job).finish() } else { rows.worker.run(job) };
+        if let Some((ticket, result)) = done {
             rows.unanswered.push_back((ticket, std::mem::take(&mut rows.later_time)));
             assert!(rows.unanswered.len() < MAX_QUEUED_REQUESTS, "jobs on rows pile up: shard {shard}");
             let due = rows.busy_until;

@@ -64,10 +64,6 @@ impl<T> TableMap<T> {
         self.range(..)
     }
 
-    pub(crate) fn values(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().map(|(_, value)| value)
-    }
-
     pub(crate) fn range(&self, ids: impl RangeBounds<TableId>) -> impl Iterator<Item = (&TableId, &T)> {
         self.0[self.places(ids)].iter().map(|(id, value)| (id, value))
     }

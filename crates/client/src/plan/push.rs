@@ -69,14 +69,13 @@ impl PushPlan {
             let shard = shards[at];
             check_size(shard, whole_sizes[shard])?;
             let mut draft = Draft { own: Vec::with_capacity(own_sizes[shard]), loans: Vec::new() };
-            let (mut append, mut largest) = (source.appender(shard), 0.0);
+            let (mut append, mut largest, mut linker) =
+                (source.appender(shard), 0.0, batch::Linker::default());
             for (nth, ids) in layout.sections(shard) {
                 let (table, factor) = (&tables[nth], factors[nth]);
-                draft.own.extend_from_slice(&batch::gradient_header(
-                    table,
-                    ids.len() as u32,
-                    factor.is_some(),
-                ));
+                let header = batch::gradient_header(table, ids.len() as u32, factor.is_some());
+                let bytes = section_bytes(ids.len(), table.spec.wire_words());
+                linker.open(&mut draft.own, header, bytes + factor.as_ref().map_or(0, size_of_val));
                 draft.own.extend_from_slice(cast_slice(ids));
                 let magnitude = append(nth, &mut draft);
                 if !magnitude.is_finite() {

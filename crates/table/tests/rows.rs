@@ -102,15 +102,17 @@ impl Entry {
 #[derive(Default)]
 struct Model {
     set: TableSet,
-    rows: BTreeMap<(TableId, u64), (Vec<f64>, f64)>,
+    /// The weights, and the sum of squares that each goes by.
+    rows: BTreeMap<(TableId, u64), (Vec<f64>, Vec<f64>)>,
 }
 
 impl Model {
-    fn row(&self, table: &Table, id: u64) -> (Vec<f64>, f64) {
+    fn row(&self, table: &Table, id: u64) -> (Vec<f64>, Vec<f64>) {
         self.rows.get(&(table.id, id)).cloned().unwrap_or_else(|| {
             let mut weights = vec![0.0; table.spec.dim as usize];
             initial_row(&table.spec, id, &mut weights);
-            (weights.into_iter().map(f64::from).collect(), 0.0)
+            let sums = vec![table.spec.initial_accumulator.into(); weights.len()];
+            (weights.into_iter().map(f64::from).collect(), sums)
         })
     }
 
@@ -119,15 +121,21 @@ impl Model {
         let draw = |at| (mix(salt << 32 | at as u64) % 2001) as f32 / 1000.0 - 1.0;
         let values: Vec<f32> = (0..ids.len() * dim).map(draw).collect();
         for (id, gradient) in ids.iter().zip(values.chunks(dim)) {
-            let (mut weights, mut state) = self.row(table, *id);
-            state += gradient.iter().map(|g| f64::from(*g).powi(2)).sum::<f64>() / dim as f64;
-            let rate = match table.present_spec().optimizer {
-                Optimizer::Sgd { lr } => f64::from(lr),
-                Optimizer::RowwiseAdagrad { lr, eps } => f64::from(lr) / (state.sqrt() + f64::from(eps)),
-                other => unreachable!("{other:?} is not drawn"),
-            };
-            weights.iter_mut().zip(gradient).for_each(|(w, g)| *w -= rate * f64::from(*g));
-            self.rows.insert((table.id, *id), (weights, state));
+            let ((mut weights, mut sums), spec) = (self.row(table, *id), table.present_spec());
+            let mean_square = gradient.iter().map(|g| f64::from(*g).powi(2)).sum::<f64>() / dim as f64;
+            for ((w, s), g) in weights.iter_mut().zip(&mut sums).zip(gradient.iter().copied().map(f64::from))
+            {
+                let (square, eps) = match spec.optimizer {
+                    Optimizer::Sgd { .. } => (0.0, 1.0),
+                    Optimizer::RowwiseAdagrad { eps, .. } => (mean_square, eps),
+                    Optimizer::Adagrad { eps, .. } => (g * g, eps),
+                    other => unreachable!("{other:?} is not drawn"),
+                };
+                *s += square;
+                let step = g / (s.sqrt() + f64::from(eps)) + f64::from(spec.decoupled_weight_decay) * *w;
+                *w -= f64::from(spec.optimizer.lr()) * step;
+            }
+            self.rows.insert((table.id, *id), (weights, sums));
         }
         section(table.id, table.spec.dim, ids, &values)
     }

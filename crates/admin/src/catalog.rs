@@ -13,7 +13,7 @@ use crate::text::listed;
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 
 /// Time enough for several elections.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(500);
 
 impl Admin {

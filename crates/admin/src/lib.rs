@@ -32,6 +32,7 @@ mod status;
 mod survey;
 mod text;
 mod turns;
+mod upgrade;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,7 @@ pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 use survey::Silences;
 pub use survey::Survey;
 pub use text::tables_text;
+pub use upgrade::{Upgrade, UpgradeNode};
 pub use verify::{Verdict, Verification};
 
 /// What each node that answered said about itself, at about one moment.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Counters, Durability, Load, Member, NodeInfo, NodeReport, NodeState, Phase, ShardId,
-    Shortfall,
+    Address, ClusterMap, Counters, Durability, Level, Load, Member, NodeInfo, NodeReport, NodeState, Phase,
+    ShardId, Shortfall,
 };
 use embedps_table::{TableId, TableSpec};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
+use crate::upgrade::active_level;
 use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, placement, problems};
 
 /// The whole cluster.
@@ -27,6 +28,8 @@ pub struct Status {
     /// Slow nodes, hot shards and risks, and what to do about them. They break no promise.
     pub warnings: Vec<String>,
     pub cluster: String,
+    /// The active one. See `embedps upgrade`.
+    pub level: Level,
     pub map_version: u64,
     /// Of each shard.
     pub replicas: u32,
@@ -213,6 +216,7 @@ impl Status {
             replicas: map.settings.replicas,
             durability: map.settings.durability,
             grace_s: map.settings.grace.as_secs_f64(),
+            level: active_level(map, reports),
             repairs_paused: map.repairs_paused,
             shortfall,
             nodes,

@@ -12,10 +12,10 @@ use embedps_net::{Connection, Credentials, Outbox, Sources};
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{
     Address, Answer, Change, Claim, ClusterId, ClusterMap, Durability, HistoryId, Identity, LeaderHint,
-    MapUpdate, Member, Membership, NodeInfo, Op, Placement, Position, Ranges, Refusal, Reign, ReplicaId,
-    Request, Response, SessionId, Settings, ShardId, SignedClaim, WorkerMapUpdate,
+    MapUpdate, Member, Membership, NodeInfo, Op, Placement, Position, Refusal, Reign, ReplicaId, Request,
+    Response, SessionId, Settings, ShardId, SignedClaim, WorkerMapUpdate,
 };
-use embedps_table::{TableSet, batch};
+use embedps_table::batch;
 use futures_util::future::try_join_all;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -80,22 +80,19 @@ fn map(names: &[Address], shards: usize) -> ClusterMap {
         }
     };
     ClusterMap {
-        cluster: CLUSTER,
-        version: 1,
-        lineage: Default::default(),
         seed: 1,
-        repairs_paused: false,
-        settings: Settings {
-            shards: shards as u32,
-            replicas: REPLICAS as u32,
-            durability: Durability::Memory,
-            grace: Settings::DEFAULT_GRACE,
-        },
         nodes: names.iter().map(|name| (name.clone(), NodeInfo::new(String::new(), 1 << 40))).collect(),
-        shards: (0..shards).map(place).collect(),
-        ranges: Ranges::even(shards),
-        catalog: place(0),
-        tables: TableSet::default(),
+        ..ClusterMap::new(
+            CLUSTER,
+            Settings {
+                shards: shards as u32,
+                replicas: REPLICAS as u32,
+                durability: Durability::Memory,
+                grace: Settings::DEFAULT_GRACE,
+            },
+            (0..shards).map(place).collect(),
+            place(0),
+        )
     }
 }
 

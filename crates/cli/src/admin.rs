@@ -8,7 +8,7 @@ use embedps_export::SnapshotBackup;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
-use crate::args::{self, RepairsAction, TableAction, TokenRole};
+use crate::args::{self, RepairsAction, TableAction, TokenRole, UpgradeAction};
 use crate::output::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
@@ -76,6 +76,21 @@ pub(crate) async fn repairs(args: args::Repairs) -> Outcome {
     let (paused, grace) = args.cluster.admin()?.set_repairs(paused, args.grace).await?;
     let state = if paused { "paused" } else { "on" };
     show(format_args!("Repairs are {state}. The grace period is {grace:?}.\n"))
+}
+
+pub(crate) async fn upgrade(args: args::Upgrade) -> Outcome {
+    let admin = args.cluster.admin()?;
+    match args.action {
+        UpgradeAction::Status if args.json => {
+            show(serde_json::to_string_pretty(&admin.upgrade_status().await?)? + "\n")
+        }
+        UpgradeAction::Status => show(admin.upgrade_status().await?),
+        UpgradeAction::Finalize => {
+            Credentials::from_env()?.require_owner()?;
+            let level = admin.finalize_upgrade().await?;
+            show(format_args!("The cluster is at level {level}, the newest that its nodes speak.\n"))
+        }
+    }
 }
 
 pub(crate) async fn recover(args: args::Recover) -> Outcome {

@@ -65,6 +65,11 @@ pub(crate) enum Command {
     /// While repairs are paused, no node is given up however long it is away, and replicas move only for a drain
     /// or to relieve a full node. Pause them before maintenance that takes longer than the grace period.
     Repairs(Repairs),
+    /// Show how far a rolling upgrade is, or finalize it
+    ///
+    /// Restart the nodes with the new release, one or a zone at a time. Until `finalize`, each can go back to the old
+    /// release in the same way. After it, none can.
+    Upgrade(Upgrade),
     /// Bring back shards that have lost their majority for good; MAY LOSE PUSHES
     ///
     /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
@@ -285,6 +290,24 @@ pub(crate) struct Repairs {
 pub(crate) enum RepairsAction {
     Pause,
     Resume,
+}
+
+#[derive(Args)]
+pub(crate) struct Upgrade {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    pub(crate) action: UpgradeAction,
+    /// Print the status as JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(crate) enum UpgradeAction {
+    /// Show the cluster's level, and those that its nodes speak
+    Status,
+    /// Raise the level to the newest that all nodes speak
+    Finalize,
 }
 
 #[derive(Args)]

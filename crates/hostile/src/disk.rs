@@ -57,7 +57,7 @@ impl Disk {
         match record {
             Record::Map(map) => self.map = Some(map),
             // No node restarts here before it has a cluster.
-            Record::Pledge(_) => {}
+            Record::Pledge(_) | Record::Levels(_) => {}
             Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
             Record::Entry(shard, entry) => {
                 let entries = self.entries.entry(shard).or_default();

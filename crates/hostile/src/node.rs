@@ -10,8 +10,8 @@ use std::time::Duration;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, MapDelta, MapUpdate, Op, Order,
-    Position, Refusal, Request, Response, Settings, ShardId, Source,
+    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, LevelOffer, MapDelta, MapUpdate,
+    Op, Order, Position, Refusal, Request, Response, Settings, ShardId, Source,
 };
 use embedps_replica::disk::Trust;
 
@@ -319,6 +319,7 @@ impl<'a> Attack<'a> {
             Frame {
                 from,
                 cluster: None,
+                levels: LevelOffer::OURS,
                 map_version: 0,
                 out_of_memory: false,
                 has_just_started: false,

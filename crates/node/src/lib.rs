@@ -40,7 +40,7 @@ use std::time::Duration;
 
 use embedps_net::Credentials;
 use embedps_protocol::Address;
-use embedps_replica::{Config, Limits, Node};
+use embedps_replica::{Config, Limits, Node, check_levels};
 use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;
@@ -189,6 +189,8 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
             return Ok(());
         }
     };
+    let unfit = |why| Error::Fatal(format!("cannot start on {}: {why}", options.data.display()));
+    check_levels(&found, store_options.levels).map_err(unfit)?;
     let log_bytes = match options.log_limit_bytes {
         Some(bytes) => bytes,
         None => {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use crate::codec::Message;
 use crate::peer::Lives;
-use crate::{Address, ClusterId, ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
+use crate::{
+    Address, ClusterId, ClusterMap, Entry, FolderLevels, Loss, Membership, Position, ReplicaId, ShardId,
+};
 use bytes::Bytes;
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
@@ -144,6 +146,8 @@ pub enum Record {
     Parked(BTreeMap<ShardId, Parked>),
     /// Replaces the pledge of a node without a cluster. A map ends it.
     Pledge(Option<Pledge>),
+    /// Replaces the folder's levels. They are durable before the rest of the write, and outlast the loss of the log.
+    Levels(FolderLevels),
 }
 
 /// A node's word that it founds a cluster with this bid of this host, or with none.
@@ -263,6 +267,8 @@ impl Default for DiskRoom {
 pub struct Found {
     /// What the mark says about the log.
     pub trust: Trust,
+    /// The last ones written.
+    pub levels: FolderLevels,
     /// The last one written.
     pub map: Option<Arc<ClusterMap>>,
     /// Likewise, unless there is a map.

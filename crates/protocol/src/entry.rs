@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
 use crate::{
-    Change, Claim, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterState,
+    Change, Claim, CutStep, History, Level, Loss, Member, Position, Progress, ShardId, WriterOp, WriterState,
     WriterTag,
 };
 
@@ -133,6 +133,8 @@ pub enum Command {
     KeepAll,
     /// Forgets the writers that a restore has brought, that nobody has taken, and whose tables are all gone.
     ForgetStrays,
+    /// From here on the shard applies, checkpoints and fingerprints by the rules of this level.
+    Level(Level),
 }
 
 /// One entry of a log.
@@ -147,13 +149,13 @@ pub struct Entry {
 }
 
 impl Command {
-    /// Whether anybody would miss the entry. Sessions and tables come back by themselves, and rows only expire later.
+    /// Whether anybody would miss the entry. Sessions, tables and levels come back by themselves, and rows only expire later.
     pub fn is_update(&self) -> bool {
         match self {
             Self::Catalog(changes) => !changes.iter().all(Change::is_of_placement),
             Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
             Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
-            Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) => false,
+            Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) => false,
             _ => true,
         }
     }

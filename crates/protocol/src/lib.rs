@@ -7,6 +7,7 @@ pub mod codec;
 pub mod disk;
 mod entry;
 mod history;
+mod level;
 mod map;
 mod map_encoding;
 mod names;
@@ -30,6 +31,7 @@ pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use history::{
     Claim, ClaimKeys, History, HistoryAge, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
+pub use level::{FolderLevels, Level, LevelOffer, Levels};
 pub use map::{
     Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,
     NodeState, Placement, Settings,
@@ -47,7 +49,7 @@ pub use time::Time;
 pub use worker_map::{KnownMap, Location, WorkerMap, WorkerMapUpdate};
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
 
-/// The version of the messages in this crate. Two sides that differ in it refuse each other.
+/// The version of the handshake, which negotiates all else. Two sides that differ in it refuse each other.
 pub const WIRE_VERSION: u32 = 9;
 
 /// No read is further than this behind the acknowledged pushes.

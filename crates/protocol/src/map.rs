@@ -11,8 +11,8 @@ use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Claim, ClusterId, History, Lineage, Position, Ranges, Reign, ReplicaId, RestoreStep, ShardId,
-    Verdict, routing_hash,
+    Address, Claim, ClusterId, History, Level, Lineage, Position, Ranges, Reign, ReplicaId, RestoreStep,
+    ShardId, Verdict, routing_hash,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -234,6 +234,8 @@ pub struct ClusterMap {
     pub settings: Settings,
     /// Whether an operator has paused repairs and balancing.
     pub repairs_paused: bool,
+    /// See [`crate::Levels`].
+    pub level: Level,
     pub nodes: BTreeMap<Address, NodeInfo>,
     /// By shard number.
     pub shards: Vec<Placement>,
@@ -273,6 +275,8 @@ pub enum Change {
         version: u64,
         edit: TableEdit,
     },
+    /// Ignored unless it is higher.
+    Level(Level),
 }
 
 impl Change {
@@ -310,6 +314,7 @@ impl ClusterMap {
             seed: 0,
             settings,
             repairs_paused: false,
+            level: Level::FIRST,
             nodes: BTreeMap::new(),
             ranges: Ranges::even(shards.len()),
             shards,
@@ -426,6 +431,7 @@ impl ClusterMap {
                 let id_step = self.table_id_step();
                 step.apply(&mut self.tables, id_step);
             }
+            Change::Level(level) => self.level = self.level.max(*level),
             Change::Repairs { paused, grace } => {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);
                 self.settings.grace = grace.unwrap_or(self.settings.grace);
@@ -465,24 +471,12 @@ mod tests {
     #[test]
     fn a_catalog_that_has_gone_back_gives_a_new_table_another_id() {
         let placement = Placement { members: Membership::default(), target: Vec::new() };
-        let saved = ClusterMap {
-            cluster: ClusterId(1),
-            version: 1,
-            lineage: Lineage::default(),
-            seed: 0,
-            repairs_paused: false,
-            settings: Settings {
-                shards: 1,
-                replicas: 1,
-                durability: Durability::Disk,
-                grace: Duration::ZERO,
-            },
-            nodes: BTreeMap::new(),
-            shards: vec![placement.clone()],
-            ranges: Ranges::even(1),
-            catalog: placement,
-            tables: TableSet::default(),
-        };
+        let saved = ClusterMap::new(
+            ClusterId(1),
+            Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: Duration::ZERO },
+            vec![placement.clone()],
+            placement,
+        );
         let [forgotten, new] = [7, 8].map(|reign| {
             let (mut map, spec) =
                 (saved.clone(), TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));

@@ -11,7 +11,7 @@ use embedps_table::TableSet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Address, ClusterId, ClusterMap, Lineage, NodeInfo, Placement, Ranges, Settings};
+use crate::{Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Ranges, Settings};
 
 #[derive(Serialize, Deserialize)]
 struct Encoded<'a> {
@@ -38,6 +38,7 @@ enum Flags {
 enum Addition {
     RepairsPaused,
     Ranges(Ranges),
+    Level(Level),
 }
 
 impl Serialize for ClusterMap {
@@ -49,6 +50,7 @@ impl Serialize for ClusterMap {
             seed,
             settings,
             repairs_paused,
+            level,
             nodes,
             shards,
             ranges,
@@ -58,6 +60,7 @@ impl Serialize for ClusterMap {
         let additions = [
             repairs_paused.then_some(Addition::RepairsPaused),
             (!ranges.is_even()).then(|| Addition::Ranges(ranges.clone())),
+            (*level != Level::FIRST).then_some(Addition::Level(*level)),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -81,17 +84,12 @@ impl<'de> Deserialize<'de> for ClusterMap {
         let Encoded { cluster, version, lineage, seed, settings, flags, nodes, shards, catalog, tables } =
             Encoded::deserialize(deserializer)?;
         let mut map = Self {
-            cluster,
             version,
             lineage: lineage.into_owned(),
             seed,
-            settings,
-            repairs_paused: false,
             nodes: nodes.into_owned(),
-            ranges: Ranges::even(shards.len()),
-            shards: shards.into_owned(),
-            catalog: catalog.into_owned(),
             tables: tables.into_owned(),
+            ..Self::new(cluster, settings, shards.into_owned(), catalog.into_owned())
         };
         let additions = match flags {
             Flags::None => Vec::new(),
@@ -101,6 +99,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
         for addition in additions {
             match addition {
                 Addition::RepairsPaused => map.repairs_paused = true,
+                Addition::Level(level) => map.level = level,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Answer, Claim, ClusterId, ClusterMap, Entry, Epoch, HistoryId, Loss, MapUpdate, Membership, Op,
-    Position, Progress, ReplicaId, Response, ShardId, Verdict,
+    Address, Answer, Claim, ClusterId, ClusterMap, Entry, Epoch, HistoryId, LevelOffer, Loss, MapUpdate,
+    Membership, Op, Position, Progress, ReplicaId, Response, ShardId, Verdict,
 };
 
 /// Two nodes keep a connection for each, so that votes never wait behind rows, nor statuses behind slow ones.
@@ -39,6 +39,8 @@ pub struct Frame {
     pub from: Address,
     /// The sender's cluster, once it has one.
     pub cluster: Option<ClusterId>,
+    /// The sender's. The frame is of its active level.
+    pub levels: LevelOffer,
     /// The sender's version of the map, or 0.
     pub map_version: u64,
     /// Whether the sender is at its memory limit.

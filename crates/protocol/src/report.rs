@@ -6,8 +6,8 @@ use embedps_table::{Table, TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Address, Claim, ClusterId, History, Loss, Member, Membership, Position, ReplicaId, ShardId,
-    Shortfall,
+    Activity, Address, Claim, ClusterId, FolderLevels, History, Level, Levels, Loss, Member, Membership,
+    Position, ReplicaId, ShardId, Shortfall,
 };
 
 /// One node, now.
@@ -17,6 +17,9 @@ pub struct NodeReport {
     pub address: Address,
     pub zone: String,
     pub uptime: Duration,
+    /// Those that its program speaks.
+    pub levels: Levels,
+    pub folder_levels: FolderLevels,
     /// 0 before `embedps init`.
     pub map_version: u64,
     /// Tells its map from another of that version.
@@ -119,6 +122,8 @@ pub struct ReplicaReport {
     /// The end of its log.
     pub last: Position,
     pub applied: u64,
+    /// As of that entry.
+    pub level: Level,
     /// The newest that it knows.
     pub members: Membership,
     /// The nodes of the voters that it does not hear, or that have lost their replica.

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, KnownMap, MapUpdate,
-    NodeReport, NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim,
-    WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, KnownMap, Level,
+    MapUpdate, NodeReport, NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId,
+    SignedClaim, WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -127,6 +127,10 @@ pub enum Op {
     WorkerMap { known: Option<KnownMap>, claims: Claims },
     /// As [`Op::LatestMap`], for an [`Answer::WorkerMap`].
     LatestWorkerMap { known: Option<KnownMap> },
+    /// To any node, for [`Answer::Done`] once its folder's floor is synced.
+    RaiseFloor(Level),
+    /// To the catalog's leader, for [`Answer::Done`]. These nodes have raised their floors, and any others must be dead.
+    RaiseLevel { level: Level, nodes: Vec<Address> },
 }
 
 impl Request {

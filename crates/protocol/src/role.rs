@@ -52,6 +52,8 @@ impl Op {
             | Self::SetRepairs { .. }
             | Self::Init { .. }
             | Self::Turn { .. }
+            | Self::RaiseFloor(_)
+            | Self::RaiseLevel { .. }
             | Self::Fill(_)
             | Self::Recover(_) => Role::Owner,
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use embedps_protocol::Address;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::{Address, Levels};
 
 /// Who a node is.
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct Config {
 /// Every bound and period of a node. None of them bears on safety, so the simulator draws them at random.
 #[derive(Clone, Debug)]
 pub struct Limits {
+    /// Those that the node speaks. Only tests choose others than the program has.
+    pub levels: Levels,
     /// The step of the node's timers. Each begins a round of the freshness proofs.
     pub tick: Duration,
     /// Silent ticks after which a follower may stand for election. The voters then stand one after another.
@@ -177,6 +179,7 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            levels: Levels::OURS,
             tick: Duration::from_millis(25),
             election_ticks: 16,
             reigns: 1024,

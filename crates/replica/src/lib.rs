@@ -35,6 +35,7 @@ mod view;
 mod worker;
 
 pub use config::{Config, Limits};
+pub use context::check_levels;
 pub use embedps_protocol::disk;
 pub use io::{ConnectionId, Output, RowJob, RowResult};
 pub use link::CpuTimes;

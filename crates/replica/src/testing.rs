@@ -64,22 +64,19 @@ impl Scene {
         let tables = TableSet { version: 1, tables: vec![Table::new(TABLE, "t".into(), spec)] };
         let mut env = Env::new(member(1).node, Limits::default(), Time::default());
         env.map = Some(Arc::new(ClusterMap {
-            repairs_paused: false,
-            cluster: ClusterId(1),
-            version: 1,
-            lineage: Default::default(),
             seed: 1,
-            settings: Settings {
-                shards: 1,
-                replicas: 3,
-                durability: Durability::Disk,
-                grace: Settings::DEFAULT_GRACE,
-            },
-            nodes: Default::default(),
-            shards: vec![placement.clone()],
-            ranges: Ranges::even(1),
-            catalog: placement,
             tables: tables.clone(),
+            ..ClusterMap::new(
+                ClusterId(1),
+                Settings {
+                    shards: 1,
+                    replicas: 3,
+                    durability: Durability::Disk,
+                    grace: Settings::DEFAULT_GRACE,
+                },
+                vec![placement.clone()],
+                placement,
+            )
         }));
         let mut machine = Machine::new(SHARD);
         let mut state = State::default();

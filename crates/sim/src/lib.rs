@@ -47,6 +47,7 @@ mod run;
 mod time;
 mod trace;
 mod turnover;
+mod upgrades;
 mod worker;
 mod world;
 mod writers;

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, ClusterMap, Identity, NodeReport, Request, Response, ShardId};
+use embedps_protocol::{Address, ClusterMap, Identity, Levels, NodeReport, Request, Response, ShardId};
 use embedps_replica::disk::{DiskEvent, Ticket};
-use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened};
+use embedps_replica::{
+    Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened, check_levels,
+};
 use embedps_table::Striping;
 
 use crate::cpu::Cpu;
@@ -46,6 +48,8 @@ pub(crate) struct Machine {
     pub(crate) process: Option<Box<Process>>,
     /// Takes effect at the next start.
     pub(crate) row_bytes: u64,
+    /// Likewise.
+    pub(crate) levels: Levels,
     pub(crate) destroyed: bool,
     /// The operator has asked for it to be emptied.
     pub(crate) draining: bool,
@@ -98,6 +102,7 @@ impl World {
             cpu: Cpu::default(),
             process: None,
             row_bytes: self.plan.memory_limit(number),
+            levels: self.plan.limits.levels,
             destroyed: false,
             draining: false,
             starts: 0,
@@ -118,10 +123,18 @@ impl World {
         }
         trace::enter(self.now, Host::Node(node));
         let found = machine.disk.open(&mut self.dice);
+        if let Err(why) = check_levels(&found, machine.levels) {
+            return tracing::info!("REFUSES TO START: {why}");
+        }
         tracing::info!(trust = ?found.trust, replicas = found.replicas.len(), "STARTS");
         // So a push may fit the share of one voter, and need a promise from another.
         let share_bytes = self.plan.limits.share_bytes.saturating_mul(1 + 3 * (node as u64 % 3));
-        let limits = Limits { row_bytes: machine.row_bytes, share_bytes, ..self.plan.limits.clone() };
+        let limits = Limits {
+            levels: machine.levels,
+            row_bytes: machine.row_bytes,
+            share_bytes,
+            ..self.plan.limits.clone()
+        };
         let seeds = join.clone();
         let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
         let clock = Clock::new(self.now, &mut self.dice);

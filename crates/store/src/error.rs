@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use embedps_protocol::Address;
+use embedps_protocol::{Address, Level, Levels};
 use rustix::io::Errno;
 
 use crate::FORMAT_VERSION;
@@ -25,6 +25,16 @@ pub enum OpenError {
          run the release that wrote it, or choose an empty folder"
     )]
     OtherVersion { folder: PathBuf, version: String },
+    #[error(
+        "the data folder {folder} needs level {floor}, and this program speaks level {speaks}; after `embedps upgrade \
+         finalize` there is no way back, so run the newer release"
+    )]
+    LaterLevel { folder: PathBuf, floor: Level, speaks: Levels },
+    #[error(
+        "the log in {folder} is sound, but this program does not understand its batch {batch}; it was left as it is, so run \
+         the release that wrote it"
+    )]
+    NotUnderstood { folder: PathBuf, batch: u64 },
     #[error(transparent)]
     File(#[from] FileError),
     #[error("cannot start a thread: {0}; raise the limit on processes")]

@@ -2,12 +2,14 @@
 //!
 //! A node's address is its name in every membership, so a folder that was started under another address would
 //! bring replicas that nobody can find.
+//!
+//! The floor keeps out programs that are too old. It is here and not in the log, because it must hold for the checkpoints too.
 
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use embedps_protocol::Address;
+use embedps_protocol::{Address, FolderLevels, Level, Levels};
 
 use crate::checksum::checksum;
 use crate::error::Action;
@@ -43,13 +45,29 @@ pub(crate) fn lock(disk: &Disk, folder: &Path) -> Result<Lock, OpenError> {
     }
 }
 
-/// Checks that the folder is this node's, or makes it so, and returns the disk's ID.
+/// What the file of that name says.
+pub(crate) struct Identity {
+    pub(crate) folder: PathBuf,
+    pub(crate) disk_id: u64,
+    pub(crate) address: Address,
+    pub(crate) levels: FolderLevels,
+}
+
+/// Checks that the folder is this node's and that this program may open it, or makes it so.
 ///
 /// The log's checksums depend on that ID. So a folder that has lost its identity has lost its log too.
-pub(crate) fn identify(disk: &Disk, folder: &Path, address: &Address) -> Result<u64, OpenError> {
+pub(crate) fn identify(
+    disk: &Disk,
+    folder: &Path,
+    address: &Address,
+    speaks: Levels,
+) -> Result<Identity, OpenError> {
     let path = folder.join(IDENTITY);
     match fs::read(&path) {
         Ok(bytes) => match parse(&String::from_utf8_lossy(&bytes), folder, address) {
+            Some(Ok(Identity { levels: FolderLevels { floor, .. }, .. })) if floor > speaks.newest => {
+                return Err(OpenError::LaterLevel { folder: folder.into(), floor, speaks });
+            }
             Some(verdict) => return verdict,
             None => {
                 let kept = set_aside(disk, folder, IDENTITY)?;
@@ -59,31 +77,42 @@ pub(crate) fn identify(disk: &Disk, folder: &Path, address: &Address) -> Result<
         Err(cause) if cause.kind() == ErrorKind::NotFound => {}
         Err(cause) => return Err(FileError::new(Action::Read, &path, cause).into()),
     }
-    let disk_id = random();
-    disk.replace(folder, IDENTITY, format(FORMAT_VERSION, disk_id, address).as_bytes())?;
-    Ok(disk_id)
+    let levels = FolderLevels { floor: speaks.oldest, active: Level::FIRST };
+    let identity = Identity { folder: folder.into(), disk_id: random(), address: address.clone(), levels };
+    identity.write(disk)?;
+    Ok(identity)
 }
 
-/// Closes an old folder to the release that wrote it, which would take newer records for damage. Call it before any is written.
-pub(crate) fn upgrade(disk: &Disk, folder: &Path, disk_id: u64, address: &Address) -> Result<(), FileError> {
-    let (path, current) = (folder.join(IDENTITY), format(FORMAT_VERSION, disk_id, address));
-    let found = fs::read(&path).map_err(|cause| FileError::new(Action::Read, &path, cause))?;
-    if found == current.as_bytes() { Ok(()) } else { disk.replace(folder, IDENTITY, current.as_bytes()) }
+impl Identity {
+    /// Closes an old folder to the release that wrote it, which would take newer records for damage. Call it before any is written.
+    pub(crate) fn upgrade(&self, disk: &Disk) -> Result<(), FileError> {
+        let path = self.folder.join(IDENTITY);
+        let found = fs::read(&path).map_err(|cause| FileError::new(Action::Read, &path, cause))?;
+        if found == self.text(FORMAT_VERSION).as_bytes() { Ok(()) } else { self.write(disk) }
+    }
+
+    /// Replaces the file, atomically and durably.
+    pub(crate) fn write(&self, disk: &Disk) -> Result<(), FileError> {
+        disk.replace(&self.folder, IDENTITY, self.text(FORMAT_VERSION).as_bytes())
+    }
+
+    /// Every version of the format must keep the first line and the last, so that it is refused and not replaced.
+    pub(crate) fn text(&self, version: u32) -> String {
+        let Self { disk_id, address, levels: FolderLevels { floor, active }, .. } = self;
+        let text = format!(
+            "format {version}\ndisk {disk_id:016x}\naddress {address}\nfloor {floor}\nlevel {active}\n"
+        );
+        format!("{text}checksum {:016x}\n", checksum(0, text.as_bytes()))
+    }
 }
 
 /// The disk's ID, if the folder is this node's and sound. It changes nothing.
 pub(crate) fn disk_id(folder: &Path, address: &Address) -> Option<u64> {
-    parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, address)?.ok()
-}
-
-/// Every version of the format must keep the first line and the last, so that it is refused and not replaced.
-pub(crate) fn format(version: u32, disk_id: u64, address: &Address) -> String {
-    let text = format!("format {version}\ndisk {disk_id:016x}\naddress {address}\n");
-    format!("{text}checksum {:016x}\n", checksum(0, text.as_bytes()))
+    parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, address)?.ok().map(|it| it.disk_id)
 }
 
 /// `None` if the text is damaged.
-fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<u64, OpenError>> {
+fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<Identity, OpenError>> {
     let (text, sum) = text.rsplit_once("checksum ")?;
     if u64::from_str_radix(sum.trim_end(), 16) != Ok(checksum(0, text.as_bytes())) {
         return None;
@@ -97,7 +126,10 @@ fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<u64, Ope
     if owner != *address {
         return Some(Err(OpenError::OtherNode { folder: folder.into(), owner, address: address.clone() }));
     }
-    u64::from_str_radix(field("disk ")?, 16).ok().map(Ok)
+    let level = |name| field(name).map_or(Some(Level::FIRST), |text| text.parse().ok().map(Level));
+    let levels = FolderLevels { floor: level("floor ")?, active: level("level ")? };
+    let disk_id = u64::from_str_radix(field("disk ")?, 16).ok()?;
+    Some(Ok(Identity { folder: folder.into(), disk_id, address: owner, levels }))
 }
 
 /// Moves a file or a folder out of the way, in one step, and returns its new path. Nothing is ever deleted:

@@ -1,7 +1,7 @@
 //! A node's data folder: [`embedps_protocol::disk`] on real files.
 //!
 //! ```text
-//! identity                  the format's version, the disk's ID and the node's address
+//! identity                  the format's version, the disk's ID, the node's address and the levels
 //! lock                      held while a process uses the folder
 //! log/0000000042.log        the log of all the node's replicas
 //! checkpoints/7.checkpoint  the rows of shard 7
@@ -31,7 +31,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 
 use embedps_protocol::disk::{CheckpointOp, DiskEvent, DiskRoom, Found, LogOp, MarkedLife};
-use embedps_protocol::{Address, ShardId};
+use embedps_protocol::{Address, Levels, ShardId};
 
 use crate::checkpoint::Checkpoints;
 pub use crate::error::{FileError, OpenError};
@@ -58,6 +58,8 @@ pub enum StoreEvent {
 /// How the store lays out its files.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// Those that the program speaks.
+    pub levels: Levels,
     /// The size at which the log moves on to its next file.
     pub log_file_bytes: u64,
     /// `$EMBEDPS_MARK_DIR`, or else `/dev/shm`. Unless it is in memory, the node does without a mark.
@@ -79,6 +81,7 @@ impl Default for Options {
     fn default() -> Self {
         let mark_folder = std::env::var_os("EMBEDPS_MARK_DIR").unwrap_or_else(|| "/dev/shm".into());
         Self {
+            levels: Levels::OURS,
             log_file_bytes: 64 << 20,
             mark_folder: mark_folder.into(),
             buffer_bytes: None,
@@ -127,16 +130,17 @@ impl Store {
         events: Box<dyn Fn(StoreEvent) + Send + Sync>,
     ) -> Result<(Self, Found), OpenError> {
         let lock = folder::lock(disk, folder)?;
-        let disk_id = folder::identify(disk, folder, address)?;
+        let identity = folder::identify(disk, folder, address, options.levels)?;
+        let disk_id = identity.disk_id;
         let mark_path = mark::path(&options.mark_folder, address, disk_id);
         let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
         let load = || {
             // First, because deleting the drafts may be what makes room for the log.
             let (mut checkpoints, heads) = Checkpoints::open(disk, folder)?;
-            folder::upgrade(disk, folder, disk_id, address)?;
+            identity.upgrade(disk)?;
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
-            let (writer, found) = log::open(disk, folder, disk_id, mark.clone(), options.log_file_bytes)?;
+            let (writer, found) = log::open(disk, identity, mark.clone(), options.log_file_bytes)?;
             // The log itself now says what the mark did.
             mark.note_life(None);
             Ok((checkpoints, writer, mark, Found { checkpoints: heads, unreadable, ..found }))

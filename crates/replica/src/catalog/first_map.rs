@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{
-    Address, ClusterId, ClusterMap, Lineage, Member, Membership, NodeInfo, Placement, Ranges, ReplicaId,
-    Settings,
+    Address, ClusterId, ClusterMap, Lineage, Member, Membership, NodeInfo, Placement, ReplicaId, Settings,
 };
 
 use super::placement;
@@ -34,16 +33,10 @@ pub(crate) fn first_map(
     };
     let (shards, catalog) = (shards.into_iter().map(&mut place).collect(), place(catalog));
     ClusterMap {
-        cluster,
         version: FIRST_POSITION.index,
         lineage: Lineage::starting_at(FIRST_POSITION),
         seed,
-        settings,
-        repairs_paused: false,
         nodes,
-        ranges: Ranges::even(settings.shards as usize),
-        shards,
-        catalog,
-        tables: Default::default(),
+        ..ClusterMap::new(cluster, settings, shards, catalog)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Refusal, RestoreStep,
+    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeInfo, NodeState, Refusal, RestoreStep,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
 
@@ -63,6 +63,18 @@ impl Requests<'_> {
         require(check_restore(&step))?;
         let enter = if matches!(step, RestoreStep::Begin { .. }) { add } else { edit };
         enter(Change::Restore(step))
+    }
+
+    pub(crate) fn raise_level(self, level: Level, ready: &[Address]) -> Checked {
+        let (ready, living) =
+            (BTreeSet::from_iter(ready), self.map.nodes.iter().filter(|(_, it)| it.state != NodeState::Dead));
+        let own = (level > self.env.limits.levels.newest).then_some(&self.env.address);
+        match own.or(living.map(|(node, _)| node).find(|node| !ready.contains(node))) {
+            Some(node) if level > self.map.level => Break(Ok(invalid(format!(
+                "{node} is not ready for level {level}; see `embedps upgrade status`"
+            )))),
+            _ => edit(Change::Level(level)),
+        }
     }
 
     pub(crate) fn drop_table(self, id: TableId) -> Checked {

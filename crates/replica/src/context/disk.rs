@@ -77,9 +77,12 @@ impl Disk {
     pub(crate) fn write(&mut self, out: &mut Outbox, record: Record) -> Ticket {
         let bytes = match &record {
             Record::Entry(_, entry) => entry.cost_bytes(),
-            Record::Map(_) | Record::Meta(..) | Record::Clear(_) | Record::Parked(_) | Record::Pledge(_) => {
-                encoded_bytes(&record)
-            }
+            Record::Map(_)
+            | Record::Meta(..)
+            | Record::Clear(_)
+            | Record::Parked(_)
+            | Record::Pledge(_)
+            | Record::Levels(_) => encoded_bytes(&record),
         };
         self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;

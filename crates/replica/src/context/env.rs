@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, Claim, ClaimKeys, ClusterId, ClusterMap, Durability, Membership, Placement, Settings, ShardId,
-    SignedClaim, Time,
+    Address, Claim, ClaimKeys, ClusterId, ClusterMap, Durability, FolderLevels, Membership, Placement,
+    Settings, ShardId, SignedClaim, Time,
 };
 
 use super::map_updates::MapUpdates;
@@ -27,6 +27,8 @@ pub(crate) struct Env {
     pub(crate) limits: Limits,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pub(crate) map_updates: MapUpdates,
+    /// Whatever a later level adds to messages or records may be used only once `active` says so.
+    pub(crate) levels: FolderLevels,
     pub(crate) claim_keys: ClaimKeys,
     pub(crate) stopping: bool,
     /// The stop has got as far as writing the replicas that are in memory to the disk.
@@ -47,6 +49,7 @@ impl Env {
             queue_bytes: limits.queue_bytes,
             limits,
             map: None,
+            levels: FolderLevels::default(),
             map_updates: MapUpdates::default(),
             claim_keys,
             stopping: false,

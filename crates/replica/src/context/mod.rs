@@ -5,6 +5,7 @@
 
 mod disk;
 mod env;
+mod levels;
 mod map_updates;
 mod outbox;
 
@@ -19,6 +20,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub(crate) use self::disk::Disk;
 pub(crate) use self::env::Env;
+pub use self::levels::check_levels;
 pub(crate) use self::outbox::Outbox;
 use crate::Config;
 use crate::asker::Asker;
@@ -44,6 +46,8 @@ pub(crate) struct Context {
     pub(crate) given_up: GivenUp,
     pub(crate) transfers: Transfers,
     pub(crate) rng: Xoshiro256PlusPlus,
+    /// The one that last raised the folder's floor.
+    floor_write: Ticket,
 }
 
 /// Nearly every line of wiring reads the time, a limit or the map. Whatever changes them has to name `env`.
@@ -59,7 +63,8 @@ impl Context {
     pub(crate) fn new(config: &Config, seed: u64, found: &Found, now: Time) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
-            env: Env::new(config.address.clone(), config.limits.clone(), now),
+            env: Env { levels: found.levels, ..Env::new(config.address.clone(), config.limits.clone(), now) },
+            floor_write: Ticket::default(),
             out: Outbox::new(&config.limits),
             disk: Disk::new(found, now),
             memory: Memory::default(),

@@ -50,7 +50,8 @@ impl Replica {
     /// Moves what has arrived into the log. Returns whether the next request waits for memory.
     pub(super) fn admit(&mut self, cx: &mut Context) -> bool {
         let (true, Some(leader)) = (self.is_in_office(), &mut self.leader) else { return false };
-        for command in leader.follow_tables(view!(self, cx)).into_iter().flatten() {
+        let level = leader.follow_level(view!(self, cx));
+        for command in [level].into_iter().chain(leader.follow_tables(view!(self, cx))).flatten() {
             self.propose(cx, command, Bytes::new());
         }
         while self.has_admissible(cx)

@@ -240,6 +240,7 @@ impl Replica {
             term: self.meta.term,
             last: self.last_kept(cx),
             applied: self.machine.applied(),
+            level: self.machine.state().level(),
             members: self.meta.members.clone(),
             missing: self.view(cx).missing(&self.meta.members.voters),
             unreached: voters.filter(|node| cx.links.loses_large_packets(node)).cloned().collect(),

@@ -1,7 +1,9 @@
 //! From a request's arrival to its entry: the line, the grants for large pushes, and the entries that the leader adds by itself.
 
 use embedps_protocol::peer::LogRate;
-use embedps_protocol::{Answer, Command, CutStep, Decline, Entry, Member, PushTag, ReplicaId, ShardId, Time};
+use embedps_protocol::{
+    Answer, Change, Command, CutStep, Decline, Entry, Member, PushTag, ReplicaId, ShardId, Time,
+};
 use embedps_table::{Sweep, Usage};
 
 use super::Leader;
@@ -100,6 +102,16 @@ impl Leader {
     /// Whether a request waits, and little enough is under way to let it in.
     pub(crate) fn has_admissible(&self, view: &View) -> bool {
         self.has_requests() && self.throttle.is_open() && self.majority.has_room(pipe_bounds(view))
+    }
+
+    /// The entry that raises the group to its node's level. It must come before any tables of that level.
+    pub(crate) fn follow_level(&mut self, view: &View) -> Option<Command> {
+        let level = view.env.levels.active;
+        let logged = std::mem::replace(&mut self.logged_level, level).max(view.machine.state().level());
+        (level > logged).then(|| match view.shard() {
+            ShardId::CATALOG => Command::Catalog(vec![Change::Level(level)]),
+            _ => Command::Level(level),
+        })
     }
 
     /// A push is checked against the tables, so these entries must go into the log before any is admitted.

@@ -17,7 +17,7 @@ mod tests;
 mod vetting;
 mod windows;
 
-use embedps_protocol::{Claim, Entry, ReplicaId, Time};
+use embedps_protocol::{Claim, Entry, Level, ReplicaId, Time};
 use embedps_table::Growth;
 
 pub(crate) use self::admission::Admission;
@@ -52,6 +52,7 @@ pub(crate) struct Leader {
     account: Account,
     vetting: Vetting,
     tables: Tables,
+    logged_level: Level,
     aging: Aging,
     steering: Steering,
     impasses: Impasses,
@@ -79,6 +80,7 @@ impl Leader {
             account: Account::new(first_index),
             vetting: Vetting::default(),
             tables: Tables::new(),
+            logged_level: Level::FIRST,
             aging: Aging::after_election(now),
             steering: Steering::default(),
             impasses: Impasses::default(),

@@ -140,6 +140,7 @@ impl Machine {
                 let page = self.state.writers.apply(index, op, *max_bytes);
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
+            Command::Level(level) => self.state.level = self.state.level.max(*level),
             Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
             Command::Tables(changes) => self.apply_tables(step, entry, changes, None),
             Command::TablesOf(claim, changes) => self.apply_tables(step, entry, changes, Some(**claim)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{Claim, ClusterMap, Lineage, Membership, Position, Relic, ShardId};
+use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId};
 use embedps_table::{Table, TableSet};
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +44,26 @@ pub(crate) struct State {
     /// In a shard, the first entry of the leader that logged the last update, and so had committed that entry. It is encoded last.
     #[serde(skip)]
     pub(crate) updated_reign: Option<Position>,
+    /// Of a shard. See [`Self::level`].
+    #[serde(skip)]
+    pub(super) level: Level,
+}
+
+/// Where earlier releases wrote an `Option<Claim>`, whose variants have the same bytes as the first two. A level that adds
+/// fields to the state encodes them behind a new variant.
+#[derive(Serialize, Deserialize)]
+enum Extension {
+    None,
+    TablesClaim(Claim),
+    AtLevel(Level, Option<Claim>),
 }
 
 impl State {
+    /// It decides what entries do, and how checkpoints are written. The node's own level must not, since replicas differ in that.
+    pub(crate) fn level(&self) -> Level {
+        self.map.as_ref().map_or(self.level, |map| map.level)
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         let mut bytes = self.encode_agreed();
         if !self.former_nodes.is_empty() || self.updated_reign.is_some() {
@@ -61,19 +78,30 @@ impl State {
 
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s)).expect("a Vec accepts every state")
+        let extension = match (self.level, self.tables_claim) {
+            (Level::FIRST, claim) => claim.map_or(Extension::None, Extension::TablesClaim),
+            (level, claim) => Extension::AtLevel(level, claim),
+        };
+        postcard::to_stdvec(&(self, extension, self.kept_until_s)).expect("a Vec accepts every state")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         if !rest.is_empty() {
-            ((state.tables_claim, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
+            let extension;
+            ((extension, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
+            (state.level, state.tables_claim) = match extension {
+                Extension::None => (Level::FIRST, None),
+                Extension::TablesClaim(claim) => (Level::FIRST, Some(claim)),
+                Extension::AtLevel(level, claim) => (level, claim),
+            };
         }
         if !rest.is_empty() {
             (state.former_nodes, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            state.updated_reign = Some(postcard::from_bytes(rest).ok()?);
+            let (reign, []) = postcard::take_from_bytes(rest).ok()? else { return None };
+            state.updated_reign = Some(reign);
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
@@ -145,8 +173,8 @@ mod tests {
         let plain = State { updates: 7, age_s: 300, ..State::default() };
         assert_eq!(State::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain.clone()), "as of 0.2.0");
         for tables_claim in [None, Some(Claim::default())] {
-            for kept_until_s in [0, 1, u32::MAX] {
-                let mut state = State { tables_claim, kept_until_s, ..plain.clone() };
+            for (kept_until_s, level) in [(0, Level(1)), (1, Level(1)), (u32::MAX, Level(1)), (0, Level(2))] {
+                let mut state = State { tables_claim, kept_until_s, level, ..plain.clone() };
                 assert_eq!(State::decode(&state.encode()), Some(state.clone()));
                 let of_shard = State { updated_reign: Some(Position::default()), ..state.clone() };
                 assert_eq!(State::decode(&of_shard.encode()), Some(of_shard));

@@ -39,7 +39,11 @@ impl Discovery {
         }
         let nodes = self.lobby.enlist(cx, &self.seeds, nodes)?;
         let seeds = nodes.keys().filter(|node| self.seeds.lead_to(node)).cloned().collect();
-        let map = Arc::new(first_map(cluster, nodes, &seeds, settings, || cx.nonce()));
+        let level = cx.limits.levels.newest;
+        let map =
+            Arc::new(ClusterMap { level, ..first_map(cluster, nodes, &seeds, settings, || cx.nonce()) });
+        // The log keeps the floor before the map.
+        cx.raise_floor(level);
         let write = cx.write(Record::Map(map.clone()));
         self.lobby.first_map = Some((map, write));
         Err(Decline::Enlisting { nodes: vec![cx.address.clone()] })

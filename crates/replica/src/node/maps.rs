@@ -140,6 +140,9 @@ impl Node {
                 map.cluster
             );
         }
+        if !self.cx.raise_floor(map.level) {
+            return;
+        }
         self.cx.env.map = Some(map.clone());
         (self.cx.env.map_updates, self.maps.last_update) = Default::default();
         self.map_changed();
@@ -195,10 +198,14 @@ impl Node {
         (tables.version > map.tables.version && is_ahead).then_some(tables)
     }
 
-    /// Unless earlier maps still wait for the disk. Call it again after each sync.
+    /// Unless earlier maps, or the floor for its level, still wait for the disk. Call it again after each sync.
     pub(super) fn write_map(&mut self) {
         let (maps, cx) = (&mut self.maps, &mut self.cx);
-        if let Some(map) = cx.map.clone().filter(|_| maps.is_unwritten && cx.disk.is_synced(maps.writes[0])) {
+        if let Some(map) = cx.map.clone()
+            && maps.is_unwritten
+            && cx.enter_level(map.level)
+            && cx.disk.is_synced(maps.writes[0])
+        {
             (maps.writes[0], maps.is_unwritten) = (cx.write(Record::Map(map)), false);
             maps.writes.rotate_left(1);
         }
@@ -263,33 +270,19 @@ pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use embedps_protocol::{
-        ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Ranges, Settings,
-    };
+    use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
 
     use super::*;
     use crate::disk::Found;
     use crate::{Config, Limits};
 
     pub(crate) fn map_with(placement: Placement) -> ClusterMap {
-        ClusterMap {
-            cluster: ClusterId(1),
-            version: 1,
-            lineage: Lineage::default(),
-            seed: 0,
-            settings: Settings {
-                shards: 1,
-                replicas: 1,
-                durability: Durability::Memory,
-                grace: Default::default(),
-            },
-            repairs_paused: false,
-            nodes: Default::default(),
-            shards: vec![placement.clone()],
-            ranges: Ranges::even(1),
-            catalog: placement,
-            tables: Default::default(),
-        }
+        ClusterMap::new(
+            ClusterId(1),
+            Settings { shards: 1, replicas: 1, durability: Durability::Memory, grace: Default::default() },
+            vec![placement.clone()],
+            placement,
+        )
     }
 
     fn node_with(found: Found, map: ClusterMap) -> Node {

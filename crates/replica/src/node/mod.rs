@@ -22,7 +22,8 @@ use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Frame, Lives, Note};
 use embedps_protocol::{
-    Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, ReplicaId, ShardId, Time,
+    Address, Claim, ClaimKeys, ClusterMap, LevelOffer, Membership, NodeReport, Position, ReplicaId, ShardId,
+    Time,
 };
 use embedps_table::TableSet;
 
@@ -146,7 +147,7 @@ impl Node {
     /// A frame from another node has arrived.
     pub fn handle_frame(&mut self, now: Time, frame: Frame) {
         self.set_time(now);
-        if self.screen(&frame) {
+        if self.screen(&frame) && self.cx.hear_level(frame.levels) {
             self.hear_claim(&frame);
             self.ask_for_newer_map(&frame);
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
@@ -555,7 +556,17 @@ impl Node {
         let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
         let (map_version, delay) = (cx.map_version(), cx.delays.stamp(cx.now, &to));
         let (out_of_memory, has_just_started) = (cx.memory.out_of_memory, cx.arrival.is_recent());
-        let frame = Frame { from, cluster, map_version, out_of_memory, has_just_started, delay, link, notes };
+        let frame = Frame {
+            from,
+            cluster,
+            levels: cx.level_offer(),
+            map_version,
+            out_of_memory,
+            has_just_started,
+            delay,
+            link,
+            notes,
+        };
         cx.out.outputs.push(Output::Frame(to, lane, frame));
     }
 
@@ -600,6 +611,11 @@ impl Node {
         &self.cx.out.coverage
     }
 
+    /// What it says of its levels in a handshake.
+    pub fn level_offer(&self) -> LevelOffer {
+        self.cx.level_offer()
+    }
+
     /// The node as of its last input.
     pub fn report(&self, now: Time) -> NodeReport {
         let cx = &self.cx;
@@ -615,6 +631,8 @@ impl Node {
             address: cx.address.clone(),
             zone: self.zone.clone(),
             uptime: now - self.started,
+            levels: cx.limits.levels,
+            folder_levels: cx.levels,
             map_version: cx.map_version(),
             map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
             stray_tables: strays.into_values().map(|(claim, table)| (claim, table.clone())).collect(),

@@ -42,6 +42,11 @@ impl Node {
         if !is_sound(&order, ours) {
             return refuse("there is no such cluster, shard or position");
         }
+        if order.map.level > self.cx.limits.levels.newest {
+            return refuse("its node runs a release that is too old for the cluster's level");
+        } else if !self.cx.enter_level(order.map.level) {
+            return Err(Decline::Behind);
+        }
         self.adopt_map(order.map.clone());
         let Some(listed) = self.cx.placement(shard).map(|it| it.members.clone()) else {
             return refuse("there is no such shard");

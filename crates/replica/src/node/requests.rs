@@ -158,6 +158,15 @@ impl Node {
             Op::Recover(order) => return Some(self.recover(map, *order)),
             Op::Fill(fill) => return Some(self.fill(*fill, self.session_room_bytes())),
             Op::Turn { run, is_wanted } => return Some(Ok(self.give_turn(run, is_wanted))),
+            Op::RaiseFloor(level) if level > self.cx.limits.levels.newest => {
+                return refuse(format!(
+                    "{} does not speak level {level}; restart it with the new release",
+                    self.cx.address
+                ));
+            }
+            Op::RaiseFloor(level) => {
+                return Some(self.cx.raise_floor(level).then_some(Answer::Done).ok_or(Decline::DiskTrouble));
+            }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, writer, claims, tables_version, batch } => {
@@ -206,6 +215,9 @@ impl Node {
             }
             Op::SetNodeState { nodes, state } => {
                 return self.ask_catalog(map, asker, |it| it.set_state(nodes, state));
+            }
+            Op::RaiseLevel { level, nodes } => {
+                return self.ask_catalog(map, asker, |it| it.raise_level(level, &nodes));
             }
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),

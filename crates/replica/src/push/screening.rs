@@ -108,7 +108,7 @@ fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refus
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, Ranges, SessionId, Settings};
+    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings};
     use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec, Wire};
 
     use super::*;
@@ -120,22 +120,19 @@ mod tests {
         let spec = TableSpec { wire, ..TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
         let placement = Placement { members: Default::default(), target: Vec::new() };
         Arc::new(ClusterMap {
-            repairs_paused: false,
-            cluster: ClusterId(1),
-            version: 1,
-            lineage: Default::default(),
             seed,
-            settings: Settings {
-                shards: 2,
-                replicas: 1,
-                durability: Durability::Disk,
-                grace: Settings::DEFAULT_GRACE,
-            },
-            nodes: Default::default(),
-            shards: vec![placement.clone(); 2],
-            ranges: Ranges::even(2),
-            catalog: placement,
             tables: TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] },
+            ..ClusterMap::new(
+                ClusterId(1),
+                Settings {
+                    shards: 2,
+                    replicas: 1,
+                    durability: Durability::Disk,
+                    grace: Settings::DEFAULT_GRACE,
+                },
+                vec![placement.clone(); 2],
+                placement,
+            )
         })
     }
 

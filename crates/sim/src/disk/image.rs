@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, Entry, Membership, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Entry, FolderLevels, Membership, ReplicaId, ShardId};
 use embedps_replica::disk::{
     CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trace, Traces, Trust,
 };
 use embedps_table::Piece;
 
 use crate::dice::Dice;
+use crate::upgrades::level_of;
 
 /// For each shard: the most trimmed entries that a restart brings back.
 const MAX_REVIVED_ENTRIES: usize = 24;
@@ -27,6 +28,7 @@ pub struct Image {
     written_bytes: u64,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pledge: Option<Pledge>,
+    levels: FolderLevels,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
     /// Of the logs that were set aside.
@@ -106,7 +108,12 @@ impl Image {
 
     /// What is left when the log is set aside.
     pub(crate) fn without_log(&self) -> Self {
-        Self { checkpoints: self.checkpoints.clone(), traces: self.traces.clone(), ..Self::default() }
+        Self {
+            levels: self.levels,
+            checkpoints: self.checkpoints.clone(),
+            traces: self.traces.clone(),
+            ..Self::default()
+        }
     }
 
     /// What a store would find in the log, if the damage that sets it aside spared its end.
@@ -130,7 +137,9 @@ impl Image {
     }
 
     pub(super) fn write(&mut self, record: Record) {
+        assert!(level_of(&record) <= self.levels.floor, "a record is written above the floor");
         match record {
+            Record::Levels(levels) => self.levels = levels,
             Record::Map(map) => (self.map, self.pledge) = (Some(map), None),
             Record::Pledge(pledge) => self.pledge = pledge,
             Record::Meta(shard, meta) => self.logs.entry(shard).or_default().meta = Some(meta),
@@ -172,6 +181,7 @@ impl Image {
         Found {
             trust,
             map: self.map.clone(),
+            levels: self.levels,
             pledge: self.pledge.clone(),
             replicas,
             uncommitted,

@@ -46,6 +46,8 @@ impl Batch {
 /// Why there is no chain.
 pub(super) enum Broken {
     Damaged(String),
+    /// The batch with this number has the checksum that it was written with, so another release has written it.
+    NotUnderstood(u64),
     File(FileError),
 }
 

@@ -168,7 +168,8 @@ pub(super) struct Location {
 }
 
 pub(super) fn decode_directory(bytes: &[u8]) -> Option<Vec<(Record, Body)>> {
-    postcard::from_bytes(bytes).ok()
+    let (records, []) = postcard::take_from_bytes(bytes).ok()? else { return None };
+    Some(records)
 }
 
 /// A batch but for its header, which depends on where it goes. It shares the records' payloads.

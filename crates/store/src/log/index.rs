@@ -54,6 +54,7 @@ impl Index {
     pub(super) fn apply(&mut self, record: &Record, location: Location) {
         match record {
             Record::Map(map) => (self.map, self.pledge) = (Some(Arc::clone(map)), None),
+            Record::Levels(_) => {}
             Record::Pledge(pledge) => self.pledge.clone_from(pledge),
             Record::Meta(shard, meta) => drop(self.metas.insert(*shard, meta.clone())),
             Record::Entry(shard, entry) => {

@@ -167,7 +167,11 @@ impl Queue<'_> {
                         let (shard, index) = match record {
                             Record::Entry(shard, entry) => (shard, entry.position.index),
                             Record::Clear(shard) => (shard, 0),
-                            Record::Map(_) | Record::Meta(..) | Record::Parked(_) | Record::Pledge(_) => {
+                            Record::Map(_)
+                            | Record::Meta(..)
+                            | Record::Parked(_)
+                            | Record::Pledge(_)
+                            | Record::Levels(_) => {
                                 continue;
                             }
                         };

@@ -17,8 +17,9 @@ use super::reader;
 use super::shelf::{self, Shelf};
 use super::traces;
 use super::writer::Writer;
-use crate::files::{Disk, Result};
-use crate::folder::{find_aside, set_aside};
+use crate::OpenError;
+use crate::files::Disk;
+use crate::folder::{Identity, find_aside, set_aside};
 use crate::mark::Mark;
 
 const FOLDER: &str = "log";
@@ -40,17 +41,18 @@ struct Replayed {
 /// Returns all of [`Found`] but the checkpoints.
 pub(crate) fn open(
     disk: &Disk,
-    data: &Path,
-    disk_id: u64,
+    identity: Identity,
     mark: Mark,
     file_bytes: u64,
-) -> Result<(Writer, Found)> {
+) -> Result<(Writer, Found), OpenError> {
+    let Identity { folder: ref data, disk_id, levels, .. } = identity;
     let folder = data.join(FOLDER);
     disk.create_folder(&folder)?;
     let chain = Search { disk, folder: &folder, disk_id }.chain(&shelf::list(disk, &folder)?);
     let Replayed { index, mut entries, history, extent, log_bytes } = match chain.and_then(replay) {
         Ok(replayed) => replayed,
-        Err(Broken::File(error)) => return Err(error),
+        Err(Broken::File(error)) => return Err(error.into()),
+        Err(Broken::NotUnderstood(batch)) => return Err(OpenError::NotUnderstood { folder, batch }),
         Err(Broken::Damaged(reason)) => {
             let kept = set_aside(disk, data, FOLDER)?;
             tracing::error!(
@@ -88,8 +90,9 @@ pub(crate) fn open(
     let (map, pledge) = (index.map.clone(), index.pledge.clone());
     let uncommitted = read_uncommitted(disk, &data.join(FOLDER), &index);
     let traces = traces::read(disk, &find_aside(disk, data, FOLDER), disk_id);
-    let found = Found { trust, map, pledge, replicas, uncommitted, traces, log_bytes, ..Found::default() };
-    Ok((Writer::start(shelf, index, mark, end, last, &records)?, found))
+    let found =
+        Found { trust, levels, map, pledge, replicas, uncommitted, traces, log_bytes, ..Found::default() };
+    Ok((Writer::start(identity, shelf, index, mark, end, last, &records)?, found))
 }
 
 /// Other replicas may need these to elect anybody, and the disk may hang before this one has loaded its rows. A failure is
@@ -113,7 +116,7 @@ fn read_uncommitted(disk: &Disk, folder: &Path, index: &Index) -> BTreeMap<Shard
     runs.collect()
 }
 
-fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
+fn replay(batches: Vec<Batch>) -> Result<Replayed, Broken> {
     let mut state = Replayed::default();
     let Some(last) = batches.last() else { return Ok(state) };
     let from = |file| &batches[batches.partition_point(|batch| batch.place.file < file)..];
@@ -146,7 +149,11 @@ fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
                     state.entries.entry(shard).or_default().put(entry.position.index, entry);
                 }
                 Record::Clear(shard) => drop(state.entries.remove(&shard)),
-                Record::Map(_) | Record::Meta(..) | Record::Parked(_) | Record::Pledge(_) => {}
+                Record::Map(_)
+                | Record::Meta(..)
+                | Record::Parked(_)
+                | Record::Pledge(_)
+                | Record::Levels(_) => {}
             }
         }
         state.history.push(batch.id());
@@ -160,7 +167,7 @@ fn replay_parked(
     batches: &[Batch],
     shard: ShardId,
     parked: &Parked,
-) -> std::result::Result<(Run<Location>, Run<Entry>), Broken> {
+) -> Result<(Run<Location>, Run<Entry>), Broken> {
     let (mut locations, mut entries) = (Run::default(), Run::default());
     for batch in batches.iter().filter(|batch| parked.files.binary_search(&batch.place.file).is_ok()) {
         for (record, location) in records(batch)? {
@@ -184,7 +191,7 @@ fn replay_parked(
     Ok((locations, entries))
 }
 
-fn records(batch: &Batch) -> std::result::Result<impl Iterator<Item = (Record, Location)>, Broken> {
-    let unparsed = || Broken::Damaged(format!("batch {} does not parse", batch.header.sequence));
+fn records(batch: &Batch) -> Result<impl Iterator<Item = (Record, Location)>, Broken> {
+    let unparsed = || Broken::NotUnderstood(batch.header.sequence);
     Ok(batch.header.locate(batch.place, decode_directory(&batch.directory).ok_or_else(unparsed)?))
 }

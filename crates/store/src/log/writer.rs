@@ -8,6 +8,7 @@ use super::format::{BatchId, Contents, Header, Location, Place};
 use super::index::Index;
 use super::shelf::Shelf;
 use crate::files::{BLOCK_BYTES, Buffer, File, Result, random};
+use crate::folder::Identity;
 use crate::mark::Mark;
 
 /// Room that is kept allocated after the last batch, for the few blocks that the log writes for itself. With it a
@@ -21,6 +22,7 @@ const MIN_FILE_SUMMARIES: u64 = 3;
 pub(crate) struct Writer {
     pub(super) index: Index,
     pub(super) shelf: Shelf,
+    identity: Identity,
     mark: Mark,
     buffer: Buffer,
     file: File,
@@ -36,6 +38,7 @@ pub(crate) struct Writer {
 impl Writer {
     /// Writes this process's first batch, right over whatever was torn.
     pub(super) fn start(
+        identity: Identity,
         shelf: Shelf,
         index: Index,
         mark: Mark,
@@ -45,8 +48,19 @@ impl Writer {
     ) -> Result<Self> {
         let (file, first_file) = (shelf.edit_last()?, shelf.first);
         let (buffer, nonce) = (Buffer::default(), random());
-        let mut writer =
-            Self { index, shelf, mark, buffer, file, end, last, nonce, first_file, summary_bytes: 0 };
+        let mut writer = Self {
+            index,
+            shelf,
+            identity,
+            mark,
+            buffer,
+            file,
+            end,
+            last,
+            nonce,
+            first_file,
+            summary_bytes: 0,
+        };
         let bodies = &mut Buffer::default();
         let contents = Contents::new(records, bodies, &writer.shelf.disk);
         match writer.append_here(&contents, false) {
@@ -61,6 +75,12 @@ impl Writer {
 
     /// Makes the records durable, and returns where each one is. It leaves the index to the caller.
     pub(super) fn append(&mut self, contents: &Contents) -> Result<Vec<Location>> {
+        for (record, _) in &contents.records {
+            if let Record::Levels(levels) = record {
+                self.identity.levels = *levels;
+                self.identity.write(&self.shelf.disk)?;
+            }
+        }
         let (batch_bytes, least_bytes) =
             (contents.header().batch_bytes(), MIN_FILE_SUMMARIES * self.summary_bytes);
         if self.end.offset + batch_bytes + RESERVE_BYTES <= self.shelf.file_bytes.max(least_bytes) {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use embedps_protocol::disk::{Damaged, DiskEvent, Found, LogOp, Meta, Record, Ticket, Trust};
 use embedps_protocol::{
-    ClusterId, ClusterMap, Command, Durability, Entry, Membership, Placement, Position, Ranges, ReplicaId,
-    Settings, ShardId,
+    ClusterId, ClusterMap, Command, Durability, Entry, Membership, Placement, Position, ReplicaId, Settings,
+    ShardId,
 };
 use tempfile::TempDir;
 
@@ -209,7 +209,7 @@ impl State {
         for record in records.iter().cloned() {
             match record {
                 Record::Map(map) => self.map = Some(map),
-                Record::Pledge(_) => {}
+                Record::Pledge(_) | Record::Levels(_) => {}
                 Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
                 Record::Entry(shard, entry) => {
                     self.entries.retain(|key, _| key.0 != shard || key.1 < entry.position.index);
@@ -258,16 +258,13 @@ fn entry(shard: ShardId, term: u64, index: u64, bytes: usize) -> Record {
 
 fn map(version: u64) -> Record {
     Record::Map(Arc::new(ClusterMap {
-        cluster: ClusterId(1),
         version,
-        lineage: Default::default(),
         seed: 2,
-        repairs_paused: false,
-        settings: Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
-        nodes: BTreeMap::new(),
-        shards: Vec::new(),
-        ranges: Ranges::even(0),
-        catalog: Placement { members: Membership::default(), target: Vec::new() },
-        tables: Default::default(),
+        ..ClusterMap::new(
+            ClusterId(1),
+            Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
+            Vec::new(),
+            Placement { members: Membership::default(), target: Vec::new() },
+        )
     }))
 }

@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use embedps_protocol::disk::{MarkedLife, Pledge};
+use embedps_protocol::{FolderLevels, Level, Levels, Ranges, Tenure};
 
 use super::*;
 
@@ -29,8 +30,36 @@ fn a_folder_has_one_user_one_node_and_one_version() {
     assert!(matches!(machine.try_open("node:1"), Err(OpenError::InUse { .. })));
     drop(running);
     assert!(matches!(machine.try_open("node:2"), Err(OpenError::OtherNode { .. })));
-    fs::write(machine.data().join("identity"), crate::folder::format(99, 1, &"node:1".into())).unwrap();
+    fs::write(machine.data().join("identity"), identity(&machine).text(99)).unwrap();
     assert!(matches!(machine.try_open("node:1"), Err(OpenError::OtherVersion { .. })));
+}
+
+fn identity(machine: &Machine) -> crate::folder::Identity {
+    crate::folder::identify(&Default::default(), &machine.data(), &"node:1".into(), Levels::new(1, u16::MAX))
+        .unwrap()
+}
+
+#[test]
+fn a_floor_keeps_an_older_program_out_even_without_the_log() {
+    let (machine, floor) = (Machine::new(), Level(Levels::OURS.newest.0 + 1));
+    let levels = FolderLevels { floor, active: Level::FIRST };
+    machine.open().0.write([Record::Levels(levels)]);
+    fs::remove_dir_all(machine.data().join("log")).unwrap();
+    assert!(matches!(machine.try_open("node:1"), Err(OpenError::LaterLevel { .. })));
+    assert_eq!(identity(&machine).levels, levels);
+}
+
+/// A map with more ranges than shards can be written, but not decoded.
+#[test]
+fn a_sound_record_that_does_not_parse_stops_the_start_and_is_not_set_aside() {
+    let (machine, Record::Map(mut map)) = (Machine::new(), map(1)) else { unreachable!() };
+    Arc::make_mut(&mut map).ranges =
+        Ranges::new(vec![Ranges::even(1).tenures()[0], Tenure::Abandoned]).unwrap();
+    machine.open().0.write([Record::Map(map)]);
+    for _ in 0..2 {
+        assert!(matches!(machine.try_open("node:1"), Err(OpenError::NotUnderstood { .. })));
+        assert!(!machine.has_set_log_aside());
+    }
 }
 
 /// Release 0.2.0 would take the newer entries for damage, and set the whole log aside.
@@ -38,9 +67,7 @@ fn a_folder_has_one_user_one_node_and_one_version() {
 fn a_folder_of_the_last_release_loads_and_is_closed_to_that_release() {
     let machine = Machine::new();
     write_term(&machine, 1);
-    let (path, address) = (machine.data().join("identity"), "node:1".into());
-    let disk_id = crate::folder::disk_id(&machine.data(), &address).unwrap();
-    let old = crate::folder::format(5, disk_id, &address);
+    let (path, old) = (machine.data().join("identity"), identity(&machine).text(5));
     fs::write(&path, &old).unwrap();
     assert!(matches!(machine.try_open("node:2"), Err(OpenError::OtherNode { .. })));
     machine.break_disk(

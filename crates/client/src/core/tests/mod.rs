@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{
     Claim, ClusterId, ClusterMap, Durability, HistoryId, LeaderHint, Member, Membership, Op, Placement,
-    Position, Ranges, Reign, ReplicaId, Settings, SignedClaim, WorkerMapUpdate,
+    Position, Reign, ReplicaId, Settings, SignedClaim, WorkerMapUpdate,
 };
 use embedps_table::{Init, Optimizer, TableId, TableSet, TableSpec};
 
@@ -36,17 +36,14 @@ pub(crate) fn cluster_map(shards: u32) -> ClusterMap {
     let members = Membership { index: 1, term: 1, voters, ..Membership::default() };
     let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
     ClusterMap {
-        cluster: ClusterId(1),
-        version: 1,
-        lineage: Default::default(),
         seed: 5,
-        repairs_paused: false,
-        settings: Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
-        nodes: BTreeMap::new(),
-        shards: vec![placement.clone(); shards as usize],
-        ranges: Ranges::even(shards as usize),
-        catalog: placement,
         tables: TableSet { version: 1, tables: vec![table(1, 1)] },
+        ..ClusterMap::new(
+            ClusterId(1),
+            Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
+            vec![placement.clone(); shards as usize],
+            placement,
+        )
     }
 }
 

@@ -2,7 +2,6 @@ mod fleet;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::Ranges;
 use embedps_protocol::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -63,22 +62,14 @@ impl Cluster {
         let (targets, catalog) = initial(&nodes, &BTreeSet::new(), shards, replicas);
         let placement = |target: Vec<Address>| Placement { members: membership(&target), target };
         let map = ClusterMap {
-            cluster: ClusterId(1),
-            version: 1,
-            lineage: Default::default(),
             seed: 1,
-            repairs_paused: false,
-            settings: Settings {
-                shards,
-                replicas,
-                durability: Durability::Disk,
-                grace: Settings::DEFAULT_GRACE,
-            },
             nodes,
-            shards: targets.into_iter().map(placement).collect(),
-            ranges: Ranges::even(shards as usize),
-            catalog: placement(catalog),
-            tables: Default::default(),
+            ..ClusterMap::new(
+                ClusterId(1),
+                Settings { shards, replicas, durability: Durability::Disk, grace: Settings::DEFAULT_GRACE },
+                targets.into_iter().map(placement).collect(),
+                placement(catalog),
+            )
         };
         Self {
             up: map.nodes.keys().cloned().collect(),

@@ -218,8 +218,9 @@ pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Ma
 
 /// What the batch adds to the rows' memory if every ID gets a new row, beyond what is reserved.
 pub fn most_growth_bytes(batch: &[u8], tables: &TableSet) -> u64 {
+    let mut find = tables.finder();
     let bytes = |section: Section| {
-        let table = tables.get(section.table).filter(|table| !table.has_reserved_room())?;
+        let table = find(section.table).filter(|table| !table.has_reserved_room())?;
         Some(section.ids.len() as u64 * table.spec.row_memory_bytes())
     };
     sections(batch).flatten().filter(|section| section.action.creates_rows()).filter_map(bytes).sum()

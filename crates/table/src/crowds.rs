@@ -139,9 +139,9 @@ pub fn crowd_bytes(size: u64, spec: &TableSpec, node_bytes: u64) -> u64 {
 pub fn most_crowding(batch: &[u8], tables: &TableSet, seed: u64, node_bytes: u64) -> u64 {
     let order = Order::new(seed);
     let mut bins = vec![0; (batch.len() / 16).next_power_of_two().min(MAX_BATCH_BINS)];
-    let mask = bins.len() - 1;
+    let (mask, mut find) = (bins.len() - 1, tables.finder());
     for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
-        let Some(table) = tables.get(section.table).filter(|it| it.spec.validate().is_ok()) else { continue };
+        let Some(table) = find(section.table).filter(|it| it.spec.validate().is_ok()) else { continue };
         let (rule, offset) = (Rule::new(&table.spec), mix(table.id.0) as u32);
         let row_size = rule.row_size(node_bytes);
         for id in section.ids {

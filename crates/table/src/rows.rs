@@ -19,7 +19,7 @@ use crate::hash::Order;
 use crate::pass::Pass;
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
-use crate::table_map::TableMap;
+use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
 use crate::{
     BadPiece, Cursor, Piece, Portion, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, Tally,
@@ -168,14 +168,16 @@ impl Rows {
     fn push<B: AsRef<[u8]> + Clone>(&mut self, index: u64, batch: B, is_shared: bool) -> Pass<B> {
         self.reach(index);
         if self.striping.divides() {
+            let mut finger = Finger::default();
             for section in sections(batch.as_ref()).flatten().filter(|it| it.action.creates_rows()) {
-                if let Some(table) = self.tables.get_mut(&section.table) {
+                if let Some(table) = self.tables.find_mut(&mut finger, section.table) {
                     table.prepare_for(section.ids.len(), self.striping);
                 }
             }
         }
+        let mut finger = Finger::default();
         let shares = located_sections(batch.as_ref()).filter_map(|(batch_bytes, section)| {
-            let table = self.tables.get(&section.table);
+            let table = self.tables.find(&mut finger, section.table);
             let table = table.filter(|it| section.fits(it.spec()) && section.table <= self.live_to.table)?;
             if section.action != Action::Keep {
                 self.changes.note(index, section.table, section.ids);
@@ -191,7 +193,8 @@ impl Rows {
     pub fn weigh(&self, batch: &[u8], node_bytes: u64) -> Growth {
         let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
         for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
-            let table = self.tables.get(&section.table).filter(|_| self.reserved_bytes(section.table) == 0);
+            let table =
+                self.tables.get(&section.table).filter(|it| self.reserved_bytes(section.table, it) == 0);
             let Some(table) = table else { continue };
             let (updated, assigned) = absent.entry(section.table).or_default();
             let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
@@ -329,8 +332,10 @@ impl Rows {
 
     fn pull<B: AsRef<[u8]> + Clone>(&self, keys: B, is_shared: bool) -> Pass<B> {
         let known = || {
-            let sections = located_sections(keys.as_ref());
-            sections.filter_map(|(start, section)| Some((start, section, self.tables.get(&section.table)?)))
+            let (sections, mut finger) = (located_sections(keys.as_ref()), Finger::default());
+            sections.filter_map(move |(start, section)| {
+                Some((start, section, self.tables.find(&mut finger, section.table)?))
+            })
         };
         let answer_bytes = known().map(|(_, section, table)| section.answer_bytes(table.spec())).sum();
         let shares = known().scan(0, |next, (batch_bytes, section, table)| {

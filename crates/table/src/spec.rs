@@ -417,7 +417,14 @@ impl TableSet {
     /// The table with this ID.
     #[inline]
     pub fn get(&self, id: TableId) -> Option<&Table> {
-        crate::table_map::search(&self.tables, id, |table| table.id).ok().map(|at| &self.tables[at])
+        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
+    }
+
+    /// As [`Self::get`], and faster for the sections of a batch in turn.
+    #[inline]
+    pub fn finder<'a>(&'a self) -> impl FnMut(TableId) -> Option<&'a Table> {
+        let mut finger = crate::table_map::Finger::default();
+        move |id| finger.find(&self.tables, id, |table| table.id).map(|at| &self.tables[at])
     }
 
     /// The table with this name.

@@ -5,7 +5,6 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::cpu::prefetch_whole;
 use crate::cut::Unread;
 use crate::hash::Order;
 use crate::store::{Division, Moment, Store, Whole};
@@ -204,11 +203,5 @@ impl Stripes {
             (usage.tally, crowd) = (usage.tally + store.tally, store.largest_crowd(node_bytes).max(crowd));
         }
         (usage, crowd)
-    }
-
-    /// Starts its first store on its way.
-    #[inline(always)]
-    pub(crate) fn prefetch(&self) {
-        prefetch_whole(&self.stores[0]);
     }
 }

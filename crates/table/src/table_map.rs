@@ -1,22 +1,36 @@
 //! Finds a table by its ID, which each section of each request needs several times.
 //!
-//! With hundreds of replicas on a node, no replica's tables are in the cache. So they lie in one array, which a request
-//! reads in order, and a search touches only the table that it finds.
+//! With hundreds of replicas on a node, no replica's tables are in the cache. So they lie in one array, and since a request
+//! mostly names them in that order, the next ones are fetched ahead and tried first.
 
 use std::ops::{Bound, Index, Range, RangeBounds};
 
 use crate::TableId;
+use crate::cpu::prefetch_whole;
 
-/// As a binary search of items with rising IDs. Those rise by at least one, and mostly by just that, which leaves few places.
-#[inline]
-pub(crate) fn search<T>(items: &[T], id: TableId, id_of: impl Fn(&T) -> TableId) -> Result<usize, usize> {
-    let (Some(first), Some(last)) = (items.first(), items.last()) else { return Err(0) };
-    let last_place = items.len() as u64 - 1;
-    let to = id.0.checked_sub(id_of(first).0).ok_or(0usize)?.min(last_place) as usize;
-    let from = last_place.saturating_sub(id_of(last).0.checked_sub(id.0).ok_or(items.len())?) as usize;
-    // A message may list its tables in any order.
-    let places = items.get(from..=to).unwrap_or_default();
-    places.binary_search_by_key(&id, id_of).map(|at| from + at).map_err(|at| from + at)
+/// How many tables a request may leave out before a search starts afresh.
+const TRIED_TABLES: usize = 4;
+const AHEAD_TABLES: usize = 12;
+
+/// Where the search for the table of a batch's next section begins.
+#[derive(Default)]
+pub(crate) struct Finger(usize);
+
+impl Finger {
+    /// The place of one of these items, whose IDs rise.
+    #[inline(always)]
+    pub(crate) fn find<T>(
+        &mut self,
+        items: &[T],
+        id: TableId,
+        id_of: impl Fn(&T) -> TableId,
+    ) -> Option<usize> {
+        let near = (self.0..items.len().min(self.0 + TRIED_TABLES)).find(|at| id_of(&items[*at]) == id);
+        let at = near.or_else(|| items.binary_search_by_key(&id, id_of).ok())?;
+        items.get(at + AHEAD_TABLES).into_iter().for_each(prefetch_whole);
+        self.0 = at + 1;
+        Some(at)
+    }
 }
 
 /// A map in the order of its keys.
@@ -29,7 +43,7 @@ impl<T> TableMap<T> {
 
     #[inline]
     fn search(&self, id: &TableId) -> Result<usize, usize> {
-        search(&self.0, *id, |(id, _)| *id)
+        self.0.binary_search_by_key(id, |(id, _)| *id)
     }
 
     #[inline]
@@ -37,9 +51,14 @@ impl<T> TableMap<T> {
         self.search(id).ok().map(|at| &self.0[at].1)
     }
 
-    #[inline]
-    pub(crate) fn get_mut(&mut self, id: &TableId) -> Option<&mut T> {
-        self.search(id).ok().map(|at| &mut self.0[at].1)
+    #[inline(always)]
+    pub(crate) fn find(&self, finger: &mut Finger, id: TableId) -> Option<&T> {
+        finger.find(&self.0, id, |(id, _)| *id).map(|at| &self.0[at].1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn find_mut(&mut self, finger: &mut Finger, id: TableId) -> Option<&mut T> {
+        finger.find(&self.0, id, |(id, _)| *id).map(|at| &mut self.0[at].1)
     }
 
     pub(crate) fn contains_key(&self, id: &TableId) -> bool {
@@ -98,15 +117,14 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_search_agrees_with_a_binary_one_and_survives_any_order(
-            mut ids in prop::collection::vec(prop_oneof![9 => 0..20u64, 1 => Just(u64::MAX)], 0..20),
-            id in prop_oneof![9 => 0..22u64, 1 => Just(u64::MAX)],
+        fn a_finger_finds_what_a_binary_search_does_in_any_order(
+            ids in prop::collection::btree_set(0..30u64, 0..20),
+            wanted in prop::collection::vec(0..32u64, 0..40),
         ) {
-            let find = |ids: &[u64]| search(ids, TableId(id), |id| TableId(*id));
-            prop_assert!(find(&ids).ok().is_none_or(|at| ids[at] == id));
-            ids.sort_unstable();
-            ids.dedup();
-            prop_assert_eq!(find(&ids), ids.binary_search(&id));
+            let (ids, mut finger) = (Vec::from_iter(ids), Finger::default());
+            for id in wanted {
+                prop_assert_eq!(finger.find(&ids, TableId(id), |id| TableId(*id)), ids.binary_search(&id).ok());
+            }
         }
     }
 }

@@ -1,7 +1,9 @@
 //! What is asked of all of a shard's tables at once. A node may have a hundred thousand, so each must cost little.
 
 use super::{Range, Rows};
+use crate::cpu::prefetch_whole;
 use crate::store::encoded_row_bytes;
+use crate::stripes::Stripes;
 use crate::{Cursor, Digest, TableId, TableSpec, Usage, mix};
 
 /// Keeps a digest to a few milliseconds. A row, a table and a bucket of counts each count as at least so much of it.
@@ -9,8 +11,8 @@ const MAX_DIGEST_BYTES: usize = 5 << 20;
 const DIGEST_ROW_BYTES: usize = 320;
 const DIGEST_TABLE_BYTES: usize = 4 << 10;
 const DIGEST_BUCKET_BYTES: usize = 16;
-/// So many tables' stores are fetched together.
-const TABLES_AT_ONCE: usize = 32;
+/// How many tables ahead a store is fetched.
+const AHEAD_TABLES: usize = 6;
 
 /// What a shard's rows take.
 #[derive(Clone, Debug, Default)]
@@ -30,24 +32,26 @@ impl Rows {
     pub fn census(&self, node_bytes: u64) -> Census {
         let tables = Vec::from_iter(self.tables.iter());
         let mut census = Census { tables: Vec::with_capacity(tables.len()), ..Census::default() };
-        for some in tables.chunks(TABLES_AT_ONCE) {
-            some.iter().for_each(|(_, table)| table.prefetch());
-            for &(id, table) in some {
-                let (mut usage, crowd) = table.census(node_bytes);
-                let row_bytes = usage.bytes.saturating_sub(table.spec().count_bytes());
-                usage.reserved_bytes = self.reserved_bytes(*id).saturating_sub(row_bytes);
-                census.staged_bytes += if self.staged.contains(id) { usage.bytes } else { 0 };
-                census.bytes += usage.bytes;
-                census.largest_crowd = census.largest_crowd.max(crowd);
-                census.tables.push((*id, usage));
-            }
+        for (at, &(id, table)) in tables.iter().enumerate() {
+            tables.get(at + 2 * AHEAD_TABLES).into_iter().for_each(|(_, later)| prefetch_whole(*later));
+            tables
+                .get(at + AHEAD_TABLES)
+                .into_iter()
+                .for_each(|(_, later)| prefetch_whole(&later.stores()[0]));
+            let (mut usage, crowd) = table.census(node_bytes);
+            let row_bytes = usage.bytes.saturating_sub(table.spec().count_bytes());
+            usage.reserved_bytes = self.reserved_bytes(*id, table).saturating_sub(row_bytes);
+            census.staged_bytes += if self.staged.contains(id) { usage.bytes } else { 0 };
+            census.bytes += usage.bytes;
+            census.largest_crowd = census.largest_crowd.max(crowd);
+            census.tables.push((*id, usage));
         }
         census
     }
 
     /// See [`crate::Table::has_reserved_room`].
-    pub(super) fn reserved_bytes(&self, id: TableId) -> u64 {
-        if self.staged.contains(&id) { 0 } else { self.tables[&id].spec().reserved_bytes(self.portion) }
+    pub(super) fn reserved_bytes(&self, id: TableId, table: &Stripes) -> u64 {
+        if self.staged.contains(&id) { 0 } else { table.spec().reserved_bytes(self.portion) }
     }
 
     /// See [`Census::bytes`].

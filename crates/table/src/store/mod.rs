@@ -36,8 +36,8 @@ use crate::{TableSpec, Tally};
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
 const AHEAD_ROWS: usize = 12;
-/// What gathers and updates of existing rows read of a store, with its lock.
-const HOT_BYTES: usize = size_of::<u64>() + std::mem::offset_of!(Store, holes);
+/// What gathers and updates of existing rows read of a store, with its lock. It need not start on a line.
+const HOT_BYTES: usize = crate::cpu::CACHE_LINE_BYTES + std::mem::offset_of!(Store, holes);
 
 /// The fields up to `holes` are [needed by every section](HOT_BYTES).
 #[repr(C)]

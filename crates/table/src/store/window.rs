@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use super::Store;
 use crate::batch::Section;
-use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch_each};
+use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch_each, prefetch_near};
 use crate::index::BLOCK_IDS;
 
 /// Enough for their misses to overlap, and few enough to look through for each that is added.
@@ -55,6 +55,9 @@ impl<'a> Window<'a> {
     /// It must be empty, or [have room](Self::has_room_for).
     #[inline(always)]
     pub(crate) fn add(&mut self, run: Run<'a>) {
+        // They are asked for again later, since a CPU drops requests when it has many.
+        prefetch_near(Spot::of(run.stores, 0), super::HOT_BYTES);
+        prefetch_near(Spot::of(run.section.ids, 0), 2 * CACHE_LINE_BYTES);
         self.ids += run.len();
         self.last_table = self.last_table.max(run.section.table.0);
         self.runs.push(run);

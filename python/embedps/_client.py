@@ -28,7 +28,7 @@ from embedps._definitions import (
 )
 from embedps._errors import ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
-from embedps._snapshots import PATIENCE_S, Location, cut, restore, snapshot, write_part
+from embedps._snapshots import PATIENCE_S, Location, clone, cut, restore, snapshot, write_part
 from embedps._table import Pull, Table, _native_table, follow_renames, push, renew
 
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
@@ -170,6 +170,46 @@ class Client:
         tables = native.tables(left_s)
         follow_renames(self._connection)
         return {table.name: Table(self._connection, table) for table in tables}
+
+    def clone_table(
+        self,
+        name: str,
+        new_name: str,
+        *,
+        dim: int | None = None,
+        optimizer: Optimizer | None = None,
+        init: Initializer | None = None,
+        lifetime: Lifetime | None = None,
+        wire: Wire | None = None,
+        storage: Storage | None = None,
+        timeout: float = PATIENCE_S,
+    ) -> Table:
+        """Flushes, copies a table into a new one while training goes on, and returns that.
+
+        The clone has what a `snapshot` would, and appears whole or not at all. It keeps the seed, and whatever
+        you leave out. Call this in one process.
+
+        Args:
+            dim: Added columns start from their initial values, and surplus ones are cut off.
+            optimizer: One of the same kind keeps the state, and any other starts anew.
+            timeout: How long a shard may fail to serve, not how long the whole may take.
+
+        Raises:
+            TableConflict: A table has `new_name` already.
+            SnapshotError: The rows could not be copied, as for lack of memory.
+
+        Examples:
+            >>> ack = client.table("users", dim=1).assign([7], np.ones((1, 1), np.float32))
+            >>> client.clone_table("users", "exp7.users", dim=2).pull([7]).tolist()
+            [[1.0, 0.0]]
+        """
+        check_name(new_name)
+        given = given_parts(
+            dim=dim, optimizer=optimizer, init=init, lifetime=lifetime, wire=wire, storage=storage
+        )
+        return clone(
+            self._connection, self.table(name, timeout=timeout), new_name, given, as_seconds(timeout)
+        )
 
     def rename_table(
         self, name: str, new_name: str, *, swap: bool = False, timeout: float = DEFAULT_TIMEOUT_S

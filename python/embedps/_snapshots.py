@@ -1,4 +1,4 @@
-"""Starts snapshots and restores, which the native module carries out on threads of their own."""
+"""Starts snapshots, restores and clones, which the native module carries out on threads of their own."""
 
 import json
 import operator
@@ -6,6 +6,7 @@ import os
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any
 
 from embedps import _ending, _exit_code, _native
@@ -120,3 +121,15 @@ def restore(
     for table in placed:
         renew(connection, table)
     return json.loads(metadata)
+
+
+def clone(connection: Connection, source: Table, name: str, given: dict[str, Any], timeout: float) -> Table:
+    """`given` are the parts of its definition that are not the source's."""
+    definition, keeps_rate = replace(source._definition(), **given), "optimizer" not in given
+    connection.flush(timeout)
+    arguments = source._native, name, definition, keeps_rate, min(timeout, MAX_PATIENCE_S)
+    with _interruptible(connection.native.clone_table(*arguments)) as transfer:
+        _, (table,), warnings = transfer.restored()
+    for warning in warnings:
+        _exit_code.warn(warning)
+    return Table(connection, table)

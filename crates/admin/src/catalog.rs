@@ -114,16 +114,6 @@ impl Admin {
         Ok((map.repairs_paused, map.settings.grace))
     }
 
-    /// Deletes the table and all its rows.
-    pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
-        let map = self.latest_map().await?;
-        let Some(table) = map.tables.named(name) else {
-            return Err(Error::Invalid(format!("there is no table {name:?}; `embedps tables` lists them")));
-        };
-        let op = Op::DropTable { id: table.id };
-        self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
-    }
-
     async fn set_node_state(
         &self,
         map: Arc<ClusterMap>,
@@ -140,7 +130,8 @@ impl Admin {
         whole_map(self.ask_catalog(self.any_map().await?, op, Instant::now() + CATALOG_PATIENCE).await?)
     }
 
-    pub(crate) async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
+    /// One that holds every change made before the call.
+    pub async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
         self.latest_map_within(self.any_map().await?, CATALOG_PATIENCE).await
     }
 

@@ -50,7 +50,7 @@ pub use plan::{Force, RecoveryOptions, RecoveryPlan, Restart};
 pub use rates::RateDispute;
 pub use refill::Backup;
 pub use remains::Remains;
-pub use restore::{MAKE_ROOM, RENEWAL_PERIOD, Staged};
+pub use restore::{Purpose, RENEWAL_PERIOD, Staged};
 pub use review::Review;
 pub use room::flight_rows;
 pub use scan::{CutLease, Scan};

@@ -21,16 +21,45 @@ use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS};
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 
-/// What helps a restore that does not fit.
-pub const MAKE_ROOM: &str = "drop the old tables first, add nodes or raise --memory-limit";
-
 /// Keeps a request within a few hundred KiB.
 pub(crate) const WRITERS_PER_REQUEST: usize = 512;
+
+/// Why tables are staged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// They replace those with their names.
+    Restore,
+    /// They replace none.
+    Clone,
+}
+
+impl Purpose {
+    /// What the rows are of.
+    pub fn source(self) -> &'static str {
+        if self == Self::Clone { "clone" } else { "snapshot" }
+    }
+
+    /// What has happened to the tables once they are in place.
+    pub fn done(self) -> &'static str {
+        if self == Self::Clone { "cloned" } else { "restored" }
+    }
+
+    /// How an error begins that has changed nothing.
+    pub fn nothing_done(self) -> String {
+        format!("nothing was {}", self.done())
+    }
+
+    /// What helps first if the rows do not fit.
+    pub fn make_room(self) -> &'static str {
+        if self == Self::Clone { "drop another table" } else { "drop the old tables first" }
+    }
+}
 
 /// Tables that are being loaded, and that no client sees.
 pub struct Staged<'a> {
     admin: &'a Admin,
     key: u64,
+    purpose: Purpose,
     map: Arc<ClusterMap>,
     routes: Arc<WorkerMap>,
     /// Before anything was loaded.
@@ -44,6 +73,7 @@ impl Admin {
     pub async fn stage(
         &self,
         known: Arc<WorkerMap>,
+        purpose: Purpose,
         tables: Vec<(String, TableSpec, Rate)>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
@@ -51,7 +81,7 @@ impl Admin {
         let routes = routes(&map)?;
         let histories = self.histories(routes.clone(), patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
-        let mut staged = Staged { admin: self, key, map, routes, histories, patience };
+        let mut staged = Staged { admin: self, key, purpose, map, routes, histories, patience };
         while staged.tables().next().is_none() {
             if Instant::now() > deadline {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
@@ -80,11 +110,19 @@ impl Staged<'_> {
 
     /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit.
     pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
-        let limit = if self.map.tables.is_replaced_by(self.key) { identity } else { load_limit_bytes };
+        let limit = if self.map.tables.is_replaced_by(self.key) || self.purpose == Purpose::Clone {
+            identity
+        } else {
+            load_limit_bytes
+        };
         let each_bytes = bytes / self.map.shards.len() as u64;
         match self.admin.find_shortage(&self.map, limit, |_| each_bytes).await {
             None => Ok(()),
-            Some(shortage) => Err(Error::Invalid(format!("{}; {MAKE_ROOM}", shortage.describe("snapshot")))),
+            Some(shortage) => Err(Error::Invalid(format!(
+                "{}; {}, add nodes or raise --memory-limit",
+                shortage.describe(self.purpose.source()),
+                self.purpose.make_room()
+            ))),
         }
     }
 
@@ -150,7 +188,11 @@ impl Staged<'_> {
     pub async fn finish(&mut self) -> Result<Option<Vec<Table>>, Error> {
         // From here on, giving up leaves the caller in doubt, which is worse than being late.
         self.patience = self.patience.max(SLOW);
-        self.tell(RestoreStep::Finish { key: self.key }).await?;
+        let step = match self.purpose {
+            Purpose::Restore => RestoreStep::Finish { key: self.key },
+            Purpose::Clone => RestoreStep::FinishAsNew { key: self.key },
+        };
+        self.tell(step).await?;
         self.placed().await
     }
 

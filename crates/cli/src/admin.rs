@@ -8,7 +8,7 @@ use embedps_export::SnapshotBackup;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
-use crate::args::{self, RepairsAction, TableAction, TokenRole, UpgradeAction};
+use crate::args::{self, RepairsAction, TokenRole, UpgradeAction};
 use crate::output::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
@@ -42,17 +42,6 @@ pub(crate) async fn verify(args: args::Verify) -> Outcome {
     let verification = args.cluster.admin()?.verify(args.timeout).await?;
     show(&verification)?;
     if verification.is_identical() { Ok(()) } else { Err("not every shard was found identical".into()) }
-}
-
-pub(crate) async fn tables(args: args::Tables) -> Outcome {
-    let admin = args.cluster.admin()?;
-    match args.action.unwrap_or(TableAction::List) {
-        TableAction::List => show(embedps_admin::tables_text(&admin.status().await?.tables)),
-        TableAction::Drop { name } => {
-            admin.drop_table(&name).await?;
-            show(format_args!("The table {name:?} has been dropped.\n"))
-        }
-    }
 }
 
 pub(crate) async fn drain(args: args::Drain) -> Outcome {

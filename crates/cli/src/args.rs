@@ -54,8 +54,8 @@ pub(crate) enum Command {
     ///
     /// It is safe while workers train. A shard that lacks a replica fails.
     Verify(Verify),
-    /// List the tables, or drop one
-    Tables(Tables),
+    /// List the tables, or alter, clone, rename or drop one
+    Tables(crate::tables::Tables),
     /// Move every replica off some nodes, so that they can be shut down for good
     ///
     /// It waits until the nodes are empty. The moves go on if the command is interrupted.
@@ -243,25 +243,6 @@ pub(crate) struct Verify {
     /// How long to wait for a shard that lacks its leader or a replica
     #[arg(long, value_name = "TIME", default_value = "15s", value_parser = duration)]
     pub(crate) timeout: Duration,
-}
-
-#[derive(Args)]
-pub(crate) struct Tables {
-    #[command(flatten)]
-    pub(crate) cluster: Cluster,
-    #[command(subcommand)]
-    pub(crate) action: Option<TableAction>,
-}
-
-#[derive(Subcommand)]
-pub(crate) enum TableAction {
-    /// List the tables (the default)
-    List,
-    /// Delete a table and all its rows, for good
-    Drop {
-        /// The table's name
-        name: String,
-    },
 }
 
 #[derive(Args)]

@@ -12,6 +12,7 @@ mod options;
 mod output;
 mod serve;
 mod service;
+mod tables;
 mod transfer;
 mod up;
 
@@ -45,7 +46,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Init(args) => block_on(admin::init(args)),
         Command::Status(args) => block_on(admin::status(args)),
         Command::Verify(args) => block_on(admin::verify(args)),
-        Command::Tables(args) => block_on(admin::tables(args)),
+        Command::Tables(args) => block_on(tables::run(args)),
         Command::Drain(args) => block_on(admin::drain(args)),
         Command::Repairs(args) => block_on(admin::repairs(args)),
         Command::Recover(args) => block_on(admin::recover(args)),

@@ -100,12 +100,12 @@ struct Transfer {
 }
 
 #[derive(Args)]
-struct Connection {
+pub(crate) struct Connection {
     /// How long a shard or S3 may fail to serve
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = duration)]
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     #[command(flatten)]
-    cluster: Cluster,
+    pub(crate) cluster: Cluster,
 }
 
 pub(crate) async fn export(Export { table, share, transfer }: Export) -> Outcome {
@@ -122,7 +122,7 @@ pub(crate) async fn cut(Cut { contents: Contents { tables, metadata }, connectio
     let notes = Notes { metadata, dense: None };
     let work =
         async |job: &Job| embedps_export::cut(job, tables.as_deref(), notes).await.map(|it| it.to_string());
-    Transfer { location: String::new(), connection }.run(Part::WHOLE, work).await
+    connection.run(work).await
 }
 
 pub(crate) async fn snapshot(Snapshot { share, transfer, contents, ticket }: Snapshot) -> Outcome {
@@ -153,6 +153,16 @@ pub(crate) async fn restore(Restore { transfer, tables }: Restore) -> Outcome {
     };
     let outcome = transfer.run(Part::WHOLE, work).await;
     outcome.map_err(|error| if has_begun { error } else { format!("{NOTHING_RESTORED}: {error}").into() })
+}
+
+impl Connection {
+    /// For work that has no files.
+    pub(crate) async fn run<E: std::fmt::Display>(
+        self,
+        work: impl AsyncFnOnce(&Job) -> Result<String, E>,
+    ) -> Outcome {
+        Transfer { location: String::new(), connection: self }.run(Part::WHOLE, work).await
+    }
 }
 
 impl Transfer {

@@ -8,6 +8,7 @@
 
 mod backup;
 mod claim;
+mod clone;
 mod columns;
 mod cut;
 mod export;
@@ -26,9 +27,11 @@ mod repeats;
 mod restore;
 mod retry;
 mod snapshot;
+mod staging;
 mod subject;
 
 pub use self::backup::SnapshotBackup;
+pub use self::clone::{Cloned, Target, clone_table};
 pub use self::cut::{Ticket, cut};
 pub use self::export::export;
 pub use self::import::{ImportOptions, import};

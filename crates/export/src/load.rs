@@ -108,6 +108,10 @@ pub(crate) async fn load(
         try_join(async { reading.await? }, assigning).await.map(drop)
     });
     loads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+    check_losses(job)
+}
+
+pub(crate) fn check_losses(job: &Job<'_>) -> Result<()> {
     ensure!(
         job.client.losses().take().is_empty(),
         "a shard has lost some of the rows in an `embedps recover`"

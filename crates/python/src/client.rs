@@ -8,7 +8,7 @@ use embedps_client::{
     CallId, Config, Edit, GradientMatrix, Gradients, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
-use embedps_table::{Alteration, Aspects, Rate};
+use embedps_table::{Alteration, Aspects, Rate, TableSpec};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -405,6 +405,20 @@ impl Client {
     fn is_at_lag_bound(&self, py: Python) -> PyResult<bool> {
         let client = self.client.get()?;
         Ok(py.detach(|| client.stats()).unacknowledged_pushes >= self.config.limits.max_unacknowledged as u64)
+    }
+
+    fn clone_table(
+        &self,
+        source: &Table,
+        name: String,
+        definition: Definition,
+        keeps_rate: bool,
+        timeout: f64,
+    ) -> PyResult<Transfer> {
+        let spec = TableSpec { altered: source.0.spec.altered, ..definition.spec()? };
+        spec.validate().map_err(|why| PyValueError::new_err(format!("table {name:?}: {why}")))?;
+        let target = embedps_export::Target { name, spec, keeps_rate };
+        Transfer::clone_table(self.config.clone(), source.0.clone(), target, seconds(timeout))
     }
 
     /// What the pushes that are unanswered wait for.

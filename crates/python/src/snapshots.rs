@@ -1,13 +1,13 @@
-//! Snapshots and restores. Each has a thread and a runtime of its own, so its files hold up no pull or push.
+//! Snapshots, restores and clones. Each has a thread and a runtime of its own, so its files hold up no pull or push.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use embedps_admin::Admin;
+use embedps_admin::{Admin, Purpose};
 use embedps_client::{Client, Config, Error};
-use embedps_export::{Job, Moment, NOTHING_RESTORED, Notes, Part, Restored, Ticket};
+use embedps_export::{Cloned, Job, Moment, Notes, Part, Restored, Target, Ticket};
 use embedps_net::Credentials;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -80,22 +80,47 @@ impl Transfer {
         })
     }
 
-    /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
     pub(crate) fn restore(
         config: Config,
         location: String,
         names: Option<Vec<String>>,
         patience: Duration,
     ) -> PyResult<Self> {
+        let work = async move |job: &Job| {
+            embedps_export::restore(&Job { location: &location, ..*job }, names.as_deref()).await
+        };
+        Self::load(config, Purpose::Restore, patience, work)
+    }
+
+    /// It ends as the restore of one table would.
+    pub(crate) fn clone_table(
+        config: Config,
+        source: embedps_table::Table,
+        target: Target,
+        patience: Duration,
+    ) -> PyResult<Self> {
+        Self::load(config, Purpose::Clone, patience, async move |job| {
+            let Cloned { table, rows, warnings } = embedps_export::clone_table(job, &source, target).await?;
+            Ok(Restored { metadata: "null".into(), tables: vec![table], rows, warnings })
+        })
+    }
+
+    /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
+    fn load(
+        config: Config,
+        purpose: Purpose,
+        patience: Duration,
+        work: impl AsyncFnOnce(&Job) -> Result<Restored> + Send + 'static,
+    ) -> PyResult<Self> {
         Self::spawn(async move |_| {
-            let admin = admin(&config).context(NOTHING_RESTORED)?;
+            let admin = admin(&config).context(purpose.nothing_done())?;
             let config = Config { credentials: config.credentials, ..Config::new(config.addresses) };
-            let client = Client::connect(config, patience).await.context(NOTHING_RESTORED)?;
-            let job =
-                Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
-            let restored = embedps_export::restore(&job, names.as_deref()).await;
+            let client = Client::connect(config, patience).await.context(purpose.nothing_done())?;
+            let loaded =
+                work(&Job { client: &client, admin: &admin, location: "", part: Part::WHOLE, patience })
+                    .await;
             let _ = client.close(Duration::ZERO).await;
-            restored.map(Done::Restored)
+            loaded.map(Done::Restored)
         })
     }
 
@@ -182,7 +207,7 @@ fn admin(config: &Config) -> Result<Admin> {
 
 fn exception(error: &anyhow::Error) -> PyErr {
     match error.downcast_ref() {
-        Some(missing @ Error::NoSuchTable(_)) => errors::exception(missing.clone()),
+        Some(of_name @ (Error::NoSuchTable(_) | Error::TableExists(_))) => errors::exception(of_name.clone()),
         _ => errors::snapshot(format!("{error:#}")),
     }
 }

@@ -4,6 +4,7 @@
 //! kind, since it means nothing to another.
 
 use std::mem::discriminant;
+use std::ops::Range;
 
 use crate::batch::Section;
 use crate::{TableSpec, initial_row};
@@ -22,8 +23,8 @@ impl Conversion<'_> {
         discriminant(&self.from.optimizer) == discriminant(&self.to.optimizer)
     }
 
-    /// The values to assign in place of these whole rows.
-    pub fn apply(&self, rows: &Section) -> Vec<f32> {
+    /// The IDs at these positions among whole rows, and the values to assign to them.
+    pub fn apply(&self, rows: &Section, positions: Range<usize>) -> (Vec<u64>, Vec<f32>) {
         let (old_dim, dim) = (self.from.dim as usize, self.to.dim as usize);
         let (width, runs) = match self.keeps_state() {
             true => (self.to.whole_row_floats() as usize, 1 + self.to.optimizer.state_per_weight()),
@@ -32,16 +33,17 @@ impl Conversion<'_> {
         let copy = |old: &[[u8; 4]], new: &mut [f32]| {
             new.iter_mut().zip(old).for_each(|(new, old)| *new = f32::from_le_bytes(*old));
         };
-        let mut values = vec![0.0; rows.ids.len() * width];
-        for ((position, id), new) in (0..).zip(rows.ids).zip(values.chunks_exact_mut(width)) {
+        let ids = Vec::from_iter(rows.ids[positions.clone()].iter().map(|id| u64::from_le_bytes(*id)));
+        let mut values = vec![self.to.initial_accumulator; ids.len() * width];
+        for ((position, id), new) in positions.zip(&ids).zip(values.chunks_exact_mut(width)) {
             if dim > old_dim {
-                initial_row(self.to, u64::from_le_bytes(*id), &mut new[..dim]);
+                initial_row(self.to, *id, &mut new[..dim]);
             }
-            let (old_runs, old_rest) = rows.row(position).split_at(runs * old_dim);
+            let (old_runs, old_rest) = rows.row(position as u32).split_at(runs * old_dim);
             let (new_runs, new_rest) = new.split_at_mut(runs * dim);
             old_runs.chunks(old_dim).zip(new_runs.chunks_mut(dim)).for_each(|(old, new)| copy(old, new));
             copy(old_rest, new_rest);
         }
-        values
+        (ids, values)
     }
 }

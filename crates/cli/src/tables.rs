@@ -1,0 +1,215 @@
+//! `tables`: its arguments, whose comments are its `--help`, and what it prints.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::{Args, Subcommand, value_parser};
+use embedps_export::{Cloned, Job, Target};
+use embedps_table::{
+    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, Storage, TableSpec, Wire,
+};
+
+use crate::options::{Cluster, duration};
+use crate::output::{Outcome, show, tell};
+use crate::transfer::Connection;
+
+/// As in Python.
+const DEFAULT_CANDIDATES: u32 = 1 << 20;
+
+#[derive(Args)]
+pub(crate) struct Tables {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// How long the catalog or a shard may fail to serve
+    #[arg(long, global = true, value_name = "TIME", default_value = "1m", value_parser = duration)]
+    timeout: Duration,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// List the tables (the default)
+    List,
+    /// Delete a table and all its rows for good, or free a name that a table has given up
+    Drop {
+        /// The table's name
+        name: String,
+    },
+    /// Change a table's settings while it is trained; those left out stay
+    Alter {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Copy a table's rows and optimizer state into a new one, while it is trained
+    Clone {
+        /// The table to copy
+        name: String,
+        /// A name that no table has
+        new_name: String,
+        /// Floats in a row; added columns get initial values, and surplus ones are cut off
+        #[arg(long, value_name = "N")]
+        dim: Option<u32>,
+        /// Another optimizer, with default constants: sgd, rowwise-adagrad, adagrad, adam or ftrl
+        #[arg(long, value_name = "KIND", requires = "lr", value_parser = optimizer)]
+        optimizer: Option<Optimizer>,
+        /// How the servers hold the weights: float32 or float16
+        #[arg(long)]
+        storage: Option<Storage>,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Give a table another name; workers that have it open go on with it
+    Rename {
+        /// The table's name
+        name: String,
+        /// A name that no table has, unless --swap is given
+        new_name: String,
+        /// Give the table that has the new name the old one, in the same step
+        #[arg(long)]
+        swap: bool,
+    },
+}
+
+/// A value, or `none`.
+#[derive(Clone, Copy)]
+struct Limit<T>(Option<T>);
+
+#[derive(Args)]
+struct Settings {
+    /// The learning rate
+    #[arg(long, value_name = "RATE")]
+    lr: Option<f32>,
+    /// The L2 penalty that is added to each gradient
+    #[arg(long, value_name = "FACTOR")]
+    weight_decay: Option<f32>,
+    /// Clip gradients to this, or `none`
+    #[arg(long, value_name = "VALUE", value_parser = |text: &str| limit(text, f32::from_str))]
+    max_gradient: Option<Limit<f32>>,
+    /// The push of an ID that creates its row
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    admit_after: Option<u8>,
+    /// Delete rows that go so long without a push, such as 30d, or `none`
+    #[arg(long, value_name = "TIME", value_parser = |text: &str| limit(text, duration))]
+    expire_after: Option<Limit<Duration>>,
+    /// Evict rows beyond so many, or `none`
+    #[arg(long, value_name = "N", value_parser = |text: &str| limit(text, u64::from_str))]
+    max_rows: Option<Limit<u64>>,
+    /// Which rows to evict: lru or lfu
+    #[arg(long, value_name = "POLICY")]
+    evict: Option<Eviction>,
+    /// How rows and gradients travel: float32, bfloat16 or int8
+    #[arg(long)]
+    wire: Option<Wire>,
+}
+
+pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome {
+    let connection = Connection { timeout, cluster };
+    match action.unwrap_or(Action::List) {
+        Action::List => show(embedps_admin::tables_text(&connection.cluster.admin()?.status().await?.tables)),
+        Action::Drop { name } => {
+            let done = |()| format!("The table {name:?} has been dropped.");
+            connection.run(async |job| job.client.drop_table(&name, timeout).await.map(done)).await
+        }
+        Action::Alter { name, settings } => {
+            connection.run(async |job| alter(job, &name, &settings).await).await
+        }
+        Action::Clone { name, new_name, dim, optimizer, storage, settings } => {
+            let target = |old: TableSpec| {
+                let (dim, storage) = (dim.unwrap_or(old.dim), storage.unwrap_or(old.storage));
+                let model = TableSpec::new(dim, optimizer.unwrap_or(old.optimizer), old.init, old.seed);
+                let old = old.with(Aspects { optimizer: optimizer.is_some(), ..Aspects::NONE }, &model);
+                let spec = settings.apply(TableSpec { dim, storage, ..old })?;
+                Ok(Target { name: new_name, spec, keeps_rate: settings.lr.is_none() })
+            };
+            connection.run(async |job| clone(job, &name, target).await).await
+        }
+        Action::Rename { name, new_name, swap } => {
+            connection.run(async |job| rename(job, &name, &new_name, swap).await).await
+        }
+    }
+}
+
+async fn alter(Job { client, patience, .. }: &Job<'_>, name: &str, settings: &Settings) -> Outcome<String> {
+    if settings.aspects() == Aspects::NONE {
+        return Err("give a setting to change; `embedps tables alter --help` lists them".into());
+    }
+    let table = client.open_table(name, *patience).await?;
+    let alteration = Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? };
+    client.alter_table(&table, alteration, *patience).await?;
+    Ok(format!("The table {name:?} has been altered."))
+}
+
+async fn clone(
+    job: &Job<'_>,
+    name: &str,
+    target: impl FnOnce(TableSpec) -> Outcome<Target>,
+) -> Outcome<String> {
+    let source = job.client.open_table(name, job.patience).await?;
+    let cloned = embedps_export::clone_table(job, &source, target(source.spec)?).await;
+    let Cloned { table, rows, warnings } = cloned.map_err(|error| format!("{error:#}"))?;
+    warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
+    Ok(format!("Cloned {rows} rows of {name:?} into {:?}.", table.name))
+}
+
+async fn rename(
+    Job { client, patience, .. }: &Job<'_>,
+    name: &str,
+    new_name: &str,
+    swap: bool,
+) -> Outcome<String> {
+    client.rename_table(&client.open_table(name, *patience).await?, new_name, swap, *patience).await?;
+    Ok(format!(
+        "The table {name:?} is now {new_name:?}{}.",
+        if swap { ", and the other way round" } else { "" }
+    ))
+}
+
+impl Settings {
+    fn aspects(&self) -> Aspects {
+        let capacity = self.max_rows.is_some() || self.evict.is_some();
+        Aspects {
+            optimizer: self.lr.is_some() || self.weight_decay.is_some() || self.max_gradient.is_some(),
+            lifetime: self.admit_after.is_some() || self.expire_after.is_some() || capacity,
+            wire: self.wire.is_some(),
+        }
+    }
+
+    fn apply(&self, old: TableSpec) -> Outcome<TableSpec> {
+        let max_rows = self.max_rows.map_or(old.capacity.map(|it| it.max_rows), |it| it.0);
+        if self.evict.is_some() && max_rows.is_none() {
+            return Err("--evict needs --max-rows, unless the table has that already".into());
+        }
+        let evict = self.evict.or(old.capacity.map(|it| it.evict)).unwrap_or(Eviction::Lru);
+        let candidates = old.admission.map_or(DEFAULT_CANDIDATES, |it| it.candidates);
+        let admission = |pushes| (pushes > 1).then_some(Admission { pushes, candidates });
+        let seconds = |Limit(time): Limit<Duration>| time.map(|it| it.as_secs_f64().ceil() as u32);
+        Ok(TableSpec {
+            weight_decay: self.weight_decay.unwrap_or(old.weight_decay),
+            max_gradient: self.max_gradient.map_or(old.max_gradient, |it| it.0),
+            admission: self.admit_after.map_or(old.admission, admission),
+            expire_after_s: self.expire_after.map_or(old.expire_after_s, seconds),
+            capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
+            wire: self.wire.unwrap_or(old.wire),
+            ..old.with_lr(self.lr.unwrap_or(old.optimizer.lr()))
+        })
+    }
+}
+
+fn limit<T, E>(text: &str, parse: impl Fn(&str) -> Result<T, E>) -> Result<Limit<T>, E> {
+    (text != "none").then(|| parse(text)).transpose().map(Limit)
+}
+
+/// With the defaults of the Python classes, so that workers can name it.
+fn optimizer(kind: &str) -> Result<Optimizer, &'static str> {
+    Ok(match kind {
+        "sgd" => Optimizer::Sgd { lr: 0.0 },
+        "rowwise-adagrad" => Optimizer::RowwiseAdagrad { lr: 0.0, eps: 1e-8 },
+        "adagrad" => Optimizer::Adagrad { lr: 0.0, eps: 1e-10, decay: 1.0 },
+        "adam" => Optimizer::Adam { lr: 0.0, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
+        "ftrl" => Optimizer::Ftrl { lr: 0.0, beta: 1.0, l1: 0.0, l2: 0.0 },
+        _ => return Err("expected sgd, rowwise-adagrad, adagrad, adam or ftrl"),
+    })
+}

@@ -64,6 +64,7 @@ test-sim: test-build
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 2)) --lasting
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --removals
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 8)) --alterations
 
 # TESTS names some of them, as for pytest.
 test-python: test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test

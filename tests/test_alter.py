@@ -87,7 +87,7 @@ def test_a_wrong_alteration_changes_nothing(client: embedps.Client, name: str) -
 
 
 def test_a_restore_brings_back_the_definition_of_its_cut(
-    client: embedps.Client, name: str, tmp_path: Path
+    client: embedps.Client, name: str, tmp_path: Path, capfd: pytest.CaptureFixture[str]
 ) -> None:
     table, later = client.table(name, **FIRST), {"optimizer": embedps.SGD(lr=0.25), "wire": "bfloat16"}
     client.snapshot(tmp_path / "before", tables=[table]).result(PATIENCE_S)
@@ -95,6 +95,7 @@ def test_a_restore_brings_back_the_definition_of_its_cut(
     client.snapshot(tmp_path / "after", tables=[table]).result(PATIENCE_S)
     for folder, lr in ("before", 1.0), ("after", 0.25):
         client.restore(tmp_path / folder)
+        assert ("was altered" in capfd.readouterr().err) == (folder == "before")
         table.push([7], ONE).result(PATIENCE_S)
         assert [client.table(name, **it).pull([7]).item() for it in (FIRST, later)] == [-lr] * 2
         # As on a new cluster, where the job first creates its tables as it always has.

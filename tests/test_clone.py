@@ -1,4 +1,4 @@
-"""A clone has its source's rows, state and writers as of one cut, converted as asked, or it does not appear."""
+"""A clone has its source's rows, state and writers as of one cut, converted as asked."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -19,7 +19,7 @@ OPTIMIZERS = [
 
 
 def train(table: embedps.Table, step: int) -> np.ndarray:
-    """Each column gets the same gradients whatever the table's width. Returns the rows, and some never pushed."""
+    """Each column gets the same gradients whatever the table's width. Returns some further rows too."""
     gradients = np.random.default_rng(step).standard_normal((table.dim, len(IDS)), np.float32).T
     table.push(IDS, gradients).result(PATIENCE_S)
     return table.pull(np.arange(len(IDS) + 10))
@@ -70,7 +70,8 @@ def test_clones_under_training_hold_just_the_batches_that_they_say(
             source.push(IDS, ones, batch=batches).result(PATIENCE_S)
             batches += 1
         for clone in (worker.table(it.result().name) for it in clonings):
-            assert (first := worker.resume(clone)) > 0
+            first = worker.resume(clone)
+            assert first > 0
             for batch in range(first, batches):
                 clone.push(IDS, ones, batch=batch)
             worker.flush(PATIENCE_S)

@@ -212,8 +212,8 @@ def test_a_restore_may_bring_more_tables_than_can_be_created(start_cluster: Star
     table = var(1) + bytes(16 + 4)
     begin = var(7, 0, 4100) + b"".join(text(f"t{nth}") + table for nth in range(4100))
     with Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as owner:
-        assert owner.ask(frame(var(RESTORE, 1, 0) + begin)).kind == DONE
+        assert owner.ask(frame(var(RESTORE, 3) + begin)).kind == DONE
         assert owner.ask(create_table("meanwhile")).kind == REFUSED
-        assert owner.ask(frame(var(RESTORE, 1, 1, 7))).kind == DONE
+        assert owner.ask(frame(var(RESTORE, 1, 7))).kind == DONE
     with cluster.connect() as client:
         assert len(client.tables()) == 4100

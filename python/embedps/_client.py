@@ -186,8 +186,8 @@ class Client:
     ) -> Table:
         """Flushes, copies a table into a new one while training goes on, and returns that.
 
-        The clone has what a `snapshot` would, and appears whole or not at all. It keeps the seed, and whatever
-        you leave out. Call this in one process.
+        The clone has what a `snapshot` would, and appears whole or not at all. It keeps the seed, and
+        whatever you leave out. Call this in one process.
 
         Args:
             dim: Added columns start from their initial values, and surplus ones are cut off.

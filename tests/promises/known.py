@@ -68,4 +68,6 @@ PROMISES = {
     54: "a full node trains the rows that it has",
     55: "a log smaller than the rows",
     56: "a reboot beside a cut link",
+    57: "tables are altered under training",
+    58: "what a clone holds",
 }

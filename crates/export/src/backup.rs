@@ -4,6 +4,7 @@
 //! so that is an error unless the operator allows it. A name may since have gone to a table that was trained anew, so the cluster and
 //! the table's ID must match too, unless the operator vouches for that table.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,7 +25,7 @@ use crate::manifest::{Listed, Manifest};
 use crate::positions::ShardPositions;
 use crate::reader::{ColumnNames, Layout};
 use crate::restore::{files_of, read_parts};
-use crate::subject::Snapshot;
+use crate::subject::{Described, Snapshot};
 
 /// Of the memory that one parcel's rows take on their node. Even the smallest node has that to spare.
 const PARCEL_BYTES: u64 = 1 << 20;
@@ -54,9 +55,9 @@ impl SnapshotBackup {
     pub fn check<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Result<Vec<&'a str>> {
         let (mut lacking, mut unproven) = (Vec::new(), Vec::new());
         let ids: Vec<_> = Ticket::tables_in(&self.parts[0].source).filter(|_| self.is_of(cluster)).collect();
-        for Table { id, name, spec, .. } in tables.visible() {
-            match self.parts[0].about.tables.iter().find(|it| it.table == *name) {
-                Some(held) if held.definition != *spec => bail!(
+        for (Table { id, name, spec, .. }, held) in self.pair(cluster, tables) {
+            match held {
+                Some(held) if !held.definition.is_like(spec) => bail!(
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
                 ),
                 Some(_) if ids.contains(id) || self.same_tables.contains(name) => {}
@@ -75,6 +76,22 @@ impl SnapshotBackup {
              the snapshot's rows. If one was trained anew, name another snapshot, or drop that table"
         );
         Ok(lacking)
+    }
+
+    /// Each table, with the snapshot's that has its ID, or else its name. After a rename, a name may be another table's.
+    fn pair<'a>(
+        &self,
+        cluster: ClusterId,
+        tables: &'a TableSet,
+    ) -> impl Iterator<Item = (&'a Table, Option<&Described>)> {
+        let (held, ids) = (&self.parts[0].about.tables, Ticket::tables_in(&self.parts[0].source));
+        let by_id: BTreeMap<_, _> =
+            ids.zip(held).filter(|(id, _)| self.is_of(cluster) && tables.has_in_place(*id)).collect();
+        tables.visible().map(move |table| {
+            let is_unclaimed = |it: &&Described| by_id.values().all(|claimed| claimed.table != it.table);
+            let namesake = || held.iter().find(|it| it.table == table.name).filter(is_unclaimed);
+            (table, by_id.get(&table.id).copied().or_else(namesake))
+        })
     }
 
     /// Another cluster has divided the IDs in another way.
@@ -110,7 +127,10 @@ impl Backup for SnapshotBackup {
         if !self.is_of(map.cluster) {
             positions.keep_only_agreed();
         }
-        positions.of(shard, tables.visible())
+        let as_held = |(table, held): (&Table, Option<&Described>)| {
+            Some(Table { name: held?.table.clone(), ..table.clone() })
+        };
+        positions.of(shard, Vec::from_iter(self.pair(map.cluster, tables).filter_map(as_held)).iter())
     }
 
     fn rows<'a>(
@@ -122,9 +142,9 @@ impl Backup for SnapshotBackup {
         let is_ours = self.is_of(map.cluster);
         let contents = async move {
             self.check(map.cluster, tables)?;
-            let files = tables
-                .visible()
-                .flat_map(|table| files_of(&self.parts, &table.name).map(move |file| (table, file)));
+            let held = self.pair(map.cluster, tables).filter_map(|(table, held)| Some((table, held?)));
+            let files = held
+                .flat_map(|(table, held)| files_of(&self.parts, &held.table).map(move |file| (table, file)));
             let files = files
                 .filter(move |(_, file)| !is_ours || shard_in_name(&file.name).is_none_or(|it| it == shard));
             let rows = stream::iter(files).then(move |(table, file)| self.rows_in(file, table, map, shard));

@@ -60,6 +60,9 @@ pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
 pub use referee::Moment;
-pub use run::{Failure, Success, run, run_lasting, run_removals, run_rollbacks, run_turnover, run_writers};
+pub use run::{
+    Failure, Success, run, run_alterations, run_lasting, run_removals, run_rollbacks, run_turnover,
+    run_writers,
+};
 pub use trace::Trace;
 pub use world::{Coverage, World};

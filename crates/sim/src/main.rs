@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use embedps_sim::{
-    Coverage, Failure, Success, Trace, run, run_lasting, run_removals, run_rollbacks, run_turnover,
-    run_writers,
+    Coverage, Failure, Success, Trace, run, run_alterations, run_lasting, run_removals, run_rollbacks,
+    run_turnover, run_writers,
 };
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
@@ -52,6 +52,9 @@ struct Args {
     /// Aim old disks and reboots at a group with a voter that is given up, or stuck
     #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting"])]
     removals: bool,
+    /// Alter and rename tables under training
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals"])]
+    alterations: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -81,6 +84,7 @@ impl Args {
             Self { writers: true, .. } => (" --writers", run_writers),
             Self { lasting: true, .. } => (" --lasting", run_lasting),
             Self { removals: true, .. } => (" --removals", run_removals),
+            Self { alterations: true, .. } => (" --alterations", run_alterations),
             _ => ("", run),
         }
     }

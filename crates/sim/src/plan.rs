@@ -74,6 +74,8 @@ pub struct Workload {
     pub scratch: bool,
     /// Whether they also try out the lifetimes of rows, and change a learning rate.
     pub lifetimes: bool,
+    /// Whether the workers alter and rename tables.
+    pub alterations: bool,
     /// Whether each pull also asks shard 0 for many times its share of rows.
     pub hot_shard: bool,
 }
@@ -102,6 +104,7 @@ impl Plan {
                 model_storage: Storage::Float32,
                 scratch: false,
                 lifetimes: false,
+                alterations: false,
                 hot_shard: false,
             },
             weather: Weather::CALM,
@@ -165,6 +168,7 @@ impl Plan {
                 model_storage: [Storage::Float32, Storage::Float32, Storage::Float16][seed as usize % 3],
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
+                alterations: false,
                 hot_shard: seed.is_multiple_of(5),
             },
             weather: Weather { packet_cost, ..Weather::draw(dice) },

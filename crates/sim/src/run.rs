@@ -62,6 +62,17 @@ pub fn run(seed: u64) -> Result<Success, Failure> {
     })
 }
 
+/// As [`run`] without its disasters, with tables that are altered and renamed all the time.
+pub fn run_alterations(seed: u64) -> Result<Success, Failure> {
+    judge(|| {
+        let mut plan = Plan { disaster: false, ..Plan::draw(seed) };
+        plan.workload.alterations = true;
+        let mut world = World::found(plan);
+        Nemesis::torment(&mut world);
+        world
+    })
+}
+
 /// As [`run`], with all faults aimed at old disks and changes of members.
 pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_turnover(seed))

@@ -6,6 +6,7 @@ rest.
 """
 
 from . import (  # noqa: F401
+    alterations,
     checkpoints,
     clocks,
     faults,

@@ -23,6 +23,8 @@ pub(crate) struct Requests<'a> {
     pub(crate) map: &'a ClusterMap,
     pub(crate) memory: &'a mut Memory,
     pub(crate) steward: Option<&'a mut Steward>,
+    /// About what one replica of each shard holds of a table, in all.
+    pub(crate) table_bytes: &'a dyn Fn(TableId) -> u64,
     pub(crate) leads: bool,
     /// The leader's map, unless a change is still in the log or waits to get there.
     pub(crate) settled_map: Option<&'a ClusterMap>,
@@ -41,16 +43,29 @@ impl Requests<'_> {
             });
         }
         require(check_table(&name, &spec))?;
-        let steward = self.steward.filter(|_| is_new);
-        match steward.map(|steward| steward.admit_table(self.env, self.map, (&name, &spec))) {
+        if is_new {
+            self.admit("create", &name, &spec, 0)?;
+        }
+        add(Change::CreateTable(name, spec))
+    }
+
+    fn admit(self, verb: &str, name: &str, spec: &TableSpec, held_bytes: u64) -> Checked<()> {
+        match self.steward.map(|steward| steward.admit_table(self.env, self.map, (name, spec, held_bytes))) {
             Some(Err(decline)) => Break(Err(decline)),
-            Some(Ok(Err(why))) => Break(Ok(invalid(format!("cannot create table {name:?}: {why}")))),
-            _ => add(Change::CreateTable(name, spec)),
+            Some(Ok(Err(why))) => Break(Ok(invalid(format!("cannot {verb} table {name:?}: {why}")))),
+            _ => Continue(()),
         }
     }
 
     pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
         require(edit.other_name().map_or(Ok(()), check_name))?;
+        if let TableEdit::Alter(alteration) = &edit
+            && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
+            && let Ok(spec) = alteration.apply(&table.spec)
+        {
+            let held_bytes = (self.table_bytes)(id);
+            self.admit("alter", &table.name, &spec, held_bytes)?;
+        }
         add(Change::EditTable { id, version, edit })
     }
 

@@ -98,7 +98,7 @@ impl Steward {
         &mut self,
         env: &Env,
         map: &ClusterMap,
-        table: (&str, &TableSpec),
+        table: (&str, &TableSpec, u64),
     ) -> Result<Result<(), String>, Decline> {
         let used_bytes = |node: &Address| Some(self.roster.said(node)?.used_bytes);
         self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, used_bytes)

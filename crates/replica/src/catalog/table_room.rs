@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{Address, Change, ClusterMap, Decline, NodeState, RestoreStep, Time};
-use embedps_table::{Portion, Rate, TableSpec};
+use embedps_table::{Portion, Rate, Table, TableSpec};
 
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
@@ -30,7 +30,13 @@ pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String
         Change::CreateTable(name, spec) if map.tables.named(name).is_none() => {
             check_creation(map, name, spec).map_err(|why| format!("cannot create table {name:?}: {why}"))
         }
-        Change::EditTable { id, version, edit } => map.tables.clone().edit(*id, *version, edit),
+        Change::EditTable { id, version, edit } => {
+            let mut edited = map.tables.clone();
+            edited.edit(*id, *version, edit)?;
+            let Some((old, new)) = map.tables.get(*id).zip(edited.get(*id)) else { return Ok(()) };
+            check_alteration(map, old, &new.spec)
+                .map_err(|why| format!("cannot alter table {:?}: {why}", old.name))
+        }
         Change::Restore(
             RestoreStep::Begin { tables_version, tables, .. }
             | RestoreStep::BeginAlone { tables_version, tables, .. },
@@ -55,6 +61,24 @@ fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), 
     check_definition(map, name, spec)
 }
 
+/// A cluster that has set too much aside, as after the loss of nodes, must be able to set aside less.
+fn check_alteration(map: &ClusterMap, old: &Table, spec: &TableSpec) -> Result<(), String> {
+    let sizes = |it: &TableSpec| (it.capacity.map(|it| it.max_rows), it.admission.map(|it| it.candidates));
+    let ((rows, counts), (old_rows, old_counts)) = (sizes(spec), sizes(&old.spec));
+    if rows > old_rows || counts > old_counts {
+        check_definition(map, &old.name, spec)
+    } else {
+        check_shares(map, spec)
+    }
+}
+
+fn check_shares(map: &ClusterMap, spec: &TableSpec) -> Result<(), String> {
+    if spec.capacity.is_some_and(|it| map.shard_ids().any(|shard| map.portion(shard).of(it.max_rows) == 0)) {
+        return Err(format!("max_rows must allow each of the {} shards a row", map.shards.len()));
+    }
+    Ok(())
+}
+
 /// Says why the table of this name, new or not, may not have this definition.
 fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     let others = map.tables.tables.iter().filter(|table| table.staged.is_some() || table.name != name);
@@ -64,10 +88,8 @@ fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<()
         let bytes = visible.clone().map(TableSpec::count_bytes).sum();
         check_nodes(map, "the counts of all tables' `candidates`", |_| bytes, LIMIT_BYTES_PER_COUNT_BYTE)?;
     }
-    if let Some(capacity) = spec.capacity {
-        if map.shard_ids().any(|shard| map.portion(shard).of(capacity.max_rows) == 0) {
-            return Err(format!("max_rows must allow each of the {} shards a row", map.shards.len()));
-        }
+    if spec.capacity.is_some() {
+        check_shares(map, spec)?;
         check_capacities(map, visible)?;
     }
     check_empty_tables(map, others.map(|table| &table.spec).chain([spec]))
@@ -148,10 +170,18 @@ fn check_nodes(
 /// The counts and capacities that the catalog's leader has let in, and that the nodes' announcements may not show yet.
 #[derive(Default)]
 pub(crate) struct NewTables {
-    /// By name, since all workers of a job ask for the same table at once. Each has the definition that it had, and the new one.
-    pending: BTreeMap<String, (Option<TableSpec>, TableSpec)>,
+    /// By name, since all workers of a job ask for the same table at once. Each has what it was, and its new definition.
+    pending: BTreeMap<String, (Option<Former>, TableSpec)>,
     /// From then on the announcements show all that has been created and dropped.
     shown_at: Time,
+}
+
+/// What a table is before it is altered.
+#[derive(Clone, Copy)]
+struct Former {
+    spec: TableSpec,
+    /// Of its rows and counts, in one replica of each shard. A capacity need not find room for those again.
+    held_bytes: u64,
 }
 
 impl NewTables {
@@ -167,12 +197,16 @@ impl NewTables {
         &mut self,
         (now, lag): (Time, Duration),
         map: &ClusterMap,
-        (name, spec): (&str, &TableSpec),
+        (name, spec, held_bytes): (&str, &TableSpec, u64),
         used_bytes: impl Fn(&Address) -> Option<u64>,
     ) -> Result<Result<(), String>, Decline> {
-        let (own, is_shown) = ((map.tables.named(name).map(|table| table.spec), *spec), now >= self.shown_at);
-        let added_bytes = |(old, new): &(Option<TableSpec>, TableSpec), portion| {
-            set_aside_bytes(new, portion).saturating_sub(old.map_or(0, |old| set_aside_bytes(&old, portion)))
+        let (own, is_shown) = (
+            (map.tables.named(name).map(|table| Former { spec: table.spec, held_bytes }), *spec),
+            now >= self.shown_at,
+        );
+        let added_bytes = |(old, new): &(Option<Former>, TableSpec), portion: Portion| {
+            let had_bytes = |old: Former| set_aside_bytes(&old.spec, portion).max(portion.of(old.held_bytes));
+            set_aside_bytes(new, portion).saturating_sub(old.map_or(0, had_bytes))
         };
         if added_bytes(&own, Portion::ALL) == 0 {
             return Ok(Ok(()));

@@ -2,17 +2,19 @@
 //!
 //! A worker never waits for a call, so its pulls and pushes overlap in every way.
 
+mod alterations;
 mod steps;
 mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embedps_client::{CallId, Core, Output, TableCall};
+use embedps_client::{CallId, Core, Error, Output, TableCall};
 use embedps_protocol::{Address, Response, ShardId};
 use embedps_table::Table;
 use tracing::{info, trace};
 
+use self::alterations::Dial;
 pub(crate) use self::steps::{ORACLE, Signatures, TABLES};
 use self::steps::{OpenPull, SCRATCH};
 pub(crate) use self::trials::MORTAL;
@@ -53,6 +55,7 @@ pub(crate) struct Worker {
     pushes: BTreeMap<CallId, BTreeMap<ShardId, usize>>,
     pushes_made: u64,
     trials: Trials,
+    dial: Dial,
     /// It takes no more steps.
     pub(crate) resting: bool,
     pub(crate) closed: bool,
@@ -62,7 +65,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub(crate) fn open_pushes(&self) -> usize {
-        self.pushes.len() + self.trials.open_pushes()
+        self.pushes.len() + self.trials.open_pushes() + self.dial.open_pushes()
     }
 
     /// The shards that the ledger's push waits for, if it is this worker's. Unless it is saved, it ends only with all its parts.
@@ -107,6 +110,7 @@ impl World {
             pushes: BTreeMap::new(),
             pushes_made: 0,
             trials: Trials::default(),
+            dial: Dial::default(),
             resting: false,
             closed: false,
             warned: BTreeSet::new(),
@@ -222,6 +226,7 @@ impl World {
                     }
                     self.request(Host::Worker(number), node, request)
                 }
+                output if worker.dial.awaits(&output) => self.judge_dial(worker, output),
                 Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => {
                     self.judge_trial(worker, call, result)
                 }
@@ -249,6 +254,10 @@ impl World {
                 Output::SendLent(..) => unreachable!("its pushes borrow nothing"),
                 Output::Writers(..) => {}
                 Output::Tables(call, result) => {
+                    assert!(
+                        !matches!(result, Err(Error::TableConflict { .. })),
+                        "a worker cannot open its table: {result:?}"
+                    );
                     worker.trials.opened(call, &result);
                     if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {
                         worker.tables[which] = result.ok().and_then(|mut tables| tables.pop());

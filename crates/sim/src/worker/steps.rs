@@ -21,7 +21,7 @@ use crate::dice::ms;
 use crate::ledger::ORACLE_DIM;
 
 pub(crate) const ORACLE: usize = 0;
-const MODEL: usize = 1;
+pub(super) const MODEL: usize = 1;
 pub(super) const SCRATCH: usize = 2;
 const COUNTING: TableSpec = TableSpec::new(2, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 pub(crate) const TABLES: [(&str, TableSpec); 3] = [
@@ -70,6 +70,9 @@ impl World {
         if lacking.is_none_or(|which| which == SCRATCH) {
             self.pull(worker);
             self.push(worker);
+            if self.plan.workload.alterations {
+                self.step_alterations(worker);
+            }
             if self.plan.workload.lifetimes {
                 self.step_trials(worker);
                 if self.dice.chance(0.02) {

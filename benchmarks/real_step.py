@@ -58,7 +58,8 @@ def certificates(folder: str) -> dict[str, str]:
 @contextmanager
 def started(command: list[str], cores: list[int], settings: dict[str, str]) -> Iterator[subprocess.Popen]:
     command = ["taskset", "-c", ",".join(map(str, cores)), *command]
-    environment = os.environ | {"EMBEDPS_LOG": "error"} | settings
+    # Between its turns a process would give back the memory that steady steps keep.
+    environment = os.environ | {"EMBEDPS_LOG": "error", "MIMALLOC_PURGE_DELAY": "-1"} | settings
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment
     ) as process:

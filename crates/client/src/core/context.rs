@@ -15,8 +15,8 @@ use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::{Route, Way};
 use super::{CallId, Output, Stats};
-use crate::Limits;
 use crate::plan::Payload;
+use crate::{Limits, QuickMap};
 
 /// The pace at which news wakes tasks. It takes about a tenth of a core.
 const WAKES_PER_MS: usize = 100;
@@ -31,7 +31,7 @@ pub(super) struct Context {
     pub stats: Stats,
     pub map: MapState,
     pub nodes: Nodes,
-    pub routes: BTreeMap<ShardId, Route>,
+    pub routes: QuickMap<ShardId, Route>,
     pub entries: Entries,
     pub budget: Budget,
     pub crowd: Crowd,
@@ -51,7 +51,7 @@ impl Context {
             stats: Stats::default(),
             map: MapState::new(seeds),
             nodes: Nodes::default(),
-            routes: BTreeMap::new(),
+            routes: QuickMap::default(),
             entries: Entries::new(seed),
             budget: Budget::default(),
             crowd: Crowd::default(),

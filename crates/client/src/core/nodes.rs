@@ -7,14 +7,14 @@
 //! A connection keeps its order, so a probe's answer also shows that the node has read all that was sent before.
 //! Until then a request may still be queued on this machine, and a copy would only queue behind it.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use embedps_protocol::{Address, Op, ShardId, Time};
 
 use super::budget::Retry;
 use super::context::{Attempt, Context, Topic};
+use crate::QuickMap;
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -23,10 +23,7 @@ const DECLINE_SLOWNESS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Nodes {
-    known: Vec<Node>,
-    numbers: BTreeMap<Address, usize>,
-    /// A step looks each entry node up dozens of times in a row, and comparing names is dear.
-    last_found: RefCell<Option<(Address, usize)>>,
+    known: QuickMap<Address, Node>,
     /// Probes that the retry budget had no room for, one for each node. They share its trickle in this order.
     deferred: VecDeque<(Address, ShardId)>,
 }
@@ -99,25 +96,15 @@ impl Node {
 }
 
 impl Nodes {
-    fn number(&self, address: &Address) -> Option<usize> {
-        let last = &mut *self.last_found.borrow_mut();
-        if last.as_ref().is_none_or(|(last, _)| last != address) {
-            *last = Some((address.clone(), *self.numbers.get(address)?));
-        }
-        last.as_ref().map(|(_, number)| *number)
-    }
-
     fn get(&self, address: &Address) -> Option<&Node> {
-        Some(&self.known[self.number(address)?])
+        self.known.get(address)
     }
 
     fn node(&mut self, address: &Address) -> &mut Node {
-        let number = self.number(address).unwrap_or_else(|| {
-            self.numbers.insert(address.clone(), self.known.len());
-            self.known.push(Node::default());
-            self.known.len() - 1
-        });
-        &mut self.known[number]
+        match self.known.get_index_of(address) {
+            Some(at) => &mut self.known[at],
+            None => self.known.entry(address.clone()).or_default(),
+        }
     }
 
     /// Says whether any task has been waiting for this.
@@ -179,11 +166,7 @@ impl Nodes {
 
     /// Of the nodes that have been asked for rows, the slowest first.
     pub(super) fn paces(&self) -> Vec<(Address, Pace)> {
-        let asked = self
-            .numbers
-            .iter()
-            .map(|(address, at)| (address, &self.known[*at]))
-            .filter(|(_, node)| node.pace != Pace::default());
+        let asked = self.known.iter().filter(|(_, node)| node.pace != Pace::default());
         let mut paces: Vec<_> = asked.map(|(address, node)| (address.clone(), node.pace)).collect();
         paces.sort_by_key(|(_, pace)| std::cmp::Reverse(pace.pull));
         paces

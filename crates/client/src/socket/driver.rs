@@ -21,7 +21,7 @@ use super::failures::{Callers, Failures};
 use super::matrices::Rooms;
 use super::panics::{Unanswered, catch_panic, error_of};
 use super::{Config, Losses, link};
-use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Skip, TableCall};
+use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, QuickMap, Skip, TableCall};
 
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
@@ -53,7 +53,7 @@ pub(super) struct State {
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
-    links: BTreeMap<Address, Link>,
+    links: QuickMap<Address, Link>,
     pub tasks: Vec<AbortHandle>,
     /// What every call fails with, once the client has panicked.
     pub panic: Option<Error>,
@@ -190,7 +190,7 @@ impl Driver {
             is_closing: false,
             failures: Failures::default(),
             abandoned: Vec::new(),
-            links: BTreeMap::new(),
+            links: QuickMap::default(),
             tasks: Vec::new(),
             panic: None,
             timer: None,
@@ -378,7 +378,7 @@ impl Driver {
         // The address has turned out to be a member's name too. As a seed, it may have led to any node.
         if let Some(link) = links.get(&node).filter(|link| link.callee == Callee::Seed && !is_seed()) {
             link.task.abort();
-            links.remove(&node);
+            links.swap_remove(&node);
         }
         if let Some(link) = links.get(&node) {
             return link.outbox.clone();

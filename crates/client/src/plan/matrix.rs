@@ -65,14 +65,14 @@ impl PushPlan {
 }
 
 impl Source for Matrices<'_> {
-    fn appender(&self, shard: usize) -> impl FnMut(usize, &mut Draft) -> f32 {
-        let mut ends: Vec<_> = self.all.iter().map(|it| it.first_rows[shard] * it.row_bytes).collect();
+    fn appender(&self) -> impl FnMut(usize, usize, &mut Draft) -> f32 {
+        let mut next_rows: Vec<_> = self.all.iter().map(|it| it.first_rows.clone()).collect();
         let mut row = Vec::new();
-        move |nth, draft| {
+        move |nth, shard, draft| {
             let (home, nth) = self.homes[nth];
-            let (matrix, start) = (&self.all[home], ends[home]);
-            ends[home] += matrix.given.layout.splits[nth].rows_of(shard).len() * matrix.row_bytes;
-            let bytes = start..ends[home];
+            let (matrix, first_row) = (&self.all[home], next_rows[home][shard]);
+            next_rows[home][shard] += matrix.given.layout.splits[nth].rows_of(shard).len();
+            let bytes = first_row * matrix.row_bytes..next_rows[home][shard] * matrix.row_bytes;
             if matrix.is_lent {
                 draft.loans.push(Loan {
                     at: draft.own.len() as u32,
@@ -100,6 +100,10 @@ impl Source for Matrices<'_> {
 
     fn lends(&self, nth: usize) -> bool {
         self.all[self.homes[nth].0].is_lent
+    }
+
+    fn scanned_bytes(&self) -> usize {
+        self.all.iter().filter(|it| it.given.largest.is_none()).map(|it| it.given.values.len()).sum()
     }
 
     fn matrices(&self) -> Arc<[Bytes]> {

@@ -17,6 +17,7 @@ mod tests;
 mod threads;
 
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_table::cpu::{Spot, prefetch_near};
 use embedps_table::{Table, batch};
 
 pub use self::edit::Edit;
@@ -34,6 +35,16 @@ const _: () = assert!(cfg!(target_endian = "little"), "rows are copied to and fr
 
 /// How many rows ahead of their use rows are fetched.
 const AHEAD_ROWS: usize = 12;
+/// Likewise for the ends of the shards' batches, which a table's sections are appended to in turn.
+const AHEAD_SHARDS: usize = 6;
+
+#[inline(always)]
+fn prefetch_end<T>(written: &[T]) {
+    // An empty vector may lie nowhere, and fetching from there takes a walk through the page tables.
+    if !written.is_empty() {
+        prefetch_near(Spot::of(written, written.len()), 128);
+    }
+}
 
 /// The size of a section of `count` IDs with `words` each. Without IDs there is no section.
 fn section_bytes(count: usize, words: u32) -> usize {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::{Table, TableSet, TableSpec, batch};
 
-use super::{Layout, Rows, check_size, row_bytes, section_bytes};
+use super::{AHEAD_SHARDS, Layout, Rows, check_size, prefetch_end, row_bytes, section_bytes};
 use crate::{Error, Outage};
 
 /// The rows wanted from one table. IDs may repeat.
@@ -58,15 +58,21 @@ impl PullPlan {
             let row_bytes = row_bytes(&tables[nth]);
             move |count| count * row_bytes
         });
-        let mut parts = Vec::new();
-        for (shard, key_bytes) in key_sizes.into_iter().enumerate().filter(|(_, bytes)| *bytes > 0) {
-            let mut keys = Vec::with_capacity(check_size(shard, key_bytes)?);
-            for (nth, ids) in layout.sections(shard) {
-                keys.extend_from_slice(&batch::keys_header(&tables[nth], ids.len() as u32, is_lookup));
-                keys.extend_from_slice(bytemuck::cast_slice(ids));
-            }
-            parts.push((ShardId(shard as u32), keys.into(), check_size(shard, answer_sizes[shard])?));
+        let mut keys: Vec<Vec<u8>> = Vec::with_capacity(layout.shards);
+        for (shard, key_bytes) in key_sizes.into_iter().enumerate() {
+            check_size(shard, answer_sizes[shard])?;
+            keys.push(Vec::with_capacity(check_size(shard, key_bytes)?));
         }
+        for (table, split) in tables.iter().zip(&layout.splits) {
+            for (shard, ids) in split.sections(0..layout.shards) {
+                keys.get(shard + AHEAD_SHARDS).into_iter().for_each(|ahead| prefetch_end(ahead));
+                keys[shard].extend_from_slice(&batch::keys_header(table, ids.len() as u32, is_lookup));
+                keys[shard].extend_from_slice(bytemuck::cast_slice(ids));
+            }
+        }
+        let parts = (0..).zip(keys).zip(answer_sizes).filter(|(_, answer_bytes)| *answer_bytes > 0);
+        let parts =
+            parts.map(|((shard, keys), answer_bytes)| (ShardId(shard), keys.into(), answer_bytes)).collect();
         Ok(Self { tables, parts, layout, is_lookup })
     }
 

@@ -4,6 +4,7 @@
 //! [`super::sums`] or [`super::matrix`].
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::cast_slice;
@@ -12,7 +13,7 @@ use embedps_protocol::{ShardId, WorkerMap, WriterTag};
 use embedps_table::{Table, TableId, batch};
 
 use super::payload::{Draft, Payload};
-use super::{Layout, check_size, section_bytes, threads};
+use super::{AHEAD_SHARDS, Layout, check_size, prefetch_end, section_bytes, threads};
 use crate::Error;
 
 /// A push to one or more tables, checked and ready to send. It holds on to its gradients.
@@ -31,14 +32,18 @@ pub struct PushPlan {
 
 /// The gradients of a push's tables, which it knows by their positions.
 pub(super) trait Source: Sync {
-    /// For the shard's sections, in order. It appends a table's rows, and returns their largest magnitude, which is finite
-    /// only if all are.
-    fn appender(&self, shard: usize) -> impl FnMut(usize, &mut Draft) -> f32;
+    /// It appends a table's rows for a shard, and returns their largest magnitude, which is finite only if all are.
+    /// Each shard's tables must come in order.
+    fn appender(&self) -> impl FnMut(usize, usize, &mut Draft) -> f32;
     /// An ID of the table whose gradient is not finite, if it has any on this shard.
     fn culprit(&self, nth: usize, shard: usize) -> Option<u64>;
     /// Whether the table's rows are appended as loans.
     fn lends(&self, _nth: usize) -> bool {
         false
+    }
+    /// How much is read besides what is copied.
+    fn scanned_bytes(&self) -> usize {
+        0
     }
     /// What the loans are from.
     fn matrices(&self) -> Arc<[Bytes]> {
@@ -64,33 +69,25 @@ impl PushPlan {
         };
         let (own_sizes, matrices) = (sizes(false), source.matrices());
         let whole_sizes = if matrices.is_empty() { own_sizes.clone() } else { sizes(true) };
-        let shards: Vec<_> = (0..layout.shards).filter(|shard| own_sizes[*shard] > 0).collect();
-        let batches = threads::map(whole_sizes.iter().sum(), shards.len(), |at| {
-            let shard = shards[at];
-            check_size(shard, whole_sizes[shard])?;
-            let mut draft = Draft { own: Vec::with_capacity(own_sizes[shard]), loans: Vec::new() };
-            let (mut append, mut largest, mut linker) =
-                (source.appender(shard), 0.0, batch::Linker::default());
-            for (nth, ids) in layout.sections(shard) {
-                let (table, factor) = (&tables[nth], factors[nth]);
-                let header = batch::gradient_header(table, ids.len() as u32, factor.is_some());
-                let bytes = section_bytes(ids.len(), table.spec.wire_words());
-                linker.open(&mut draft.own, header, bytes + factor.as_ref().map_or(0, size_of_val));
-                draft.own.extend_from_slice(cast_slice(ids));
-                let magnitude = append(nth, &mut draft);
-                if !magnitude.is_finite() {
-                    // Another thread of a Python program may have changed the values since they were found at fault.
-                    let (id, name) = (source.culprit(nth, shard).unwrap_or(ids[0]), &table.name);
-                    return Err(Error::Invalid(format!(
-                        "the gradient of ID {id} in {name:?} is NaN or infinite"
-                    )));
-                }
-                factor.iter().for_each(|factor| draft.own.extend_from_slice(&factor.to_le_bytes()));
-                largest = magnitude.max(largest);
-            }
-            Ok(((ShardId(shard as u32), draft.finish(&matrices)), largest))
+        for (shard, bytes) in whole_sizes.into_iter().enumerate() {
+            check_size(shard, bytes)?;
+        }
+        let loans = layout.sum_by_shard(|nth| {
+            let most = usize::from(source.lends(nth));
+            move |count| count.min(most)
         });
-        let (parts, largest): (_, Vec<_>) = batches.into_iter().collect::<Result<_, _>>()?;
+        let cost_bytes = own_sizes.iter().sum::<usize>() + source.scanned_bytes();
+        let groups = threads::divide(cost_bytes, layout.shards, |shards| {
+            let draft = |shard: usize| Draft {
+                own: Vec::with_capacity(own_sizes[shard]),
+                loans: Vec::with_capacity(loans[shard]),
+            };
+            let mut drafts: Vec<_> = shards.clone().map(draft).collect();
+            write(&tables, factors, layout, source, shards, &mut drafts).map(|largest| (drafts, largest))
+        });
+        let (drafts, largest): (Vec<_>, Vec<_>) = groups.into_iter().collect::<Result<_, _>>()?;
+        let parts = (0..).zip(drafts.into_iter().flatten()).filter(|(_, draft)| !draft.own.is_empty());
+        let parts = parts.map(|(shard, draft)| (ShardId(shard), draft.finish(&matrices))).collect();
         let trained = tables.iter().zip(&layout.splits).filter(|(_, split)| !split.ids.is_empty());
         let (trained, largest) =
             (trained.map(|(table, _)| table.id).collect(), largest.into_iter().fold(0.0, f32::max));
@@ -106,6 +103,46 @@ impl PushPlan {
         self.parts = map.shard_ids().map(part).collect();
         Self { number: Some(number), ..self }
     }
+}
+
+/// Writes the batches of these shards, and returns the largest magnitude in them.
+///
+/// It goes table by table, since a table's IDs and gradients lie together, and with hundreds of tables a section is short.
+fn write(
+    tables: &[Table],
+    factors: &[Option<f32>],
+    layout: &Layout,
+    source: &impl Source,
+    shards: Range<usize>,
+    drafts: &mut [Draft],
+) -> Result<f32, Error> {
+    let (mut append, mut largest) = (source.appender(), 0.0);
+    let mut linkers: Vec<_> = shards.clone().map(|_| batch::Linker::default()).collect();
+    for (nth, (table, factor)) in tables.iter().zip(factors).enumerate() {
+        for (shard, ids) in layout.splits[nth].sections(shards.clone()) {
+            if let Some(Draft { own, loans }) = drafts.get(shard - shards.start + AHEAD_SHARDS) {
+                prefetch_end(own);
+                prefetch_end(loans);
+            }
+            let draft = &mut drafts[shard - shards.start];
+            let header = batch::gradient_header(table, ids.len() as u32, factor.is_some());
+            let bytes =
+                section_bytes(ids.len(), table.spec.wire_words()) + factor.as_ref().map_or(0, size_of_val);
+            linkers[shard - shards.start].open(&mut draft.own, header, bytes);
+            draft.own.extend_from_slice(cast_slice(ids));
+            let magnitude = append(nth, shard, draft);
+            if !magnitude.is_finite() {
+                // Another thread of a Python program may have changed the values since they were found at fault.
+                let (id, name) = (source.culprit(nth, shard).unwrap_or(ids[0]), &table.name);
+                return Err(Error::Invalid(format!(
+                    "the gradient of ID {id} in {name:?} is NaN or infinite"
+                )));
+            }
+            factor.iter().for_each(|factor| draft.own.extend_from_slice(&factor.to_le_bytes()));
+            largest = magnitude.max(largest);
+        }
+    }
+    Ok(largest)
 }
 
 fn check(tables: &[Table], factors: &[Option<f32>]) -> Result<(), Error> {

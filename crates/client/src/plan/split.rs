@@ -83,6 +83,11 @@ impl Split {
         self.starts[shard] as usize..self.starts[shard + 1] as usize
     }
 
+    /// Those of the shards that have IDs, with those.
+    pub(super) fn sections(&self, shards: Range<usize>) -> impl Iterator<Item = (usize, &[u64])> {
+        shards.map(|shard| (shard, &self.ids[self.rows_of(shard)])).filter(|(_, ids)| !ids.is_empty())
+    }
+
     /// How many rows each shard has.
     pub(super) fn counts(&self) -> impl Iterator<Item = usize> {
         self.starts.iter().zip(&self.starts[1..]).map(|(start, end)| (end - start) as usize)

@@ -3,9 +3,11 @@
 //! Each of the caller's rows is read once. The gradients of an ID are added in the order given, so the sum does not depend
 //! on the number of threads. It is rounded for the wire only once it is whole.
 
+use std::ops::Range;
+
 use embedps_protocol::WorkerMap;
+use embedps_table::Table;
 use embedps_table::cpu::{prefetch_unaligned, vectorized};
-use embedps_table::{Table, Wire};
 
 use super::payload::Draft;
 use super::push::{Source, largest_bits};
@@ -58,35 +60,15 @@ impl PushPlan {
     }
 }
 
-impl Sums<'_> {
-    /// Where the positions of each of a section's rows begin, and last where they all end.
-    #[inline(always)]
-    fn starts(&self, nth: usize, shard: usize) -> &[u32] {
-        let rows = self.layout.splits[nth].rows_of(shard);
-        &self.repeats[nth].starts[rows.start..=rows.end]
-    }
-}
-
 impl Source for Sums<'_> {
-    fn appender(&self, shard: usize) -> impl FnMut(usize, &mut Draft) -> f32 {
-        // One list for the whole shard, so that fetching ahead does not stop at the end of each small section.
-        let mut given = Vec::new();
-        for (nth, _) in self.layout.sections(shard) {
-            let (Gradients { table, values, .. }, starts) = (self.gradients[nth], self.starts(nth, shard));
-            let positions =
-                &self.repeats[nth].positions[starts[0] as usize..starts[starts.len() - 1] as usize];
-            let dim = table.spec.dim as usize;
-            given.extend(positions.iter().map(|position| &values[*position as usize * dim..][..dim]));
-        }
-        given.iter().take(AHEAD_ROWS).for_each(|values| prefetch_unaligned(values));
-        let (mut next, mut sum) = (0, Vec::new());
-        move |nth, draft| {
-            let (wire, starts) = (self.gradients[nth].table.spec.wire, self.starts(nth, shard));
-            let given = &given[next..];
-            next += (starts[starts.len() - 1] - starts[0]) as usize;
+    fn appender(&self) -> impl FnMut(usize, usize, &mut Draft) -> f32 {
+        let mut sum = Vec::new();
+        move |nth, shard, draft| {
+            let (gradients, rows) = (&self.gradients[nth], self.layout.splits[nth].rows_of(shard));
+            sum.resize(gradients.table.spec.dim as usize, 0.0);
             vectorized(
                 #[inline(always)]
-                || append_sums(given, starts, wire, &mut sum, &mut draft.own),
+                || append_sums(gradients, &self.repeats[nth], rows, &mut sum, &mut draft.own),
             )
         }
     }
@@ -97,27 +79,34 @@ impl Source for Sums<'_> {
     }
 }
 
-/// Appends the sum of each group of the `given` rows, whose first is that of `starts[0]`. Returns their largest magnitude.
+/// Appends the sum for each of these rows, and returns the largest magnitude. `sum` is room for one.
 #[inline(always)]
-fn append_sums(given: &[&[f32]], starts: &[u32], wire: Wire, sum: &mut Vec<f32>, batch: &mut Vec<u8>) -> f32 {
-    let mut largest = 0;
-    for bounds in starts.windows(2) {
-        let (first, end) = ((bounds[0] - starts[0]) as usize, (bounds[1] - starts[0]) as usize);
+fn append_sums(
+    gradients: &Gradients,
+    repeats: &Repeats,
+    rows: Range<usize>,
+    sum: &mut [f32],
+    batch: &mut Vec<u8>,
+) -> f32 {
+    let (dim, wire, mut largest) = (sum.len(), gradients.table.spec.wire, 0);
+    let given = |position: &u32| &gradients.values[*position as usize * dim..][..dim];
+    for bounds in repeats.starts[rows.start..=rows.end].windows(2) {
+        let (first, end) = (bounds[0] as usize, bounds[1] as usize);
         for at in first..end {
-            if let Some(ahead) = given.get(at + AHEAD_ROWS) {
-                prefetch_unaligned(ahead);
+            if let Some(ahead) = repeats.positions.get(at + AHEAD_ROWS) {
+                prefetch_unaligned(given(ahead));
             }
-            let values = given[at];
+            let values = given(&repeats.positions[at]);
             largest = largest_bits(largest, values.iter().copied());
             if at > first {
                 for (sum, value) in sum.iter_mut().zip(values) {
                     *sum = (*sum + value).clamp(f32::MIN, f32::MAX);
                 }
             } else if end > first + 1 {
-                values.clone_into(sum);
+                sum.copy_from_slice(values);
             }
         }
-        wire.pack(if end > first + 1 { sum } else { given[first] }, batch);
+        wire.pack(if end > first + 1 { sum } else { given(&repeats.positions[first]) }, batch);
     }
     f32::from_bits(largest)
 }

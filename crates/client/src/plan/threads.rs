@@ -4,6 +4,7 @@
 //! could break. Which thread does a task never changes its result.
 
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::thread;
 
@@ -14,7 +15,7 @@ const MIN_THREAD_BYTES: usize = 4 << 20;
 
 /// Does all the tasks, which copy `bytes` between them.
 pub(super) fn share<T>(bytes: usize, tasks: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
-    let wanted = (bytes / MIN_THREAD_BYTES).min(MAX_THREADS);
+    let wanted = wanted(bytes);
     if wanted < 2 {
         return tasks.for_each(work);
     }
@@ -35,4 +36,14 @@ pub(super) fn map<T: Send>(bytes: usize, count: usize, work: impl Fn(usize) -> T
     let mut results: Vec<_> = (0..count).map(|_| None).collect();
     share(bytes, results.iter_mut().enumerate(), |(nth, result)| *result = Some(work(nth)));
     results.into_iter().flatten().collect()
+}
+
+/// As [`map`], with one run of those numbers for each thread.
+pub(super) fn divide<T: Send>(bytes: usize, count: usize, work: impl Fn(Range<usize>) -> T + Sync) -> Vec<T> {
+    let runs = wanted(bytes);
+    map(bytes, runs, |nth| work(count * nth / runs..count * (nth + 1) / runs))
+}
+
+fn wanted(bytes: usize) -> usize {
+    (bytes / MIN_THREAD_BYTES).clamp(1, MAX_THREADS)
 }

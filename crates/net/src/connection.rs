@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
+use crate::read_ahead::ReadAhead;
 use crate::traffic::{Packets, tcp_info};
 use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls};
 
@@ -45,6 +46,8 @@ const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A service's name may have an address for each of a thousand nodes, and a few are enough to find the rest.
 const MAX_SEED_ADDRESSES: usize = 16;
 const PARALLEL_MEETINGS: usize = 64;
+/// A caller's stream [reads ahead](ReadAhead) by itself, so its reader needs room only for heads.
+const CALLER_BUFFER_BYTES: usize = 1 << 10;
 
 /// An authenticated connection. Its two directions may go to different tasks.
 #[allow(missing_docs)]
@@ -179,7 +182,8 @@ async fn try_each_secret(
             let Some(connector) = &held.connector else {
                 let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
                 let reached = identity::hear(&mut stream).await?;
-                return Ok(join(socket, stream.into_split(), pass, reached));
+                let (input, output) = stream.into_split();
+                return Ok(join(socket, (ReadAhead::new(input), output), pass, reached));
             };
             let mut stream = tls::connect(connector, address, stream).await?;
             let binding = tls::binding(stream.get_ref().1)?;
@@ -189,7 +193,11 @@ async fn try_each_secret(
         };
         match in_time(calling).await {
             Err(Error::WrongSecret) => {}
-            other => return other,
+            Err(error) => return Err(error),
+            Ok(mut connection) => {
+                connection.reader.buffer_bytes = CALLER_BUFFER_BYTES;
+                return Ok(connection);
+            }
         }
     }
     Err(Error::WrongSecret)

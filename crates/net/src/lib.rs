@@ -17,6 +17,7 @@ mod identity;
 mod landing;
 mod life;
 mod outbox;
+mod read_ahead;
 mod reader;
 mod secret;
 mod sources;

@@ -21,6 +21,8 @@ const BUFFER_BYTES: usize = 16 << 10;
 pub struct Reader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
+    /// How much is read into that at a time.
+    pub(crate) buffer_bytes: usize,
     /// The message under way, and its final length.
     partial: Option<(Vec<u8>, usize)>,
     arrivals: Arrivals,
@@ -33,6 +35,7 @@ impl Reader {
         Self {
             stream: Box::new(stream),
             buffer: BytesMut::new(),
+            buffer_bytes: BUFFER_BYTES,
             partial: None,
             arrivals: Arrivals::default(),
             meter: Meter::receiving(),
@@ -165,7 +168,7 @@ impl Reader {
             let arrived = &self.buffer[size_of::<u32>()..];
             let head_bytes = size_of::<u32>() + codec::head_bytes(arrived);
             match arrived.get(..head_bytes) {
-                _ if head_bytes > BUFFER_BYTES / 2 => break,
+                _ if head_bytes > self.buffer_bytes / 2 => break,
                 Some(head) => return Ok(Some((Bytes::copy_from_slice(head), length - head_bytes))),
                 None => self.fill().await?,
             }
@@ -187,7 +190,7 @@ impl Reader {
         mut out: Option<&mut [u8]>,
     ) -> Poll<Result<usize, Error>> {
         if self.buffer.is_empty() {
-            if let Some(out) = out.as_mut().filter(|_| most_bytes >= BUFFER_BYTES) {
+            if let Some(out) = out.as_mut().filter(|_| most_bytes >= self.buffer_bytes) {
                 let read_bytes =
                     ready!(pin!(self.stream.read(&mut out[..most_bytes.min(TURN_BYTES)])).poll(cx))?;
                 return Poll::Ready(self.count(read_bytes).map(|()| read_bytes));
@@ -202,12 +205,12 @@ impl Reader {
 
     async fn fill(&mut self) -> Result<(), Error> {
         let read_bytes = match &mut self.partial {
-            Some((message, length)) if *length >= BUFFER_BYTES => {
+            Some((message, length)) if *length >= self.buffer_bytes => {
                 let missing = *length - message.len();
                 self.stream.read_buf(&mut message.limit(missing.min(TURN_BYTES))).await?
             }
             _ => {
-                self.buffer.reserve(BUFFER_BYTES - self.buffer.len());
+                self.buffer.reserve(self.buffer_bytes - self.buffer.len());
                 self.stream.read_buf(&mut self.buffer).await?
             }
         };

@@ -25,12 +25,15 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use crate::read_ahead::ReadAhead;
 use crate::{Error, SettingError, Sources};
 
 /// The first byte of every TLS connection.
 pub(crate) const FIRST_BYTE: u8 = 0x16;
 /// Left alone, rustls makes a system call for every 4 KiB that it reads.
 const BUFFER_BYTES: usize = 32 << 10;
+/// What a caller encrypts for one system call. Left alone, rustls makes four for a shard's part of a large step.
+const CALLER_WRITE_BYTES: usize = 512 << 10;
 /// All that is read from a caller who has proved nothing yet. A browser's greeting and request fit.
 const STRANGER_BYTES: u64 = 12 << 10;
 /// From RFC 9266.
@@ -147,13 +150,19 @@ pub(crate) async fn connect(
     connector: &TlsConnector,
     address: &Address,
     stream: TcpStream,
-) -> Result<client::TlsStream<Socket>, Error> {
-    connector.connect(server_name(address)?, socket(stream, u64::MAX)).await.map_err(explain)
+) -> Result<client::TlsStream<Join<ReadAhead<OwnedReadHalf>, OwnedWriteHalf>>, Error> {
+    let (input, output) = stream.into_split();
+    let socket = join(ReadAhead::new(input), output);
+    let mut stream = connector.connect(server_name(address)?, socket).await.map_err(explain)?;
+    stream.get_mut().1.set_buffer_limit(Some(CALLER_WRITE_BYTES));
+    Ok(stream)
 }
 
 /// The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].
 pub(crate) async fn accept(acceptor: &TlsAcceptor, stream: TcpStream) -> Result<Accepted, Error> {
-    acceptor.accept(socket(stream, STRANGER_BYTES)).await.map_err(explain)
+    let (input, output) = stream.into_split();
+    let input = BufReader::with_capacity(BUFFER_BYTES, input.take(STRANGER_BYTES));
+    acceptor.accept(join(input, output)).await.map_err(explain)
 }
 
 pub(crate) fn trust(stream: &mut Accepted) {
@@ -163,11 +172,6 @@ pub(crate) fn trust(stream: &mut Accepted) {
 /// The same at both ends of one channel, and different in every other.
 pub(crate) fn binding<Side>(channel: &ConnectionCommon<Side>) -> Result<[u8; 32], Error> {
     channel.export_keying_material([0; 32], BINDING_LABEL, None).map_err(Error::Tls)
-}
-
-fn socket(stream: TcpStream, limit_bytes: u64) -> Socket {
-    let (input, output) = stream.into_split();
-    join(BufReader::with_capacity(BUFFER_BYTES, input.take(limit_bytes)), output)
 }
 
 fn explain(error: io::Error) -> Error {

@@ -15,16 +15,25 @@ Ids = NDArray[np.uint64]
 Rows = NDArray[np.float32]
 Mask = NDArray[np.bool_]
 
+_SEQUENCES = list, tuple, range
+_INT64, _UINT64, _FLOAT32 = np.dtype(np.int64), np.dtype(np.uint64), np.dtype(np.float32)
+
 
 def as_ids(ids: ArrayLike) -> Ids:
     """Negative IDs are read as the bits of an int64."""
-    array = _from_integers(ids) if isinstance(ids, list | tuple | range) else np.asarray(ids)
-    if array.dtype.kind not in "iu":
+    array = _from_integers(ids) if isinstance(ids, _SEQUENCES) else np.asarray(ids)
+    if (kind := array.dtype.kind) not in "iu":
         raise TypeError(f"IDs must be integers, not {array.dtype}")
     if array.ndim != 1:
         raise ValueError(f"IDs must have one dimension, not the shape {array.shape}; flatten them")
-    wide = np.int64 if array.dtype.kind == "i" else np.uint64
-    return np.require(array, wide, ["C", "A", "E"]).view(np.uint64)
+    return _plain(array, _INT64).view(_UINT64) if kind == "i" else _plain(array, _UINT64)
+
+
+def _plain(array: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Contiguous and aligned. With hundreds of tables, `np.require` would take a third of a small step."""
+    flags = array.flags
+    is_plain = array.dtype == dtype and flags.c_contiguous and flags.aligned
+    return array if is_plain else array.astype(dtype, order="C")
 
 
 def _from_integers(values: Any) -> Ids:
@@ -40,11 +49,11 @@ def _from_integers(values: Any) -> Ids:
 
 def as_gradients(gradients: ArrayLike, count: int, dim: int, what: str = "gradients") -> Rows:
     array = np.asarray(gradients)
-    if array.dtype != np.float32:
+    if array.dtype != _FLOAT32:
         raise TypeError(f"{what} must be float32, not {array.dtype}; convert them with .astype(np.float32)")
     if array.shape != (count, dim):
         raise ValueError(f"{what} must have the shape {(count, dim)}, a row for each ID, not {array.shape}")
-    return np.require(array, np.float32, ["C", "A", "E"])
+    return _plain(array, _FLOAT32)
 
 
 def as_batch(batch: int | None) -> int | None:

@@ -23,7 +23,7 @@ def main(seconds: float) -> None:
     with ExitStack() as stack:
         cluster = stack.enter_context(closing(Cluster()))
         cluster.start()
-        cluster.init(shards=12)
+        cluster.init("--durability=memory", shards=12)
         random, table = (
             np.random.default_rng(),
             stack.enter_context(cluster.connect()).table("served", dim=64),
@@ -33,7 +33,7 @@ def main(seconds: float) -> None:
         cluster.run("bench", "preload", *job)
         ranker = stack.enter_context(stack.enter_context(start_gateway(cluster.environment)).ranker())
         ranker.token = cluster.run("token", "--role", "read").stdout.strip()
-        command = [PROGRAM, "bench", *job, "--no-pin", "--warmup=1s", f"--seconds={seconds + WARMUP_S:.0f}"]
+        command = [PROGRAM, "bench", *job, "--warmup=1s", f"--seconds={seconds + WARMUP_S:.0f}"]
         training = stack.enter_context(subprocess.Popen(command, env=cluster.environment))
 
         native_s, gateway_s, end = [], [], time.monotonic() + WARMUP_S + seconds

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::peer::Frame;
-use embedps_protocol::{Address, Identity, Request, Response, ShardId, Time};
+use embedps_protocol::{Address, Identity, Op, Request, Response, ShardId, Time};
 use embedps_replica::disk::{DiskEvent, Ticket, Trust};
-use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowResult, RowWorker, Screened};
+use embedps_replica::{
+    Config, ConnectionId, Limits, Node, Output, ReadPermit, RowJob, RowResult, RowWorker, Screened,
+};
 use embedps_table::Striping;
 
 use crate::disk::Disk;
@@ -33,6 +35,7 @@ pub(crate) struct Machine {
     pub(crate) deaf_rounds: usize,
     disk: Disk,
     rows: BTreeMap<ShardId, RowWorker>,
+    permits: BTreeMap<ShardId, Option<ReadPermit>>,
     /// Work that is done, of which the node hears in the next round.
     disk_events: Vec<DiskEvent>,
     row_results: Vec<(ShardId, Ticket, RowResult)>,
@@ -59,7 +62,7 @@ impl Machine {
         let config = Config { address: NAMES[number].into(), zone: String::new(), join, limits };
         let node = Node::new(config, disk.open(trust), now.as_nanos() + number as u64, now);
         let (rows, disk_events, row_results) = Default::default();
-        Self { node, deaf_rounds: 0, disk, rows, disk_events, row_results }
+        Self { node, deaf_rounds: 0, disk, rows, permits: BTreeMap::new(), disk_events, row_results }
     }
 }
 
@@ -81,11 +84,21 @@ impl Cluster {
         self.machines[number].node.begin_stop(self.now);
     }
 
-    /// Every other node screens pushes first, as a connection's task does.
+    /// Every other node screens pushes first and uses its read permits, as a connection's task does.
     pub(crate) fn ask(&mut self, number: usize, request: Request) {
-        let node = &mut self.machines[number].node;
+        let Machine { node, rows, permits, .. } = &mut self.machines[number];
+        if let Op::Pull { shard, keys, .. } = &request.op
+            && let Some(Some(permit)) = permits.get(shard).filter(|_| number.is_multiple_of(2))
+            && let Some(pull) = permit.check(self.now, &request, 0)
+        {
+            let job = RowJob::Gather { ticket: Ticket(0), keys: keys.clone() };
+            let Some((_, RowResult::Gathered(rows))) = rows.get_mut(shard).and_then(|it| it.run(job)) else {
+                panic!("a shard without rows has a permit");
+            };
+            return self.responses.push(pull.response(rows));
+        }
         let map = node.map().filter(|_| number.is_multiple_of(2));
-        let screened = map.and_then(|map| Screened::new(&request.op, map.clone()));
+        let screened = map.and_then(|map| Screened::new(&request.op, map.clone(), node.row_limit_bytes()));
         node.handle_screened_request(self.now, ConnectionId(0), request, screened);
     }
 
@@ -104,7 +117,7 @@ impl Cluster {
         };
         let identities: Vec<_> = self.machines.iter().zip(NAMES).map(identify).collect();
         for (number, machine) in self.machines.iter_mut().enumerate() {
-            let Machine { node, deaf_rounds, disk, rows, disk_events, row_results } = machine;
+            let Machine { node, deaf_rounds, disk, rows, permits, disk_events, row_results } = machine;
             *deaf_rounds = deaf_rounds.saturating_sub(1);
             disk_events.drain(..).for_each(|event| node.handle_disk(now, event));
             row_results
@@ -130,6 +143,7 @@ impl Cluster {
                     }
                     // A node that is told of another cluster may decide to stop, with an explanation.
                     Output::Fatal(_) => {}
+                    Output::Permit(shard, permit) => drop(permits.insert(shard, permit)),
                     Output::MarkLife(_) => {}
                 }
             }

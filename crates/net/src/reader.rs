@@ -57,6 +57,33 @@ impl Reader {
         self.buffer.len()
     }
 
+    /// Waits for the next message, and returns its length and as much as has arrived of it. That is all of a message
+    /// that fits in the buffer, and at least the length of another's head. No read may have been cancelled before.
+    pub async fn peek(&mut self) -> Result<(usize, &[u8]), Error> {
+        let length = self.announced_bytes().await?;
+        let end = size_of::<u32>() + length;
+        while self.buffer.len() < if end <= BUFFER_BYTES { end } else { 2 * size_of::<u32>() } {
+            self.arrivals().unless_silent(self.fill()).await?;
+        }
+        Ok((length, &self.buffer[size_of::<u32>()..end.min(self.buffer.len())]))
+    }
+
+    /// The next messages, as far as they lie whole in the buffer.
+    pub fn buffered_messages(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.buffer[..if self.partial.is_none() { self.buffer.len() } else { 0 }];
+        std::iter::from_fn(move || {
+            let length = rest.try_get_u32_le().ok()?;
+            rest.split_off(..length as usize)
+        })
+    }
+
+    /// Reads the first of those.
+    pub fn read_buffered(&mut self) -> Option<Bytes> {
+        let message = Bytes::copy_from_slice(self.buffered_messages().next()?);
+        self.buffer.advance(size_of::<u32>() + message.len());
+        Some(message)
+    }
+
     /// The next message that is no pulse, or [`Error::Closed`]. Cancelling the call loses nothing.
     pub async fn read<M: Message>(&mut self) -> Result<M, Error> {
         loop {

@@ -1,26 +1,33 @@
 //! Clients' connections. Every request passes through here, and one that its connection's role does not allow goes no
 //! further. The way back is in [`crate::outlets`].
+//!
+//! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
+//! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows).
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use embedps_net::{Error, Reader, Writer, keep_pulsing};
-use embedps_protocol::{Answer, Decline, Refusal, Response, Role};
+use embedps_net::{Error, Reader, Writer, keep_pulsing, now};
+use embedps_protocol::{Answer, Decline, Op, Refusal, Request, Response, Role, codec};
 use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::huge_pulls::huge_time;
 use crate::inbox::Inbox;
-use crate::intake::{LARGE_BYTES, Place, place_for};
+use crate::intake::{LARGE_BYTES, Permit, price};
 use crate::outlets::Outlet;
-use crate::quota::{Arrival, Guest, Read, SMALL_BYTES};
+use crate::quota::{Arrival, Guest, Read};
+use crate::rows::Shards;
 use crate::strangers::complain;
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
 struct Open<'a> {
     id: ConnectionId,
     outlet: Outlet,
+    guest: Guest,
     inbox: &'a Inbox,
+    shards: &'a Shards,
 }
 
 impl Drop for Open<'_> {
@@ -38,101 +45,127 @@ pub(crate) async fn serve(
     mut writer: Writer,
     guest: Guest,
     inbox: &Inbox,
+    shards: &Shards,
 ) -> Result<(), Error> {
-    let open = Open { id, outlet: Outlet::new(from, guest.role, guest.reserve()), inbox };
+    let outlet = Outlet::new(from, guest.role, guest.reserve(), inbox.answers.clone());
+    let open = Open { id, outlet, guest, inbox, shards };
     inbox.opened(id, open.outlet.clone());
+    // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
-        result = read_requests(&open, &guest, &mut reader) => result,
-        result = writer.drain(&open.outlet.outbox) => result,
-        () = guest.displaced() => Ok(()),
+        biased;
+        result = open.read_requests(&mut reader) => result,
+        result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
+        () = open.guest.displaced() => Ok(()),
     }
 }
 
-async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
-    let (mut let_in_bytes, mut pace) = (0, Allowance::pace());
-    loop {
-        open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
-        let length = reader.announced_bytes().await?;
-        let reading = async {
-            if length < LARGE_BYTES {
-                let bytes = size_of::<u32>() + length;
-                if bytes > let_in_bytes {
-                    let_in_bytes = bytes.max(reader.buffered_bytes());
-                    open.inbox.intake.let_in(let_in_bytes).await;
+impl Open<'_> {
+    async fn read_requests(&self, reader: &mut Reader) -> Result<(), Error> {
+        let mut pace = Allowance::pace();
+        loop {
+            self.outlet.outbox.drained_until(|| self.outlet.may_ask()).await;
+            self.guest.check_length(reader.announced_bytes().await?)?;
+            let reading = async {
+                if self.guest.role > Role::Read {
+                    return self.read_from_trainer(reader).await;
                 }
-                let_in_bytes -= bytes;
-            }
-            if let Some(time) = read_request(open, guest, reader, length).await? {
-                let now = embedps_net::now();
-                pace.charge(now, time);
-                if pace.is_spent(now) {
-                    tokio::time::sleep(pace.wait(now)).await;
+                if let Some(time) = self.read_from_reader(reader).await? {
+                    let now = now();
+                    pace.charge(now, time);
+                    if pace.is_spent(now) {
+                        tokio::time::sleep(pace.wait(now)).await;
+                    }
                 }
+                Ok(())
+            };
+            // The client's probes wait behind this request, so only pulses can tell it that the connection works.
+            tokio::select! {
+                biased;
+                result = reading => result?,
+                never = keep_pulsing(&self.outlet.outbox) => match never {},
             }
-            Ok::<_, Error>(())
-        };
-        // The client's probes wait behind this request, so only pulses can tell it that the connection works.
-        tokio::select! {
-            biased;
-            result = reading => result?,
-            never = keep_pulsing(&open.outlet.outbox) => match never {},
         }
     }
-}
 
-/// Returns what the request counts for, if it is one that is [paced](crate::allowance).
-async fn read_request(
-    open: &Open<'_>,
-    guest: &Guest,
-    reader: &mut Reader,
-    length: usize,
-) -> Result<Option<std::time::Duration>, Error> {
-    let takes_turns = length >= LARGE_BYTES || (length > SMALL_BYTES && guest.role == Role::Owner);
-    let (read, mut turn) = if takes_turns {
-        let (read, turn) = open.inbox.intake.in_turns(length, guest.read(reader, &open.inbox.gate)).await;
-        (read, Some(turn))
-    } else {
-        (guest.read(reader, &open.inbox.gate).await, None)
-    };
-    let (arrival, _quota) = match read? {
-        Read::Arrived(arrival, quota) => (arrival, quota),
-        Read::GaveWay(id) => {
-            let _ = open.outlet.outbox.send(Response::bare(id, Err(Decline::Busy)));
-            return Ok(None);
+    async fn read_from_trainer(&self, reader: &mut Reader) -> Result<(), Error> {
+        reader.peek().await?;
+        let (mut count, mut sum) = (0, 0);
+        for price in reader.buffered_messages().map(|message| price(message.len(), message)) {
+            if count > 0 && sum + price >= LARGE_BYTES {
+                break;
+            }
+            (count, sum) = (count + 1, sum + price);
         }
-    };
-    let mut place = None;
-    if guest.role == Role::Read {
-        drop(turn);
-        place = find_place(open.inbox, &arrival).await?;
-        turn = Some(open.inbox.intake.readers_turn().await);
+        if count > 0 {
+            let permit = self.inbox.intake.permit(self.guest.role, sum).await;
+            let mut requests = Vec::with_capacity(count);
+            for message in std::iter::from_fn(|| reader.read_buffered()).take(count) {
+                requests.push(codec::decode(message)?);
+            }
+            self.hand_on(requests, permit);
+        } else if let Some((arrival, permit)) = self.read_in_turns(reader).await? {
+            self.hand_on(vec![arrival.decode()?], permit);
+        }
+        Ok(())
     }
-    let room = open.inbox.room_for_request(&arrival.bytes).await;
-    let request = arrival.decode()?;
-    let needed = request.op.needs();
-    let time = least_time(&request.op).filter(|_| guest.role == Role::Read);
-    if guest.role >= needed {
-        open.inbox.request(open.id, request, (room, turn, place));
-    } else {
+
+    /// Reads one request. Returns what it counts for, if it is one that is [paced](crate::allowance).
+    async fn read_from_reader(&self, reader: &mut Reader) -> Result<Option<Duration>, Error> {
+        let Some((arrival, mut permit)) = self.read_in_turns(reader).await? else { return Ok(None) };
+        let mut request = arrival.clone().decode()?;
+        let huge_time = self.inbox.map().and_then(|map| huge_time(&request.op, &map.tables));
+        if huge_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. }) {
+            // It is more work than its bytes showed. It waits as it has come, since decoded it may be far larger.
+            let room = permit.room.take();
+            drop((request, permit));
+            if let Some(time) = huge_time {
+                self.inbox.huge_pulls.let_in(time).await;
+            }
+            let price = price(arrival.bytes.len(), &arrival.bytes).max(LARGE_BYTES);
+            permit = self.inbox.intake.permit(Role::Read, price).await;
+            (permit.room, request) = (room, arrival.decode()?);
+        }
+        let time = least_time(&request.op);
+        self.hand_on(vec![request], permit);
+        Ok(time)
+    }
+
+    /// Reads the next request. `None` if it had to give way.
+    async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(Arrival, Permit)>, Error> {
+        let price = reader.peek().await.map(|(length, start)| price(length, start))?;
+        let reading = self.guest.read(reader, &self.inbox.gate);
+        let (read, mut permit) = self.inbox.intake.in_turns(self.guest.role, price, reading).await;
+        Ok(match read? {
+            Read::Arrived(arrival, room) => {
+                permit.room = room;
+                Some((arrival, permit))
+            }
+            Read::GaveWay(id) => {
+                let _ = self.outlet.outbox.send(Response::bare(id, Err(Decline::Busy)));
+                None
+            }
+        })
+    }
+
+    fn hand_on(&self, mut requests: Vec<Request>, permit: Permit) {
+        requests.retain(|request| self.is_allowed(request));
+        if let Some(permit) = self.shards.serve_pulls(&mut requests, &self.outlet, permit) {
+            self.inbox.requests(self.id, requests, permit);
+        }
+    }
+
+    /// If it is not, the client is told so.
+    fn is_allowed(&self, request: &Request) -> bool {
+        let (role, needed) = (self.guest.role, request.op.needs());
+        if role >= needed {
+            return true;
+        }
         if let Some(wish) = audit::describe(&request.op, None) {
-            complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));
+            complain(format_args!("{}, with {role}, may not {wish}", self.outlet.from));
         }
-        let why = format!("this needs {needed}, and the client has {}", guest.role);
+        let why = format!("this needs {needed}, and the client has {role}");
         let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-        let _ = open.outlet.outbox.send(Response::bare(request.id, result));
+        let _ = self.outlet.outbox.send(Response::bare(request.id, result));
+        false
     }
-    Ok(time)
-}
-
-/// The request waits as it has come. Decoded, it would hold room that trainers need.
-async fn find_place(inbox: &Inbox, arrival: &Arrival) -> Result<Option<Place>, Error> {
-    let room = inbox.room_for_request(&arrival.bytes).await;
-    let op = arrival.clone().decode()?.op;
-    let Some(needed) = place_for(&op) else { return Ok(None) };
-    let time = inbox.map().and_then(|map| huge_time(&op, &map.tables));
-    drop((op, room));
-    if let Some(time) = time {
-        inbox.huge_pulls.let_in(time).await;
-    }
-    Ok(Some(inbox.intake.place(needed).await))
 }

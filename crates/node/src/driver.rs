@@ -4,18 +4,19 @@
 //! before the process was paused, would let an expired freshness proof pass for a current one.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, now};
-use embedps_protocol::peer::Frame;
-use embedps_protocol::{Answer, Decline, NodeReport, Op, Response, Time};
-use embedps_replica::{ConnectionId, Node, Output};
+use embedps_protocol::{Answer, Decline, NodeReport, Op, Request, Response, Role, Time};
+use embedps_replica::{ConnectionId, Node, Output, RowJob, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
-use crate::inbox::{FromClient, Inputs, Urgent};
+use crate::inbox::{Bulk, FromClient, Inputs, Urgent};
 use crate::memory::Gauge;
 use crate::outlets::Clients;
 use crate::peers::Peers;
@@ -45,6 +46,7 @@ pub(crate) struct Driver {
     pub(crate) seeds: Seeds,
     pub(crate) own: OwnIdentity,
     pub(crate) rows: Rows,
+    pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) watch: Watch,
     pub(crate) credentials: Credentials,
 }
@@ -97,7 +99,7 @@ impl Driver {
                     self.node.begin_stop(now());
                 }
                 Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,
-                Some((frame, _room)) = inputs.bulk.recv() => self.handle_frame(frame),
+                Some(bulk) = inputs.bulk.recv() => self.handle_frame(bulk),
                 Some(input) = inputs.clients.recv() => self.handle_client(input),
                 () = &mut timer => timer_is_for = None,
             }
@@ -111,7 +113,7 @@ impl Driver {
         }
         let enough = now() + BATCH_TIME;
         for _ in 0..BATCH_INPUTS {
-            let frame = inputs.bulk.try_recv().map(|(frame, _room)| self.handle_frame(frame));
+            let frame = inputs.bulk.try_recv().map(|bulk| self.handle_frame(bulk));
             let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
             if (frame.is_err() && request.is_err()) || now() >= enough {
                 break;
@@ -120,16 +122,16 @@ impl Driver {
         Ok(())
     }
 
-    fn handle_frame(&mut self, frame: Frame) {
+    fn handle_frame(&mut self, (frame, screened, _room): Bulk) {
         let now = now();
         self.watch.frame(now, &frame);
-        self.node.handle_frame(now, frame);
+        self.node.handle_screened_frame(now, frame, screened);
     }
 
     fn handle_urgent(&mut self, input: Urgent) -> Result<(), Error> {
         let now = now();
         match input {
-            Urgent::Frame(frame, _room) => self.handle_frame(frame),
+            Urgent::Frame(frame, room) => self.handle_frame((frame, Vec::new(), room)),
             Urgent::Store(StoreEvent::Disk(event)) => {
                 self.watch.disk(now, &event);
                 self.node.handle_disk(now, event);
@@ -144,7 +146,8 @@ impl Driver {
         Ok(())
     }
 
-    fn view(&self, now: Time) -> View {
+    fn view(&mut self, now: Time) -> View {
+        self.count_permitted_pulls(now);
         let mut report = self.node.report(now);
         complete(&mut report, &self.watch, &self.store, now);
         View {
@@ -161,39 +164,60 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Request(id, request, screened, queued, (_room, _turn, place)) => {
+            FromClient::Requests(id, requests, queued, permit) => {
                 self.look_at_memory(now());
                 let now = now();
-                let is_costly = matches!(
-                    request.op,
-                    Op::Map { .. }
-                        | Op::LatestMap { .. }
-                        | Op::WorkerMap { .. }
-                        | Op::LatestWorkerMap { .. }
-                        | Op::Inspect
-                );
-                if is_costly && self.clients.has_had_its_time(id, now) {
-                    return self.clients.respond(id, Response::bare(request.id, Err(Decline::Busy)));
-                }
-                self.watch.request(now, id, &request);
-                if let Some(wish) = audit::describe(&request.op, self.node.map().map(AsRef::as_ref))
-                    && let Some((from, role)) = self.clients.caller(id)
-                {
-                    tracing::info!("{from}, with {role}, asks to {wish}");
-                }
                 self.node.note_request_wait(now - queued);
-                let began = is_costly.then(machine::thread_cpu);
-                if let Some(place) = place {
-                    self.node.handle_readers_pull(now, id, request);
-                    self.rows.expect(place);
-                } else {
-                    self.node.handle_screened_request(now, id, request, screened);
-                }
-                if let Some(began) = began {
-                    self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
+                let is_reader = self.clients.caller(id).is_some_and(|(_, role)| role == Role::Read);
+                let mut permit = Some(permit);
+                for (request, screened) in requests {
+                    self.watch.request(now, id, &request);
+                    if let Op::Pull { shard, .. } | Op::Scan { shard, .. } | Op::Changes { shard, .. } =
+                        request.op
+                        && let Some(permit) = permit.take_if(|_| is_reader)
+                    {
+                        self.node.handle_readers_pull(now, id, request);
+                        self.rows.expect(shard, permit);
+                    } else {
+                        self.handle_request(now, id, request, screened);
+                    }
                 }
             }
             FromClient::Closed(id) => self.clients.close(id),
+        }
+    }
+
+    fn handle_request(&mut self, now: Time, id: ConnectionId, request: Request, screened: Option<Screened>) {
+        let is_costly = matches!(
+            request.op,
+            Op::Map { .. }
+                | Op::LatestMap { .. }
+                | Op::WorkerMap { .. }
+                | Op::LatestWorkerMap { .. }
+                | Op::Inspect
+        );
+        if is_costly && self.clients.has_had_its_time(id, now) {
+            return self.clients.respond(id, Response::bare(request.id, Err(Decline::Busy)));
+        }
+        if let Some(wish) = audit::describe(&request.op, self.node.map().map(AsRef::as_ref))
+            && let Some((from, role)) = self.clients.caller(id)
+        {
+            tracing::info!("{from}, with {role}, asks to {wish}");
+        }
+        let began = is_costly.then(machine::thread_cpu);
+        if matches!(request.op, Op::Inspect) {
+            self.count_permitted_pulls(now);
+        }
+        self.node.handle_screened_request(now, id, request, screened);
+        if let Some(began) = began {
+            self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
+        }
+    }
+
+    fn count_permitted_pulls(&mut self, now: Time) {
+        for (shard, tally) in self.rows.take_tallies() {
+            self.node.note_permitted_pulls(now, shard, tally.pulls, tally.rows);
+            self.watch.permitted_pulls(now, shard, tally);
         }
     }
 
@@ -212,7 +236,9 @@ impl Driver {
         if now >= due {
             self.node.note_cpu_times(machine::cpu_times());
             self.node.note_disk_room(self.store.room());
+            self.count_permitted_pulls(now);
         }
+        let mut has_pushes = false;
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
             match output {
@@ -224,9 +250,16 @@ impl Driver {
                 Output::Log(op) => self.store.log(op),
                 Output::MarkLife(life) => self.store.mark_life(life),
                 Output::Checkpoint(shard, op) => self.store.checkpoint(shard, op),
-                Output::Rows(shard, job) => self.rows.run(shard, job),
+                Output::Rows(shard, job) => {
+                    has_pushes |= matches!(job, RowJob::Apply { .. });
+                    self.rows.run(shard, job);
+                }
+                Output::Permit(shard, permit) => self.rows.permit(shard, permit),
                 Output::Fatal(why) => return Err(Error::Fatal(why)),
             }
+        }
+        if has_pushes {
+            self.huge_pulls.note_push(now);
         }
         self.rows.line_up_places();
         Ok(())

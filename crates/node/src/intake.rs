@@ -1,21 +1,14 @@
-//! Lets in one large request at a time for each thread, so that the node finishes old work before it takes on new.
+//! The one [`Permit`] that requests need to enter the node. It stands for their bytes and for the work that they cause.
 //!
-//! Bytes that are sent on and applied within a millisecond of being read are still in the CPU's cache, and are cheaper
-//! to copy than those that have waited. If every connection were read in each round, a busy node would hold tens of megabytes, and its
-//! clients would outnumber the few peers whose entries it must confirm. So a backlog is left in the clients' sockets.
+//! Bytes that are sent on and applied within a millisecond of being read are still in the CPU's cache. If every connection
+//! were read in each round, a busy node would hold tens of megabytes, and its clients would outnumber the few peers whose
+//! entries it must confirm. So permits cover a millisecond or two of work, and a backlog is left in the clients' sockets.
 //!
-//! A turn is never held while its connection waits, so a slow sender holds up nobody.
+//! Permits are given in order of asking, from four lanes. Read tokens have their own, so the backlog of a flood is not ahead
+//! of the trainers. And small requests have their own, so they pass the large ones of other clients.
 //!
-//! Smaller requests are let in by their bytes, so many for each *pass* over the tasks that are ready. Otherwise the rows would
-//! wait for thousands of connections, and the node would spend its time on declining what it had read too soon. All that a
-//! connection has buffered goes in together, so its answers share packets under a backlog too.
-//!
-//! Those who hold the secret have no [quota](crate::quota). So their requests of middling size take turns of their own. Otherwise
-//! each of thousands of connections would hold one while it waits for the driver.
-//!
-//! Only so many requests of read tokens wait for the driver at once, on however many connections they come. So the
-//! backlog of a flood stays in the readers' sockets, and is not ahead of the trainers. Nor is it ahead of them at the rows: read
-//! tokens have only so many [`Place`]s in the shards' lines.
+//! A permit is kept until the node has the requests, and a read token's until the rows are through with it. It is never
+//! held while its connection waits, so a slow sender holds up nobody.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -23,107 +16,127 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
-use embedps_protocol::{Op, ShardId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use embedps_protocol::{Role, codec};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
-/// A smaller request takes none of these turns. So pulls and small pushes pass the large ones of other clients.
+use crate::unfinished::Room;
+
+/// From this size on, requests come in one at a time for each thread. It is the keys of 8,192 rows.
 pub(crate) const LARGE_BYTES: usize = 64 << 10;
-
 /// For each thread: some hundred small pushes, or a few milliseconds.
 const PASS_BYTES: usize = 4 * LARGE_BYTES;
-/// What it costs to attend to a connection at all.
-const VISIT_BYTES: usize = 256;
-/// For each thread: at least a pass's worth, and at most a megabyte.
-const MIDDLING_TURNS: usize = 16;
-/// The driver gets through these in under a millisecond.
-const READERS_TURNS: usize = 32;
-/// For each thread: the keys of 8,192 rows, which take a millisecond or two. A larger pull counts as that, and so does a page.
-const PLACES_BYTES: usize = 64 << 10;
-/// Places up to this size, some 500 IDs, come from a second such supply. So a lookup does not wait for every reader's large pull.
-const SMALL_PLACE_BYTES: usize = VISIT_BYTES + (4 << 10);
+/// A read token's request is small up to some 500 IDs. So a lookup does not wait for every reader's large pull.
+pub(crate) const READERS_SMALL_BYTES: usize = OVERHEAD_BYTES + USUAL_HEAD_BYTES + (4 << 10);
+/// The driver gets through so many of those in under a millisecond.
+const READERS_SMALL_REQUESTS: usize = 32;
+/// What a request costs beyond its bytes on the wire, once it is decoded and queued.
+const OVERHEAD_BYTES: usize = 256;
+/// A longer head holds lists, and each of its bytes may decode to [`HEAD_SWELLING`].
+const USUAL_HEAD_BYTES: usize = 256;
+const HEAD_SWELLING: usize = 64;
 
-/// Its clones share the turns and the bytes, which are given in order of asking.
-#[derive(Clone)]
 pub(crate) struct Intake {
-    turns: Arc<Semaphore>,
-    middling_turns: Arc<Semaphore>,
-    readers_turns: Arc<Semaphore>,
-    places: Arc<Semaphore>,
-    small_places: Arc<Semaphore>,
-    pass: Arc<Pass>,
+    /// The small and the large.
+    trainers: [Arc<Lane>; 2],
+    readers: [Arc<Lane>; 2],
 }
 
-struct Pass {
+struct Lane {
     room: Semaphore,
-    /// Taken from the room, and not yet on their way back.
-    spent_bytes: AtomicUsize,
+    bound_bytes: usize,
+    /// Small permits come back together, after a pass over all the tasks that are ready. Otherwise the rows would wait for
+    /// thousands of connections, and the node would spend its time on declining what it had read too soon.
+    spent_bytes: Option<AtomicUsize>,
 }
 
-/// To be kept until the driver has the request.
-pub(crate) type Turn = OwnedSemaphorePermit;
-
-/// A read token's request for rows keeps this until the shard is through with it.
-pub(crate) struct Place {
-    pub(crate) shard: ShardId,
-    _room: OwnedSemaphorePermit,
+pub(crate) struct Permit {
+    lane: Arc<Lane>,
+    bytes: usize,
+    /// That of a request which did not fit in its connection's buffer.
+    pub(crate) room: Option<Room>,
 }
 
-/// The shard of a request that needs a [`Place`], and how large a one.
-pub(crate) fn place_for(op: &Op) -> Option<(ShardId, usize)> {
-    match op {
-        Op::Pull { shard, keys, .. } => Some((*shard, PLACES_BYTES.min(VISIT_BYTES + keys.len()))),
-        Op::Scan { shard, .. } | Op::Changes { shard, .. } => Some((*shard, PLACES_BYTES)),
-        _ => None,
-    }
+/// What the encoded request of this length and with this start counts for. So heads that swell are decoded one at a time.
+pub(crate) fn price(length: usize, start: &[u8]) -> usize {
+    let swelling_bytes =
+        codec::head_bytes(start).min(length).saturating_sub(USUAL_HEAD_BYTES) * HEAD_SWELLING;
+    LARGE_BYTES.min(OVERHEAD_BYTES + length) + swelling_bytes
 }
 
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
-        let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
-        let [places, small_places] = [(); 2].map(|()| Arc::new(Semaphore::new(threads * PLACES_BYTES)));
-        let [turns, middling_turns, readers_turns] =
-            [threads, threads * MIDDLING_TURNS, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
-        Self { turns, middling_turns, readers_turns, places, small_places, pass: Arc::new(pass) }
-    }
-
-    pub(crate) async fn place(&self, (shard, bytes): (ShardId, usize)) -> Place {
-        let places = if bytes <= SMALL_PLACE_BYTES { &self.small_places } else { &self.places };
-        let room = places.clone().acquire_many_owned(bytes as u32).await;
-        Place { shard, _room: room.expect("it is never closed") }
-    }
-
-    /// For a request of a read token, which has been read.
-    pub(crate) async fn readers_turn(&self) -> Turn {
-        self.readers_turns.clone().acquire_owned().await.expect("it is never closed")
-    }
-
-    /// Waits until so many bytes of smaller requests may come in. Nothing is held afterwards.
-    pub(crate) async fn let_in(&self, bytes: usize) {
-        let bytes = bytes.min(LARGE_BYTES) + VISIT_BYTES;
-        self.pass.room.acquire_many(bytes as u32).await.expect("it is never closed").forget();
-        if self.pass.spent_bytes.fetch_add(bytes, Relaxed) + bytes >= PASS_BYTES / 2 {
-            let (pass, spent_bytes) = (self.pass.clone(), self.pass.spent_bytes.swap(0, Relaxed));
-            tokio::spawn(async move {
-                tokio::task::yield_now().await;
-                pass.room.add_permits(spent_bytes);
-            });
+        let lanes = |small_bytes| [Lane::new(small_bytes, true), Lane::new(threads * LARGE_BYTES, false)];
+        Self {
+            trainers: lanes(threads * PASS_BYTES),
+            readers: lanes(READERS_SMALL_REQUESTS * READERS_SMALL_BYTES),
         }
     }
 
-    /// Lets the `reading` of so many bytes go on only in a turn. Returns its result, with the turn in which it ended.
-    pub(crate) async fn in_turns<T>(&self, bytes: usize, reading: impl Future<Output = T>) -> (T, Turn) {
-        let turns = if bytes >= LARGE_BYTES { &self.turns } else { &self.middling_turns };
+    /// For requests whose [`price`]s add up to this.
+    pub(crate) async fn permit(&self, role: Role, price: usize) -> Permit {
+        let (lane, bytes) = match role {
+            Role::Read if price <= READERS_SMALL_BYTES => (&self.readers[0], READERS_SMALL_BYTES),
+            Role::Read => (&self.readers[1], price),
+            _ => (&self.trainers[usize::from(price >= LARGE_BYTES)], price),
+        };
+        let bytes = bytes.min(lane.bound_bytes);
+        lane.room.acquire_many(bytes as u32).await.expect("it is never closed").forget();
+        Permit { lane: lane.clone(), bytes, room: None }
+    }
+
+    /// Lets a `reading` go on only under a permit. Returns its result, with the permit under which it ended.
+    pub(crate) async fn in_turns<T>(
+        &self,
+        role: Role,
+        price: usize,
+        reading: impl Future<Output = T>,
+    ) -> (T, Permit) {
         let mut reading = pin!(reading);
         loop {
-            let mut turn = Some(turns.clone().acquire_owned().await.expect("it is never closed"));
+            let mut permit = Some(self.permit(role, price).await);
             // It is polled once more when the reading has woken the task.
-            let step = poll_fn(|cx| match turn.take() {
-                Some(turn) => reading.as_mut().poll(cx).map(|result| Some((result, turn))),
+            let step = poll_fn(|cx| match permit.take() {
+                Some(permit) => reading.as_mut().poll(cx).map(|result| Some((result, permit))),
                 None => Poll::Ready(None),
             });
             if let Some(ended) = step.await {
                 return ended;
             }
+        }
+    }
+
+    /// Of the permits that are held.
+    pub(crate) fn held_bytes(&self) -> usize {
+        let held_bytes = |lane: &Arc<Lane>| {
+            let spent_bytes = lane.spent_bytes.as_ref().map_or(0, |it| it.load(Relaxed));
+            lane.bound_bytes.saturating_sub(lane.room.available_permits() + spent_bytes)
+        };
+        self.trainers.iter().chain(&self.readers).map(held_bytes).sum()
+    }
+}
+
+impl Lane {
+    fn new(bound_bytes: usize, is_for_small: bool) -> Arc<Self> {
+        let spent_bytes = is_for_small.then(AtomicUsize::default);
+        Arc::new(Self { room: Semaphore::new(bound_bytes), bound_bytes, spent_bytes })
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let Some(spent_bytes) = &self.lane.spent_bytes else { return self.lane.room.add_permits(self.bytes) };
+        // The other half holds any small request, so none waits for bytes that are kept back.
+        if spent_bytes.fetch_add(self.bytes, Relaxed) + self.bytes
+            >= self.lane.bound_bytes.min(PASS_BYTES) / 2
+        {
+            let (lane, bytes) = (self.lane.clone(), spent_bytes.swap(0, Relaxed));
+            // There is none only as the process ends.
+            let Ok(runtime) = Handle::try_current() else { return };
+            runtime.spawn(async move {
+                tokio::task::yield_now().await;
+                lane.room.add_permits(bytes);
+            });
         }
     }
 }
@@ -140,29 +153,51 @@ mod tests {
         future.poll(&mut Context::from_waker(Waker::noop()))
     }
 
-    #[test]
-    fn a_readers_small_pull_waits_only_for_other_small_ones() {
+    #[tokio::test]
+    async fn a_readers_small_pull_waits_only_for_other_small_ones_and_a_trainer_for_no_reader() {
         let intake = Intake::new(1);
-        let take = |bytes| poll(pin!(intake.place((ShardId(0), bytes))));
-        let (large, mut next) = (take(PLACES_BYTES), pin!(intake.place((ShardId(0), PLACES_BYTES))));
+        let take = |role, price| poll(pin!(intake.permit(role, price)));
+        let (large, mut next) = (take(Role::Read, LARGE_BYTES), pin!(intake.permit(Role::Read, LARGE_BYTES)));
         assert!(large.is_ready() && poll(next.as_mut()).is_pending());
-        let small: Vec<_> = (0..PLACES_BYTES / SMALL_PLACE_BYTES).map(|_| take(SMALL_PLACE_BYTES)).collect();
+        let small: Vec<_> = (0..READERS_SMALL_REQUESTS).map(|_| take(Role::Read, 1)).collect();
         assert!(small.iter().all(Poll::is_ready), "a small pull waits behind large ones");
-        assert!(take(SMALL_PLACE_BYTES).is_pending());
+        assert!(take(Role::Read, 1).is_pending());
+        assert!(take(Role::Train, 1).is_ready() && take(Role::Train, LARGE_BYTES).is_ready());
     }
 
     #[test]
     fn a_request_that_has_arrived_keeps_the_next_waiting_and_one_that_has_not_keeps_nobody() {
         let (intake, (sender, rest)) = (Intake::new(1), oneshot::channel());
-        let mut slow = pin!(intake.in_turns(LARGE_BYTES, rest));
+        let mut slow = pin!(intake.in_turns(Role::Train, LARGE_BYTES, rest));
         assert!(poll(slow.as_mut()).is_pending());
-        let Poll::Ready(((), turn)) = poll(pin!(intake.in_turns(LARGE_BYTES, async {}))) else {
-            panic!("the slow sender has kept its turn");
+        let Poll::Ready(((), permit)) = poll(pin!(intake.in_turns(Role::Train, LARGE_BYTES, async {})))
+        else {
+            panic!("the slow sender has kept its permit");
         };
 
         sender.send(7).unwrap();
         assert!(poll(slow.as_mut()).is_pending());
-        drop(turn);
+        drop(permit);
         assert!(matches!(poll(slow.as_mut()), Poll::Ready((Ok(7), _))));
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_never_waits_lets_other_tasks_run_after_one_pass() {
+        let (intake, other, mut let_in_bytes) = (Intake::new(1), tokio::spawn(async {}), 0);
+        while !other.is_finished() {
+            drop(intake.permit(Role::Train, LARGE_BYTES / 2).await);
+            let_in_bytes += LARGE_BYTES / 2;
+        }
+        assert_eq!(let_in_bytes, PASS_BYTES + LARGE_BYTES / 2);
+    }
+
+    #[test]
+    fn a_long_head_takes_the_room_of_what_it_may_decode_to() {
+        let intake = Intake::new(8);
+        let take = |head_bytes: u32| {
+            poll(pin!(intake.permit(Role::Train, price(2 << 20, &head_bytes.to_le_bytes()))))
+        };
+        assert!([take(50), take(50)].iter().all(Poll::is_ready));
+        assert_eq!([take(60_000), take(60_000)].map(|it| it.is_ready()), [true, false]);
     }
 }

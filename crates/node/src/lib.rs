@@ -6,6 +6,8 @@
 //! rows: tasks for each shard ──────────────┘              └── store, rows
 //! ```
 //!
+//! Ordinary pulls go from a connection to the rows and back, under a read permit, and the driver never sees them.
+//!
 //! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of
 //! about a millisecond, so a heartbeat is not held up by rows even where everything shares one thread.
 
@@ -167,7 +169,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         tracing::warn!("callers will turn this node down: {fault}");
     }
 
-    let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads, memory.gate.clone());
+    let (inbox, inputs) = inbox::new(&budget, threads, memory.gate.clone());
     let mut store_options = embedps_store::Options {
         buffer_bytes: Some(budget.store_buffer_bytes()),
         read_gate: Some(memory.gate.clone()),
@@ -208,12 +210,13 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let own = OwnIdentity::new(address.clone(), &node);
     let exchange =
         Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes());
+    let rows = Rows::new(threads, inbox.clone());
     listener::spawn(
         port.listen()?,
         own.clone(),
         options.credentials.clone(),
         &budget,
-        inbox.clone(),
+        (inbox.clone(), rows.shared.clone()),
         exchange.clone(),
         express.clone(),
     )
@@ -224,18 +227,18 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     }
     tracing::info!(%address, data = %options.data.display(), "the node is listening");
 
-    let clients = Clients::new(budget.response_bytes());
     let driver = Driver {
         watch: Watch::new(embedps_net::now()),
         node,
         memory,
         store,
-        clients,
+        clients: Clients::new(),
         credentials: options.credentials.clone(),
         seeds: Seeds::new(options.credentials.clone(), inbox.clone()),
         peers: Peers::new(exchange, express),
         own,
-        rows: Rows::new(threads, inbox),
+        rows,
+        huge_pulls: inbox.huge_pulls,
     };
     driver.run(inputs, signals).await
 }

@@ -35,7 +35,7 @@ impl Budget {
         Self { row_bytes, slack_bytes: memory_bytes - row_bytes }
     }
 
-    /// For each of the inbox's three queues.
+    /// For each of the inbox's two queues of frames.
     pub(crate) fn inbox_bytes(&self) -> u32 {
         self.share(64, 32 << 20) as u32
     }

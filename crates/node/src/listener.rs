@@ -22,6 +22,7 @@ use crate::inbox::Inbox;
 use crate::limits::Budget;
 use crate::peers::Exchange;
 use crate::quota::Quotas;
+use crate::rows::Shards;
 use crate::strangers::{self, complain};
 
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +32,7 @@ struct Door {
     credentials: Credentials,
     quotas: Quotas,
     inbox: Inbox,
+    shards: Arc<Shards>,
     exchange: Arc<Exchange>,
     /// Where those who are let in are served.
     workers: Handle,
@@ -43,7 +45,7 @@ pub(crate) fn spawn(
     own: OwnIdentity,
     credentials: Credentials,
     budget: &Budget,
-    inbox: Inbox,
+    (inbox, shards): (Inbox, Arc<Shards>),
     exchange: Arc<Exchange>,
     express: Express,
 ) -> io::Result<()> {
@@ -59,6 +61,7 @@ pub(crate) fn spawn(
         credentials,
         quotas: budget.quotas(),
         inbox,
+        shards,
         exchange,
         workers: Handle::current(),
         express,
@@ -105,7 +108,9 @@ impl Door {
             match purpose {
                 Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
                 Purpose::Client => match self.quotas.admit(pass.role) {
-                    Some(guest) => clients::serve(id, from, reader, writer, guest, &self.inbox).await,
+                    Some(guest) => {
+                        clients::serve(id, from, reader, writer, guest, &self.inbox, &self.shards).await
+                    }
                     None => Ok(()),
                 },
             }

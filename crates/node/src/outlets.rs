@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use embedps_net::Outbox;
-use embedps_protocol::codec::{MAX_MESSAGE_BYTES, encode};
+use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
 use embedps_protocol::{Answer, Decline, Refusal, Response, Role, Time};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
@@ -27,79 +28,158 @@ const SHORT_BYTES: usize = 320;
 const MAX_UNREAD_SHORT_CHUNKS: usize = 512;
 /// What a longer answer takes in an outbox beside its bytes.
 const OVERHEAD_BYTES: usize = 256;
+/// An answer with rows is a head and a payload.
+const CHUNKS_OF_ROWS: usize = 2;
 
-/// Where the responses go.
+/// The driver's list of the outlets.
 pub(crate) struct Clients {
     outlets: BTreeMap<ConnectionId, Outlet>,
-    /// How many of them each role has.
-    of_role: [u32; 3],
-    /// For answers that have not been written yet.
-    room: Pool,
-    /// The part of it that read tokens cannot take.
-    kept_bytes: usize,
     /// Of all connections with a read token together, and of each.
     readers_time: Allowance,
     reader_times: BTreeMap<ConnectionId, Allowance>,
 }
 
-/// The way back to one client.
+/// What all outlets share.
+pub(crate) struct Answers {
+    /// How many of them each role has.
+    of_role: [AtomicU32; 3],
+    /// For answers that have not been written yet.
+    room: Pool,
+    /// The part of it that read tokens cannot take.
+    kept_bytes: usize,
+}
+
+/// The way back to one client, for any thread. Its clones share it.
 #[derive(Clone)]
-pub(crate) struct Outlet {
+pub(crate) struct Outlet(Arc<Way>);
+
+pub(crate) struct Way {
     pub(crate) outbox: Outbox,
     pub(crate) from: SocketAddr,
-    role: Role,
+    pub(crate) role: Role,
+    answers: Arc<Answers>,
     /// Its role's room for the answers to clients that keep up.
     reserve: Pool,
-    /// How many chunks in the outbox have room.
+    /// How many chunks have room, in the outbox or on their way there.
     paid_chunks: Arc<AtomicUsize>,
 }
 
 /// An answer's room, until the last of it is written, or dropped with its connection.
-struct Paid {
+struct Room {
     chunks: usize,
     paid_chunks: Arc<AtomicUsize>,
-    _room: OwnedSemaphorePermit,
+    _bytes: OwnedSemaphorePermit,
 }
 
-impl Drop for Paid {
+/// The room for rows that have yet to be gathered.
+pub(crate) struct Paid(Outlet, Room);
+
+impl Drop for Room {
     fn drop(&mut self) {
         self.paid_chunks.fetch_sub(self.chunks, Relaxed);
     }
 }
 
+impl Answers {
+    pub(crate) fn new(bound_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            of_role: Default::default(),
+            room: Pool::new(bound_bytes),
+            kept_bytes: bound_bytes / 2,
+        })
+    }
+}
+
+impl Deref for Outlet {
+    type Target = Way;
+
+    fn deref(&self) -> &Way {
+        &self.0
+    }
+}
+
 impl Outlet {
-    pub(crate) fn new(from: SocketAddr, role: Role, reserve: Pool) -> Self {
+    pub(crate) fn new(from: SocketAddr, role: Role, reserve: Pool, answers: Arc<Answers>) -> Self {
         // There is room for acknowledgements even behind the largest answer.
         let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
-        Self { outbox, from, role, reserve, paid_chunks: Arc::default() }
-    }
-
-    fn pay(&self, chunks: usize, room: OwnedSemaphorePermit) -> Paid {
-        self.paid_chunks.fetch_add(chunks, Relaxed);
-        Paid { chunks, paid_chunks: self.paid_chunks.clone(), _room: room }
+        Self(Arc::new(Way { outbox, from, role, answers, reserve, paid_chunks: Arc::default() }))
     }
 
     pub(crate) fn may_ask(&self) -> bool {
         let (bytes, chunks) = self.outbox.backlog();
         bytes <= MAX_UNREAD_BYTES && chunks <= self.paid_chunks.load(Relaxed) + MAX_UNREAD_SHORT_CHUNKS
     }
+
+    /// It may be held for long behind a stalled shard, so it comes only out of the half that read tokens may take too.
+    pub(crate) fn pay_for_rows(&self, bytes: usize) -> Option<Paid> {
+        let bytes = bytes + SHORT_BYTES + OVERHEAD_BYTES;
+        let room = self.has_spare(bytes).then(|| self.answers.room.try_take(bytes))??;
+        Some(Paid(self.clone(), self.pay(CHUNKS_OF_ROWS, room)))
+    }
+
+    fn respond(&self, response: Response) {
+        let Response { id, map_version, .. } = response;
+        let instead =
+            |result| self.send(self.encode(Response { map_version, ..Response::bare(id, result) }), None);
+        let encoded = self.encode(response);
+        let (bytes, chunks) = (encoded.byte_len(), encoded.chunks.len());
+        if !encoded.is_sendable() {
+            let why = format!("the answer would have {bytes} bytes, which are too many for one message");
+            instead(Ok(Answer::Refused(Refusal::Invalid(why))));
+        } else if bytes <= SHORT_BYTES {
+            self.send(encoded, None);
+        } else if let Some(room) = self.room_for(bytes + OVERHEAD_BYTES) {
+            self.send(encoded, Some(self.pay(chunks, room)));
+        } else {
+            instead(Err(Decline::Busy));
+        }
+    }
+
+    fn encode(&self, response: Response) -> Encoded {
+        let clients = self.answers.of_role[self.role as usize..].iter().map(|it| it.load(Relaxed)).sum();
+        encode(Response { clients, ..response })
+    }
+
+    /// A client asks again for what it does not get.
+    fn send(&self, encoded: Encoded, room: Option<Room>) {
+        let _ = self.outbox.send_encoded(encoded, room);
+    }
+
+    fn pay(&self, chunks: usize, bytes: OwnedSemaphorePermit) -> Room {
+        self.paid_chunks.fetch_add(chunks, Relaxed);
+        Room { chunks, paid_chunks: self.paid_chunks.clone(), _bytes: bytes }
+    }
+
+    fn has_spare(&self, bytes: usize) -> bool {
+        self.answers.room.free_bytes() >= self.answers.kept_bytes + bytes
+    }
+
+    fn room_for(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let may_share = self.role > Role::Read || self.has_spare(bytes);
+        // A client that keeps up is served whatever those of other roles do, and those who are behind.
+        let keeps_up = || self.paid_chunks.load(Relaxed) == 0;
+        (may_share.then(|| self.answers.room.try_take(bytes)).flatten())
+            .or_else(|| keeps_up().then(|| self.reserve.try_take(bytes)).flatten())
+    }
+}
+
+impl Paid {
+    pub(crate) fn send(self, response: Response) {
+        self.0.send(self.0.encode(response), Some(self.1));
+    }
 }
 
 impl Clients {
-    pub(crate) fn new(bound_bytes: usize) -> Self {
-        let room = Pool::new(bound_bytes);
+    pub(crate) fn new() -> Self {
         Self {
             outlets: BTreeMap::new(),
-            of_role: [0; 3],
-            room,
-            kept_bytes: bound_bytes / 2,
             readers_time: Allowance::of_all_readers(),
             reader_times: BTreeMap::new(),
         }
     }
 
     pub(crate) fn open(&mut self, id: ConnectionId, outlet: Outlet) {
-        self.of_role[outlet.role as usize] += 1;
+        outlet.answers.of_role[outlet.role as usize].fetch_add(1, Relaxed);
         if outlet.role == Role::Read {
             self.reader_times.insert(id, Allowance::of_one_reader());
         }
@@ -109,7 +189,7 @@ impl Clients {
     pub(crate) fn close(&mut self, id: ConnectionId) {
         self.reader_times.remove(&id);
         if let Some(outlet) = self.outlets.remove(&id) {
-            self.of_role[outlet.role as usize] -= 1;
+            outlet.answers.of_role[outlet.role as usize].fetch_sub(1, Relaxed);
         }
     }
 
@@ -130,35 +210,10 @@ impl Clients {
         }
     }
 
-    /// A client asks again for what it does not get.
-    pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
-        let Some(outlet) = self.outlets.get(&id) else { return };
-        let response = Response { clients: self.of_role[outlet.role as usize..].iter().sum(), ..response };
-        let Response { id, map_version, clients, .. } = response;
-        let instead =
-            |result| _ = outlet.outbox.send(Response { map_version, clients, ..Response::bare(id, result) });
-        let encoded = encode(response);
-        let bytes = encoded.byte_len();
-        if !encoded.is_sendable() {
-            let why = format!("the answer would have {bytes} bytes, which are too many for one message");
-            return instead(Ok(Answer::Refused(Refusal::Invalid(why))));
+    pub(crate) fn respond(&self, id: ConnectionId, response: Response) {
+        if let Some(outlet) = self.outlets.get(&id) {
+            outlet.respond(response);
         }
-        let paid = if bytes <= SHORT_BYTES {
-            None
-        } else if let Some(room) = self.room_for(outlet, bytes + OVERHEAD_BYTES) {
-            Some(outlet.pay(encoded.chunks.len(), room))
-        } else {
-            return instead(Err(Decline::Busy));
-        };
-        let _ = outlet.outbox.send_encoded(encoded, paid);
-    }
-
-    fn room_for(&self, outlet: &Outlet, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        let may_share = outlet.role > Role::Read || self.room.free_bytes() >= self.kept_bytes + bytes;
-        // A client that keeps up is served whatever those of other roles do, and those who are behind.
-        let keeps_up = || outlet.paid_chunks.load(Relaxed) == 0;
-        (may_share.then(|| self.room.try_take(bytes)).flatten())
-            .or_else(|| keeps_up().then(|| outlet.reserve.try_take(bytes)).flatten())
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -166,8 +221,8 @@ impl Clients {
     }
 
     pub(crate) async fn flush(self) {
-        for Outlet { outbox, .. } in self.outlets.values() {
-            outbox.drained_to(0).await;
+        for outlet in self.outlets.values() {
+            outlet.outbox.drained_to(0).await;
         }
     }
 }
@@ -180,49 +235,52 @@ mod tests {
         Response::bare(0, Ok(Answer::Rows(vec![0; 4000].into())))
     }
 
-    fn open(clients: &mut Clients, id: u64, role: Role, reserve: &Pool) -> Outlet {
-        let outlet = Outlet::new(([127, 0, 0, 1], 0).into(), role, reserve.clone());
-        clients.open(ConnectionId(id), outlet.clone());
-        outlet
+    fn open(answers: &Arc<Answers>, role: Role, reserve: &Pool) -> Outlet {
+        Outlet::new(([127, 0, 0, 1], 0).into(), role, reserve.clone(), answers.clone())
     }
 
     #[test]
     fn a_client_that_does_not_read_is_bounded_and_starves_nobody() {
-        let (mut clients, reserve) = (Clients::new(10_000), Pool::new(5000));
-        let [stalled, prompt] = [1, 2].map(|id| open(&mut clients, id, Role::Owner, &reserve).outbox);
+        let (answers, reserve) = (Answers::new(10_000), Pool::new(5000));
+        let [stalled, prompt] = [(); 2].map(|()| open(&answers, Role::Owner, &reserve));
 
-        (0..20).for_each(|_| clients.respond(ConnectionId(1), rows()));
-        assert!((8000..10_000).contains(&stalled.queued_bytes()));
-        clients.respond(ConnectionId(2), rows());
-        assert!(prompt.queued_bytes() > 4000);
+        (0..20).for_each(|_| stalled.respond(rows()));
+        assert!((8000..10_000).contains(&stalled.outbox.queued_bytes()));
+        prompt.respond(rows());
+        assert!(prompt.outbox.queued_bytes() > 4000);
 
-        stalled.clear();
-        clients.respond(ConnectionId(2), rows());
-        assert!(prompt.queued_bytes() > 8000, "the room has come back");
+        stalled.outbox.clear();
+        prompt.respond(rows());
+        assert!(prompt.outbox.queued_bytes() > 8000, "the room has come back");
     }
 
     #[test]
     fn many_readers_that_do_not_read_are_bounded_together_and_leave_room_for_trainers() {
-        let (mut clients, readers) = (Clients::new(20_000), Pool::new(10_000));
-        for id in 1..=50 {
-            open(&mut clients, id, Role::Read, &readers);
-            clients.respond(ConnectionId(id), rows());
-        }
-        assert!((16_000..20_000).contains(&clients.queued_bytes()));
+        let (answers, reserve) = (Answers::new(20_000), Pool::new(10_000));
+        let readers = [(); 50].map(|()| open(&answers, Role::Read, &reserve));
+        readers.iter().for_each(|reader| reader.respond(rows()));
+        let queued_bytes: usize = readers.iter().map(|reader| reader.outbox.queued_bytes()).sum();
+        assert!((16_000..20_000).contains(&queued_bytes));
 
-        let trainer = open(&mut clients, 0, Role::Train, &Pool::new(5000));
-        (0..2).for_each(|_| clients.respond(ConnectionId(0), rows()));
+        let trainer = open(&answers, Role::Train, &Pool::new(5000));
+        (0..2).for_each(|_| trainer.respond(rows()));
         assert!(trainer.outbox.queued_bytes() > 8000);
     }
 
     #[test]
+    fn pulls_behind_a_stalled_shard_leave_room_for_the_answers_of_others() {
+        let outlet = open(&Answers::new(20_000), Role::Train, &Pool::new(5000));
+        let waiting: Vec<_> = std::iter::from_fn(|| outlet.pay_for_rows(4000)).collect();
+        (0..2).for_each(|_| outlet.respond(rows()));
+        assert!(waiting.len() == 2 && outlet.outbox.queued_bytes() > 8000);
+    }
+
+    #[test]
     fn a_client_is_read_while_rows_wait_for_it_but_not_once_short_answers_pile_up() {
-        let mut clients = Clients::new(1 << 20);
-        let outlet = open(&mut clients, 0, Role::Owner, &Pool::new(5000));
-        (0..200).for_each(|_| clients.respond(ConnectionId(0), rows()));
+        let outlet = open(&Answers::new(1 << 20), Role::Owner, &Pool::new(5000));
+        (0..200).for_each(|_| outlet.respond(rows()));
         assert!(outlet.may_ask());
-        (0..2000)
-            .for_each(|_| clients.respond(ConnectionId(0), Response { result: Ok(Answer::Done), ..rows() }));
+        (0..2000).for_each(|_| outlet.respond(Response { result: Ok(Answer::Done), ..rows() }));
         assert!(!outlet.may_ask());
     }
 }

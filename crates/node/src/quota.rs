@@ -166,6 +166,11 @@ impl Guest {
         self.quota.answers.clone()
     }
 
+    /// Ends a connection that announces what no client would send.
+    pub(crate) fn check_length(&self, length: usize) -> Result<(), Error> {
+        at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })
+    }
+
     /// The next request. It may take any time to arrive, but one that stands still ends its connection.
     pub(crate) async fn read(&self, reader: &mut Reader, gate: &Gate) -> Result<Read, Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
@@ -176,7 +181,6 @@ impl Guest {
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
             return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
         }
-        at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })?;
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
         let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
         // One that is too large is refused for good, so it has no second try.

@@ -8,6 +8,7 @@ use embedps_table::{
     Usage,
 };
 
+use crate::ReadPermit;
 use crate::disk::{CheckpointOp, LogOp, MarkedLife, Ticket};
 
 /// The driver's name for a client's connection.
@@ -29,6 +30,8 @@ pub enum Output {
     Checkpoint(ShardId, CheckpointOp),
     /// For the shard's one `RowWorker`, on any thread, in order.
     Rows(ShardId, RowJob),
+    /// From here on the driver may answer the shard's pulls that this covers, without the node. It need not.
+    Permit(ShardId, Option<ReadPermit>),
     /// The node must not go on: tell the operator this, and exit.
     Fatal(String),
 }

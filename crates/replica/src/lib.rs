@@ -41,4 +41,5 @@ pub use io::{ConnectionId, Output, RowJob, RowResult};
 pub use link::CpuTimes;
 pub use node::Node;
 pub use push::screening::Screened;
+pub use read::{PermittedPull, ReadPermit};
 pub use worker::{BegunJob, RowWorker};

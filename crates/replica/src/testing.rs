@@ -80,7 +80,7 @@ impl Scene {
         }));
         let mut machine = Machine::new(SHARD);
         let mut state = State::default();
-        state.tables = tables;
+        state.tables = tables.into();
         machine.replace(state, 0);
         machine.found(&env.limits, position(1), members.clone(), None);
         let mut peers = Peers::default();

@@ -74,7 +74,8 @@ pub(crate) fn output(output: &Output) {
             op => trace!(%shard, "checkpoint {op:?}"),
         },
         Output::MarkLife(life) => trace!("marks {life:?}"),
-        Output::Meet(_) | Output::Rows(..) | Output::Fatal(_) => {}
+        Output::Permit(shard, None) => trace!(%shard, "its read permit is withdrawn"),
+        Output::Meet(_) | Output::Rows(..) | Output::Permit(..) | Output::Fatal(_) => {}
     }
 }
 

@@ -39,6 +39,7 @@ mod nemesis;
 mod network;
 mod operator;
 mod packets;
+mod permits;
 mod plan;
 mod referee;
 mod regrowth;

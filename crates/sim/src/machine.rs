@@ -17,6 +17,7 @@ use embedps_table::Striping;
 use crate::cpu::Cpu;
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
+use crate::permits::Permits;
 use crate::referee::Moment;
 use crate::time::Clock;
 use crate::worker::WorkerEvent;
@@ -69,6 +70,7 @@ pub(crate) struct Process {
     /// The one [`Event::Wake`] that counts.
     wakes_at: Option<Duration>,
     rows: BTreeMap<ShardId, Rows>,
+    permits: Permits,
     /// By [`Stream`].
     disk_is_busy: [bool; 2],
 }
@@ -149,6 +151,7 @@ impl World {
             arrivals: VecDeque::new(),
             wakes_at: None,
             rows: BTreeMap::new(),
+            permits: Permits::default(),
             disk_is_busy: [false; 2],
         }));
         self.run_node(node);
@@ -240,6 +243,7 @@ impl World {
         trace::enter(self.now, Host::Node(node));
         let now = process.clock.read(self.now);
         process.node.note_cpu_times(cpu.times());
+        let (mut own_outputs, row_bytes) = (Vec::new(), process.node.row_limit_bytes());
         for input in cpu.take_batch(self.now, self.weather.packet_cost, &mut process.inbox) {
             describe::input(&input);
             match input {
@@ -248,20 +252,35 @@ impl World {
                     let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
                     let arrived = process.arrivals.pop_front().expect("it has arrived");
                     process.node.note_request_wait(self.now - arrived);
-                    let screened = process.node.map().and_then(|map| Screened::new(&request.op, map.clone()));
+                    if let Some(job) = process.permits.begin(&mut process.node, now, from, &request) {
+                        *self.coverage.entry("pull answered under a permit").or_default() += 1;
+                        own_outputs.push((process.node.waiting_outputs(), job));
+                        continue;
+                    }
+                    let screened =
+                        process.node.map().and_then(|map| Screened::new(&request.op, map.clone(), row_bytes));
                     process.node.handle_screened_request(now, from, request, screened);
                 }
-                Input::Frame(frame) => process.node.handle_frame(now, frame),
+                Input::Frame(frame) => {
+                    let screened = process.node.map().map(|map| Screened::of_frame(&frame, map, row_bytes));
+                    process.node.handle_screened_frame(now, frame, screened.unwrap_or_default());
+                }
                 Input::Seed(seed, nodes, are_most) => process.node.handle_seed(now, &seed, nodes, are_most),
                 Input::Disk(event) => process.node.handle_disk(now, event),
                 Input::Rows(shard, ticket, result) => {
                     process.rows.entry(shard).or_default().unanswered.pop_front();
-                    process.node.handle_rows(now, shard, ticket, result);
+                    match process.permits.finish(ticket, &result) {
+                        Some(response) => own_outputs.push((process.node.waiting_outputs(), response)),
+                        None => process.node.handle_rows(now, shard, ticket, result),
+                    }
                 }
                 Input::Stop => process.node.begin_stop(now),
             }
         }
-        let outputs: Vec<_> = process.node.poll(now).collect();
+        let mut outputs: Vec<_> = process.node.poll(now).collect();
+        // Each takes its place among the node's, in the order of the inputs. Withdrawn permits come ahead of them all.
+        let first = outputs.iter().take_while(|it| matches!(it, Output::Permit(_, None))).count();
+        own_outputs.into_iter().rev().for_each(|(at, output)| outputs.insert(first + at, output));
         cpu.pay_for(self.weather.packet_cost, &outputs);
         if self.dice.chance(INSPECTION_CHANCE) {
             self.referee.saw_report(self.now, &process.node.report(now));
@@ -307,6 +326,7 @@ impl World {
                 self.machines[node].disk.submit_checkpoint(shard, op);
             }
             Output::Rows(shard, job) => self.run_rows(pid, shard, job),
+            Output::Permit(shard, permit) => self.process(node).permits.set(shard, permit),
             Output::Fatal(reason) => panic!("a node gives up: {reason}"),
         }
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use embedps_replica::disk::Ticket;
 use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
 
-use crate::intake::Place;
+use crate::intake::Permit;
 
 /// Enough for each thread to find a step, and few enough to look through for each.
 const MAX_BEGUN_JOBS: usize = 32;
@@ -29,7 +29,7 @@ pub(super) struct Line {
     /// How many jobs have left the line, and so the number of the first in `begun`.
     finished: u64,
     /// Each with the number of jobs that must have left before it does.
-    places: VecDeque<(u64, Place)>,
+    places: VecDeque<(u64, Permit)>,
 }
 
 struct Begun {
@@ -86,10 +86,16 @@ impl Line {
     }
 
     /// Until the jobs that are now in line have left it.
-    pub(super) fn keep(&mut self, place: Place) {
+    pub(super) fn keep(&mut self, place: Permit) {
         if self.len() > 0 {
             self.places.push_back((self.finished + self.len() as u64, place));
         }
+    }
+
+    /// If the line is empty, one job may be run without it. The worker comes back in a [`Done::Began`] with no jobs.
+    pub(super) fn lend_worker(&mut self) -> Option<Box<RowWorker>> {
+        let is_empty = self.len() == 0;
+        self.worker.take_if(|_| is_empty)
     }
 
     pub(super) fn handle_job(&mut self, job: RowJob) {
@@ -169,6 +175,9 @@ impl Line {
             if let Some(result) = begun.job.expect("a job is away only to visit a stripe").finish() {
                 return Some(result);
             }
+        }
+        if self.len() == 0 {
+            self.places.clear();
         }
         None
     }

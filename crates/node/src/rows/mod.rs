@@ -5,27 +5,33 @@
 //! while there are threads without one, so a hot shard takes little from its neighbours. A step too long for a turn
 //! goes to a thread that the kernel can interrupt.
 //!
-//! Where there is one thread, each turn comes after those of all busy connections. So a short pull takes none: it is
-//! run at once, after the few pushes before it and ahead of the other pulls.
+//! A pull that finds its shard idle is run at once by whoever brings it, so its rows are still in that thread's cache when
+//! they are written. Where there is one thread, each turn comes after those of all busy connections. So there a short pull
+//! is also run at once after the few pushes before it, and ahead of the other pulls.
 //!
-//! The lines have no bound here, because the node bounds in bytes the work that it hands out.
+//! The lines have no bound here, because the node bounds in bytes the work that it hands out or [permits](pulls).
 
 mod line;
+mod pulls;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::ShardId;
-use embedps_replica::{RowJob, RowWorker};
+use embedps_protocol::{Op, Request, Role, ShardId};
+use embedps_replica::disk::Ticket;
+use embedps_replica::{ReadPermit, RowJob, RowResult, RowWorker};
 use embedps_table::Striping;
 use tokio::sync::Semaphore;
 use tokio::task;
 
 use self::line::{Done, Line, Step};
+use self::pulls::Pulls;
+pub(crate) use self::pulls::Tally;
 use crate::inbox::{Inbox, Urgent};
-use crate::intake::Place;
+use crate::intake::{LARGE_BYTES, Permit, READERS_SMALL_BYTES};
+use crate::outlets::Outlet;
 
 const TURN: Duration = Duration::from_millis(1);
 /// With fewer, the sockets would take in more than the rows get through, and pulls would wait behind it.
@@ -34,47 +40,121 @@ const TURNS_IN_A_ROW: usize = 8;
 const SHORT_KEYS_BYTES: usize = 1 << 10;
 /// With one thread, the driver's time is no dearer than any other.
 const SHORT_KEYS_BYTES_ON_ONE_THREAD: usize = 4 << 10;
+/// The keys and rows of the pulls of one read that are run at once: some 2,000 rows, or a fifth of a turn.
+const AT_ONCE_BYTES: usize = 512 << 10;
 
+/// The driver's side.
 pub(crate) struct Rows {
+    pub(crate) shared: Arc<Shards>,
+    /// The same as in `shared`, without a lock.
     shards: BTreeMap<ShardId, Arc<Shard>>,
-    threads: usize,
-    turns: Arc<Semaphore>,
-    /// Of all shards.
-    tasks: Arc<AtomicUsize>,
-    /// Of the requests whose jobs, if they have any, come with the node's next outputs.
-    places: Vec<Place>,
+    /// Of the read tokens' requests whose jobs, if they have any, come with the node's next outputs.
+    places: Vec<(ShardId, Permit)>,
     /// The shards that those outputs have read from.
     read_shards: Vec<ShardId>,
     inbox: Inbox,
+}
+
+/// The connections' side.
+pub(crate) struct Shards {
+    shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
+    crew: Arc<Crew>,
+}
+
+/// What the tasks of all shards share.
+struct Crew {
+    threads: usize,
+    turns: Semaphore,
+    tasks: AtomicUsize,
 }
 
 struct Shard {
     id: ShardId,
     /// Never held during a step.
     state: Mutex<State>,
+    crew: Arc<Crew>,
     inbox: Inbox,
 }
 
 struct State {
     line: Line,
-    /// A task ends only when the line has no step for it. So one is left for as long as any job is.
+    pulls: Pulls,
+    /// A task ends only when the line has no step for it. So one is left for as long as any job is, unless the worker is lent.
     tasks: usize,
 }
 
+type Locked<'a> = MutexGuard<'a, State>;
+
 impl Shard {
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> Locked<'_> {
         self.state.lock().expect("a panic aborts the process")
     }
 
-    /// Posts the results under the lock, which keeps them in order.
-    fn give_back(&self, done: Done) -> MutexGuard<'_, State> {
-        let mut state = self.state();
-        state.line.handle_done(done);
-        let results: Vec<_> = std::iter::from_fn(|| state.line.poll_result()).collect();
-        if !results.is_empty() {
-            self.inbox.post(Urgent::Rows(self.id, results));
+    /// The caller runs a short pull itself if it can, and any pull for which it `has_time`.
+    fn submit<'a>(self: &'a Arc<Self>, mut state: Locked<'a>, job: RowJob, has_time: bool) {
+        let is_alone = self.crew.threads == 1;
+        let short_bytes = if is_alone { SHORT_KEYS_BYTES_ON_ONE_THREAD } else { SHORT_KEYS_BYTES };
+        let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= short_bytes);
+        if (is_short || has_time)
+            && let Some(mut worker) = state.line.lend_worker()
+        {
+            drop(state);
+            let result = worker.run(job);
+            let mut state = self.give_back(Done::Began { worker, jobs: Vec::new(), is_long: false });
+            self.deliver(&mut state.pulls, result.into_iter());
+            return self.add_task(state);
         }
+        state.line.handle_job(job);
+        if is_short
+            && is_alone
+            && state.pulls.may_be_put_off()
+            && let Some(behind) = state.line.put_off_pulls()
+        {
+            while state.line.len() > behind
+                && let Some(step) = state.line.poll_step()
+            {
+                drop(state);
+                state = self.give_back(step.run());
+            }
+        }
+        self.add_task(state);
+    }
+
+    /// If the line has work for one more.
+    fn add_task(self: &Arc<Self>, mut state: Locked) {
+        let Crew { threads, tasks, .. } = &*self.crew;
+        if state.tasks < state.line.len() && (state.tasks == 0 || tasks.load(Relaxed) < *threads) {
+            state.tasks += 1;
+            drop(state);
+            tasks.fetch_add(1, Relaxed);
+            let shard = self.clone();
+            tokio::spawn(async move {
+                work(&shard).await;
+                shard.crew.tasks.fetch_sub(1, Relaxed);
+            });
+        }
+    }
+
+    /// Delivers the results under the lock, which keeps them in order.
+    fn give_back(&self, done: Done) -> Locked<'_> {
+        let mut state = self.state();
+        let State { line, pulls, .. } = &mut *state;
+        line.handle_done(done);
+        self.deliver(pulls, std::iter::from_fn(|| line.poll_result()));
         state
+    }
+
+    fn deliver(&self, pulls: &mut Pulls, results: impl Iterator<Item = (Ticket, RowResult)>) {
+        let mut for_node = Vec::new();
+        for (ticket, result) in results {
+            match pulls.finish(ticket) {
+                Some(asked) => asked.answer(result),
+                None => for_node.push((ticket, result)),
+            }
+        }
+        if !for_node.is_empty() {
+            self.inbox.post(Urgent::Rows(self.id, for_node));
+        }
     }
 
     /// Runs steps for as long as there are any, but no longer than a turn. Returns a long one that it has met.
@@ -90,29 +170,57 @@ impl Shard {
     }
 }
 
+impl Shards {
+    /// Takes the pulls that their shards' read permits cover out of `requests`, and has them answered. Returns the
+    /// requests' `permit` if any is left for the driver.
+    pub(crate) fn serve_pulls(
+        &self,
+        requests: &mut Vec<Request>,
+        outlet: &Outlet,
+        permit: Permit,
+    ) -> Option<Permit> {
+        let (now, mut permit, mut taken_bytes) = (embedps_net::now(), Some(permit), 0);
+        let is_reader = outlet.role == Role::Read;
+        let mut serve = |request: &mut Request| {
+            let Op::Pull { shard, keys, .. } = &request.op else { return None };
+            // Beside a larger one the driver's part is nothing, and its keys should not be kept as a sample.
+            let key_bytes = Some(keys.len()).filter(|bytes| *bytes <= 2 * LARGE_BYTES)?;
+            let shard = self.shards.read().expect("a panic aborts the process").get(shard)?.clone();
+            let mut state = shard.state();
+            let (job, bytes) = state.pulls.begin(now, request, outlet)?;
+            taken_bytes += bytes;
+            let has_time =
+                taken_bytes <= AT_ONCE_BYTES && (!is_reader || key_bytes <= READERS_SMALL_BYTES / 2);
+            shard.submit(state, job, has_time);
+            // A read token's requests come one at a time.
+            if let Some(permit) = permit.take_if(|_| is_reader) {
+                shard.state().line.keep(permit);
+            }
+            Some(())
+        };
+        requests.retain_mut(|request| serve(request).is_none());
+        permit.filter(|_| !requests.is_empty())
+    }
+}
+
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
-        let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
-        Self {
-            shards: BTreeMap::new(),
-            threads,
-            turns,
-            tasks: Arc::default(),
-            places: Vec::new(),
-            read_shards: Vec::new(),
-            inbox,
-        }
+        let crew =
+            Crew { threads, turns: Semaphore::new(threads * TURNS_IN_A_ROW), tasks: AtomicUsize::new(0) };
+        let shared = Arc::new(Shards { shards: RwLock::default(), crew: Arc::new(crew) });
+        Self { shared, shards: BTreeMap::new(), places: Vec::new(), read_shards: Vec::new(), inbox }
     }
 
-    pub(crate) fn expect(&mut self, place: Place) {
-        self.places.push(place);
+    /// A read token's request for the shard's rows keeps its permit until they are through with it.
+    pub(crate) fn expect(&mut self, shard: ShardId, permit: Permit) {
+        self.places.push((shard, permit));
     }
 
     /// The jobs of the expected requests have been handed in. Where there was none, all were declined or wait elsewhere.
     pub(crate) fn line_up_places(&mut self) {
-        for place in self.places.drain(..).filter(|place| self.read_shards.contains(&place.shard)) {
-            if let Some(shard) = self.shards.get(&place.shard) {
-                shard.state().line.keep(place);
+        for (id, permit) in self.places.drain(..).filter(|(id, _)| self.read_shards.contains(id)) {
+            if let Some(shard) = self.shards.get(&id) {
+                shard.state().line.keep(permit);
             }
         }
         self.read_shards.clear();
@@ -124,45 +232,36 @@ impl Rows {
         {
             self.read_shards.push(id);
         }
-        if matches!(job, RowJob::Apply { .. }) {
-            self.inbox.huge_pulls.note_push(embedps_net::now());
-        }
-        let shard = self.shards.entry(id).or_insert_with(|| {
-            let line = Line::new(RowWorker::new(Striping::for_threads(self.threads)));
-            Arc::new(Shard { id, state: Mutex::new(State { line, tasks: 0 }), inbox: self.inbox.clone() })
-        });
-        let short_bytes = if self.threads == 1 { SHORT_KEYS_BYTES_ON_ONE_THREAD } else { SHORT_KEYS_BYTES };
-        let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= short_bytes);
-        let mut state = shard.state();
-        state.line.handle_job(job);
-        if is_short
-            && (self.threads == 1 || state.line.len() == 1)
-            && let Some(behind) = state.line.put_off_pulls()
-        {
-            while state.line.len() > behind
-                && let Some(step) = state.line.poll_step()
-            {
-                drop(state);
-                state = shard.give_back(step.run());
-            }
-        } else if state.tasks == 0
-            || (state.tasks < state.line.len() && self.tasks.load(Relaxed) < self.threads)
-        {
-            state.tasks += 1;
-            drop(state);
-            self.tasks.fetch_add(1, Relaxed);
-            let (working, tasks) = (work(shard.clone(), self.turns.clone()), self.tasks.clone());
-            tokio::spawn(async move {
-                working.await;
-                tasks.fetch_sub(1, Relaxed);
-            });
-        }
+        let shard = self.shard(id);
+        shard.submit(shard.state(), job, false);
+    }
+
+    pub(crate) fn permit(&mut self, id: ShardId, permit: Option<ReadPermit>) {
+        self.shard(id).state().pulls.permit = permit;
+    }
+
+    /// Of the shards that have had pulls under their permits since the last call.
+    pub(crate) fn take_tallies(&self) -> impl Iterator<Item = (ShardId, Tally)> {
+        let tallies =
+            self.shards.iter().map(|(id, shard)| (*id, std::mem::take(&mut shard.state().pulls.tally)));
+        tallies.filter(|(_, tally)| tally.pulls > 0 || !tally.times.is_empty())
+    }
+
+    fn shard(&mut self, id: ShardId) -> &Arc<Shard> {
+        self.shards.entry(id).or_insert_with(|| {
+            let crew = self.shared.crew.clone();
+            let line = Line::new(RowWorker::new(Striping::for_threads(crew.threads)));
+            let state = Mutex::new(State { line, pulls: Pulls::default(), tasks: 0 });
+            let shard = Arc::new(Shard { id, state, crew, inbox: self.inbox.clone() });
+            self.shared.shards.write().expect("a panic aborts the process").insert(id, shard.clone());
+            shard
+        })
     }
 }
 
-async fn work(shard: Arc<Shard>, turns: Arc<Semaphore>) {
+async fn work(shard: &Shard) {
     loop {
-        let turn = turns.acquire().await;
+        let turn = shard.crew.turns.acquire().await;
         let step = {
             let mut state = shard.state();
             let Some(step) = state.line.poll_step() else { return state.tasks -= 1 };

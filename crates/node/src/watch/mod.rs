@@ -22,6 +22,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 pub use self::events::EventRing;
 use self::hot::HotIds;
 use self::round_trips::RoundTrips;
+use crate::rows::Tally;
 
 /// An [`Activity`] covers the window that is open and the one before it.
 const WINDOW: Duration = Duration::from_secs(5);
@@ -125,6 +126,14 @@ impl Watch {
         if stopwatch.is_none_or(|running| now - running.started > STOPWATCH_PATIENCE) {
             *stopwatch = Some(Stopwatch { request: (from, request.id), started: now });
         }
+    }
+
+    /// These pulls were answered without the node.
+    pub(crate) fn permitted_pulls(&mut self, now: Time, shard: ShardId, tally: Tally) {
+        self.windows[1].rows.entry(shard).or_default()[0] += tally.rows;
+        self.totals.hedges.inc_by(tally.hedges);
+        tally.sample.into_iter().for_each(|(keys, rows)| self.hot.offer(now, shard, &keys, rows));
+        tally.times.into_iter().for_each(|time| self.took(Timed::Pull, time));
     }
 
     /// A frame has come.

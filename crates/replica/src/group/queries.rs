@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embedps_protocol::peer::Headway;
 use embedps_protocol::{
-    Address, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, Membership, Phase, Progress,
+    Address, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, LeaderHint, Membership, Phase, Progress,
     ReplicaReport, ShardId, SignedClaim, Time,
 };
 use embedps_table::Cursor;
@@ -18,7 +18,7 @@ use crate::disk::Ticket;
 use crate::grants::Need;
 use crate::leader::Leader;
 use crate::link::Ages;
-use crate::read::{Have, Pull};
+use crate::read::{Have, Pull, ReadPermit};
 use crate::stage::Stage;
 
 impl Replica {
@@ -38,6 +38,19 @@ impl Replica {
         };
         cx.out.counters.declined_pulls += 1;
         self.respond(cx, pull.asker, Err(decline));
+    }
+
+    /// It must cover no pull that [`Self::handle_pull`] would decline.
+    pub(crate) fn read_permit(&self, cx: &Context) -> Option<ReadPermit> {
+        if cx.stopping || self.shard == ShardId::CATALOG || !self.stage.is_joined() {
+            return None;
+        }
+        self.reads.permit(&self.view(cx), || self.leader_for_clients(cx))
+    }
+
+    pub(crate) fn note_permitted_pulls(&mut self, cx: &mut Context, pulls: u64, rows: u64) {
+        self.reads.note_arrival(cx.now);
+        self.reads.count_pulls(&mut cx.out, pulls, rows);
     }
 
     /// The client may have heard of a commit before this replica, whose next turn is then not worth waiting for.
@@ -186,9 +199,11 @@ impl Replica {
                 matches!(result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Table { .. }))
             });
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
-        let leader =
-            self.view(cx).leader_hint().filter(|_| !self.detours.cannot_relay(view!(self, cx), &cx.links));
-        cx.respond_with_claim(to, leader, map_claim, result);
+        cx.respond_with_claim(to, self.leader_for_clients(cx), map_claim, result);
+    }
+
+    fn leader_for_clients(&self, cx: &Context) -> Option<LeaderHint> {
+        self.view(cx).leader_hint().filter(|_| !self.detours.cannot_relay(view!(self, cx), &cx.links))
     }
 
     /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.

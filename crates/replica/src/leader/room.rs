@@ -98,7 +98,7 @@ impl Account {
         tables: &TableSet,
         next: &mut Next,
     ) -> Option<Fit> {
-        let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
+        let Proposal::Push { batch, screened, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let is_reserved = |table| tables.get(table).is_some_and(Table::has_reserved_room);
         if batch::sections(batch).flatten().all(|section| is_reserved(section.table)) {
             return Some(Fit::Fits(0));
@@ -129,9 +129,10 @@ impl Account {
             return Some(Fit::Fits(if most_bytes == 0 { batch.len() as u64 } else { 0 }));
         }
         let seed = view.env.map.as_ref().map_or(0, |map| map.seed);
-        let crowding = *next
-            .crowding
-            .get_or_insert_with(|| most_crowding(batch, tables, seed, view.env.limits.row_bytes));
+        let crowding = *next.crowding.get_or_insert_with(|| {
+            let known = screened.as_ref().and_then(|it| it.crowding(batch, tables, seed));
+            known.unwrap_or_else(|| most_crowding(batch, tables, seed, view.env.limits.row_bytes))
+        });
         let lacks_disk = lacks_disk(view, tables, batch);
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),

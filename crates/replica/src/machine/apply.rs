@@ -230,7 +230,7 @@ impl Machine {
             Some(old) => !new.present_spec().has_layout_of(&old.present_spec()),
             None => new.id.0 <= known.version,
         });
-        self.state.tables.apply(changes);
+        Arc::make_mut(&mut self.state.tables).apply(changes);
         self.state.tables_claim = claim;
         self.state.writers.follow_tables(&self.state.tables);
         self.rows.note_changed_tables();

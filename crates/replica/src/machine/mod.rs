@@ -166,7 +166,7 @@ impl Machine {
         (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
         self.last_visible = self.applied;
         out.rows(self.shard, RowJob::Reset { seed, portion, whole });
-        out.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
+        out.rows(self.shard, RowJob::Tables((*self.state.tables).clone()));
         out.rows(self.shard, RowJob::Age(self.state.age_s));
         self.rows.note_changed_tables();
         self.rows.note_changed_rows();

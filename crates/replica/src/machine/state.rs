@@ -22,7 +22,7 @@ pub(crate) struct State {
     pub(crate) updates: u64,
     pub(crate) sessions: Sessions,
     pub(crate) writers: Writers,
-    pub(crate) tables: TableSet,
+    pub(crate) tables: Arc<TableSet>,
     /// See [`crate::push::Aging`].
     pub(crate) age_s: u32,
     /// In the catalog's group alone.
@@ -128,7 +128,7 @@ pub(crate) fn map_in(head: &CheckpointHead) -> Option<Arc<ClusterMap>> {
 
 /// The tables of a shard's checkpoint, and the claim of the map that they are from.
 pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim>)> {
-    State::decode(&head.state).map(|state| (state.tables, state.tables_claim))
+    State::decode(&head.state).map(|state| (Arc::unwrap_or_clone(state.tables), state.tables_claim))
 }
 
 /// Reads only the first fields of the [`State`], since the others may be large.

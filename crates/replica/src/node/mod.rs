@@ -42,8 +42,9 @@ use crate::given_up::Read;
 use crate::group::{Replica, Sender};
 use crate::link::{Ages, CpuTimes, Outgoing, forwarding};
 use crate::machine::{map_in, tables_in};
+use crate::read::Permits;
 use crate::stage::Fate;
-use crate::{Config, Output, RowResult};
+use crate::{Config, Output, RowResult, Screened};
 
 /// How long a stopping node may take to hand its leaderships over.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
@@ -72,6 +73,7 @@ pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
     touched: BTreeSet<ShardId>,
+    permits: Permits,
     /// The finished checkpoints on the disk, whether or not a replica still goes with them.
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The newest of those checkpoints that had no log at the start. If all logs are lost, no map may have them.
@@ -132,6 +134,7 @@ impl Node {
             cpu_times: CpuTimes::default(),
             touched: replicas.keys().copied().collect(),
             replicas,
+            permits: Permits::default(),
             checkpoints: found.checkpoints,
             salvaged_tables,
             inquiries: Inquiries::default(),
@@ -146,6 +149,11 @@ impl Node {
 
     /// A frame from another node has arrived.
     pub fn handle_frame(&mut self, now: Time, frame: Frame) {
+        self.handle_screened_frame(now, frame, Vec::new());
+    }
+
+    /// As [`Node::handle_frame`], with what [`Screened::of_frame`] has found on another task.
+    pub fn handle_screened_frame(&mut self, now: Time, frame: Frame, screened: Vec<Option<Screened>>) {
         self.set_time(now);
         if self.screen(&frame) && self.cx.hear_level(frame.levels) {
             self.hear_claim(&frame);
@@ -155,8 +163,14 @@ impl Node {
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);
             let sender = Sender { node: &frame.from, out_of_memory, map_version, echo, via: None };
+            let mut screened = screened.into_iter();
             for note in frame.notes {
-                self.handle_note(&sender, note);
+                match note {
+                    Note::Relay(request) => {
+                        self.handle_relay(sender.node, request, screened.next().flatten())
+                    }
+                    note => self.handle_note(&sender, note),
+                }
             }
         }
     }
@@ -184,7 +198,7 @@ impl Node {
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
-            Note::Relay(request) => self.handle_relay(sender.node, request),
+            Note::Relay(request) => self.handle_relay(sender.node, request, None),
             Note::Relayed { process, connection, response } => {
                 self.handle_relayed(process, connection, *response)
             }
@@ -411,6 +425,10 @@ impl Node {
             }
         }
         self.cx.links.take_ready().into_iter().for_each(|frame| self.emit_frame(frame));
+        let mut outputs = std::mem::take(&mut self.cx.out.outputs);
+        self.permits.follow_map(self.cx.map_version());
+        self.permits.review(&mut outputs, |shard| self.replicas.get(&shard)?.read_permit(&self.cx));
+        self.cx.out.outputs = outputs;
         self.cx.out.outputs.drain(..)
     }
 
@@ -526,6 +544,7 @@ impl Node {
     }
 
     fn advance(&mut self, shard: ShardId) {
+        self.permits.doubt(shard);
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         replica.advance(&mut self.cx, self.checkpoints.get(&shard));
         if let Some(head) = replica.take_finished_checkpoint() {
@@ -604,6 +623,16 @@ impl Node {
     /// The node's copy of the map, once it belongs to a cluster.
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.cx.map.as_ref()
+    }
+
+    /// See [`crate::Limits::row_bytes`].
+    pub fn row_limit_bytes(&self) -> u64 {
+        self.cx.limits.row_bytes
+    }
+
+    /// How many outputs the inputs since the last poll have caused so far.
+    pub fn waiting_outputs(&self) -> usize {
+        self.cx.out.outputs.len()
     }
 
     /// How often each rare path has been taken.

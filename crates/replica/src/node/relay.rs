@@ -12,9 +12,9 @@ use embedps_protocol::peer::{Note, RelayedRequest};
 use embedps_protocol::{Address, Decline, Epoch, Op, Response, ShardId};
 
 use super::Node;
-use crate::ConnectionId;
 use crate::asker::{Asker, Route};
 use crate::push::Proposal;
+use crate::{ConnectionId, Screened};
 
 impl Node {
     /// Gives the push to this node's replica, or to its leader if the client asked for that.
@@ -47,7 +47,12 @@ impl Node {
         );
     }
 
-    pub(super) fn handle_relay(&mut self, from: &Address, request: RelayedRequest) {
+    pub(super) fn handle_relay(
+        &mut self,
+        from: &Address,
+        request: RelayedRequest,
+        screened: Option<Screened>,
+    ) {
         let RelayedRequest { process, connection, id, epoch, op } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
         let (Some(map), Some(_)) = (map, op.relayable_to()) else { return };
@@ -57,7 +62,7 @@ impl Node {
         }
         let asker =
             Asker { connection: ConnectionId(connection), id, route: Route::Relay { process }, epoch };
-        if let Some(result) = self.route(&map, asker, op, None) {
+        if let Some(result) = self.route(&map, asker, op, screened) {
             self.cx.respond(asker, None, result);
         }
     }

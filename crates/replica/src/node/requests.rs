@@ -37,6 +37,12 @@ impl Node {
         self.handle_routed_request(now, from, Route::Reader, request, None);
     }
 
+    /// The driver has answered these under the shard's [`Output::Permit`]. Tell the node once a tick, and before a report.
+    pub fn note_permitted_pulls(&mut self, now: Time, shard: ShardId, pulls: u64, rows: u64) {
+        self.set_time(now);
+        self.read_from(shard, |replica, cx| replica.note_permitted_pulls(cx, pulls, rows));
+    }
+
     fn handle_routed_request(
         &mut self,
         now: Time,

@@ -8,22 +8,41 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
+use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Batch, ClusterMap, Op, Refusal, ShardId, routing_hash};
-use embedps_table::{Table, TableSet, batch};
+use embedps_table::{Table, TableSet, batch, most_crowding};
 
 /// Proof that one batch is harmless to one shard, by one map.
 pub struct Screened {
     map: Arc<ClusterMap>,
     shard: ShardId,
     batch: Bytes,
+    crowding: u64,
 }
 
 impl Screened {
-    /// `None` unless this is a push, and a harmless one.
-    pub fn new(op: &Op, map: Arc<ClusterMap>) -> Option<Self> {
+    /// `None` unless this is a push, and a harmless one. `row_bytes` is the node's [`crate::Limits::row_bytes`].
+    pub fn new(op: &Op, map: Arc<ClusterMap>, row_bytes: u64) -> Option<Self> {
         let Op::Push { shard, batch, .. } = op else { return None };
         check(batch, *shard, &map, &map.tables, None).ok()?;
-        Some(Self { map, shard: *shard, batch: batch.clone() })
+        let crowding = most_crowding(batch, &map.tables, map.seed, row_bytes);
+        Some(Self { map, shard: *shard, batch: batch.clone(), crowding })
+    }
+
+    /// The same for each request that the frame relays.
+    pub fn of_frame(frame: &Frame, map: &Arc<ClusterMap>, row_bytes: u64) -> Vec<Option<Self>> {
+        let screen = |note: &Note| match note {
+            Note::Relay(request) => Some(Self::new(&request.op, map.clone(), row_bytes)),
+            _ => None,
+        };
+        frame.notes.iter().filter_map(screen).collect()
+    }
+
+    /// The batch's [`most_crowding`], if that was worked out for these very tables.
+    pub(crate) fn crowding(&self, batch: &[u8], tables: &TableSet, seed: u64) -> Option<u64> {
+        let knew = |section: batch::Section| tables.get(section.table).is_some_and(|table| self.knew(table));
+        let is_same = std::ptr::eq(batch, &*self.batch) && seed == self.map.seed;
+        (is_same && batch::sections(batch).flatten().all(knew)).then_some(self.crowding)
     }
 
     fn covers(&self, batch: &[u8], shard: ShardId, map: &ClusterMap) -> bool {
@@ -150,7 +169,7 @@ mod tests {
             tables_version: 1,
             batch: batch.clone(),
         };
-        Screened::new(&op, map.clone())
+        Screened::new(&op, map.clone(), u64::MAX)
     }
 
     #[test]

@@ -60,6 +60,11 @@ impl Proofs {
         self.lease_end.is_some_and(|end| time <= end)
     }
 
+    /// The last time that it covers.
+    pub(super) fn lease_end(&self) -> Option<Time> {
+        self.lease_end
+    }
+
     /// How long ago the question was asked on which the lease rests.
     pub(crate) fn age(&self, now: Time) -> Option<Duration> {
         self.lease_end.map(|end| (now + LEASE) - end)

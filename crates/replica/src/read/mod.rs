@@ -5,11 +5,15 @@ mod barriers;
 pub(crate) mod changes;
 
 mod freshness;
+mod permit;
+mod permits;
 mod pulls;
 mod reads;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use self::barriers::Have;
+pub use self::permit::{PermittedPull, ReadPermit};
+pub(crate) use self::permits::Permits;
 pub(crate) use self::pulls::{Pull, Wanted};
 pub(crate) use self::reads::Reads;

@@ -164,7 +164,11 @@ impl Pulls {
     }
 }
 
-fn measure_keys(keys: &[u8], tables: &TableSet, max_bytes: usize) -> Result<(usize, usize), Refusal> {
+pub(super) fn measure_keys(
+    keys: &[u8],
+    tables: &TableSet,
+    max_bytes: usize,
+) -> Result<(usize, usize), Refusal> {
     if let Some(left_out_over_bytes) = codec::left_out(keys) {
         return Err(Refusal::TooLarge { max_bytes: left_out_over_bytes.min(max_bytes as u64) });
     }

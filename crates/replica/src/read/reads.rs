@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Decline, MapUpdate, Position, ReplicaId, ShardId, Time};
+use embedps_protocol::{Answer, Decline, Epoch, LeaderHint, MapUpdate, Position, ReplicaId, ShardId, Time};
 
 use super::barriers::{Barrier, Barriers, Have};
 use super::changes::{self, ChangeReaders};
 use super::freshness::Proofs;
+use super::permit::ReadPermit;
 use super::pulls::{Pull, Pulls, Room, Wanted};
 use crate::RowJob;
 use crate::asker::Asker;
@@ -42,11 +43,7 @@ impl Reads {
     pub(crate) fn renew_proof(&mut self, view: &View, links: &mut Links) {
         let env = view.env;
         self.join_round(view, links);
-        if self.proofs.needs_answers(
-            env.now,
-            env.limits.tick,
-            self.idle_time(env.now) <= env.election_timeout(),
-        ) {
+        if self.proofs.needs_answers(env.now, env.limits.tick, self.is_in_use(env)) {
             hurry_members(view, links);
         }
     }
@@ -90,6 +87,39 @@ impl Reads {
         self.pulls.take_waiting()
     }
 
+    /// For the pulls that [`Self::serve_or_hold`] would serve at once, and whose rows could be shown whatever is applied meanwhile.
+    /// An idle replica gives none, which spares a node with many the work of renewing them.
+    pub(crate) fn permit(
+        &self,
+        view: &View,
+        leader: impl FnOnce() -> Option<LeaderHint>,
+    ) -> Option<ReadPermit> {
+        let (env, state) = (view.env, view.machine.state());
+        if !self.is_in_use(env) || !self.is_fresh(view, env.now) || !view.may_show(u64::MAX) {
+            return None;
+        }
+        Some(ReadPermit {
+            cluster: env.map.as_ref()?.cluster,
+            epoch: Epoch::of(view.range()),
+            lease_end: self.proofs.lease_end()?,
+            applied: view.claim_at(state.lineage.last()),
+            tables: state.tables.clone(),
+            leader: leader(),
+            map_version: env.map_version(),
+            queue_bytes: env.limits.pull_bytes.min(env.queue_bound(env.limits.pending_pull_bytes) / 4),
+        })
+    }
+
+    fn is_in_use(&self, env: &Env) -> bool {
+        self.idle_time(env.now) <= env.election_timeout()
+    }
+
+    pub(crate) fn count_pulls(&mut self, out: &mut Outbox, pulls: u64, rows: u64) {
+        out.counters.pulls += pulls;
+        out.counters.pulled_rows += rows;
+        self.pulled_rows += rows;
+    }
+
     /// Has the rows gather it, or keeps it until the replica has caught up. Returns the answer if it can do neither.
     pub(crate) fn serve_or_hold(
         &mut self,
@@ -129,9 +159,7 @@ impl Reads {
         let Some(room) = self.find_room(view.env, reserve, pull.asker, pull.cost_bytes() + row_bytes) else {
             return Some(decline_as_busy(out, pull.asker));
         };
-        out.counters.pulls += 1;
-        out.counters.pulled_rows += rows as u64;
-        self.pulled_rows += rows as u64;
+        self.count_pulls(out, 1, rows as u64);
         let ticket = out.ticket();
         self.pulls.begin_gathering(ticket, pull.asker, room);
         let job = match pull.wanted {

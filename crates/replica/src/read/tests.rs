@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use embedps_protocol::{Answer, Command, Decline, Epoch, ReplicaId};
+use embedps_protocol::{Answer, Command, Decline, Epoch, MAX_STALENESS, Op, Reign, ReplicaId, Request};
 use embedps_table::batch;
 
 use super::*;
@@ -37,7 +37,7 @@ fn pull(scene: &mut Scene, reads: &mut Reads, index: u64) -> Option<Decline> {
 fn a_pull_is_served_only_while_the_proof_lasts() {
     let (mut scene, mut reads) = fresh();
     assert_eq!(pull(&mut scene, &mut reads, 1), None);
-    scene.wait(embedps_protocol::MAX_STALENESS);
+    scene.wait(MAX_STALENESS);
     assert_eq!(pull(&mut scene, &mut reads, 1), Some(Decline::Behind));
     assert!(matches!(scene.out.outputs[..], [Output::Rows(_, RowJob::Gather { .. })]));
 }
@@ -49,6 +49,74 @@ fn a_pull_waits_for_its_clients_push_only_if_that_is_in_the_log() {
     scene.append(Command::Noop, Bytes::new());
     assert_eq!(pull(&mut scene, &mut reads, 2), None);
     assert!(scene.out.outputs.is_empty() && reads.take_waiting().len() == 1);
+}
+
+fn permit(scene: &mut Scene, reads: &mut Reads) -> Option<ReadPermit> {
+    reads.note_arrival(scene.env.now);
+    reads.permit(&scene.parts().0, || None)
+}
+
+#[test]
+fn a_permit_covers_no_pull_that_the_replica_would_hold_or_decline() {
+    let (mut scene, mut reads) = fresh();
+    let (permit, (view, ..)) = (permit(&mut scene, &mut reads).unwrap(), scene.parts());
+    let covers = |now, position, tables_version, waiting_bytes| {
+        let claims = [view.env.sign(view.shard(), view.claim_at(position))].into();
+        let keys = [&batch::header(TABLE, 0, 1)[..], &7u64.to_le_bytes()].concat().into();
+        let op = Op::Pull { shard: view.shard(), claims, tables_version, hedge: false, keys };
+        permit
+            .check(
+                now,
+                &Request { cluster: None, id: 0, relay: false, epoch: Epoch::SOLE, op },
+                waiting_bytes,
+            )
+            .is_some()
+    };
+    let (now, applied) = (view.env.now, position(1));
+    assert!(covers(now + MAX_STALENESS / 2, applied, 1, 0));
+    assert!(!covers(now + MAX_STALENESS, applied, 1, 0), "it outlasts its proof");
+    assert!(!covers(now, position(2), 1, 0), "a client misses its own push");
+    let twin = embedps_protocol::Position { reign: Reign(77), ..applied };
+    assert!(!covers(now, twin, 1, 0), "a push that was rolled back goes unnoticed");
+    assert!(!covers(now, applied, 2, 0), "the client knows newer tables");
+    assert!(!covers(now, applied, 1, view.env.limits.pending_pull_bytes), "pulls pile up");
+    let op = Op::Pull {
+        shard: view.shard(),
+        claims: [].into(),
+        tables_version: 1,
+        hedge: false,
+        keys: Bytes::new(),
+    };
+    let request = Request { cluster: None, id: 0, relay: false, epoch: scene.halve_range(), op };
+    assert!(permit.check(now, &request, 0).is_none(), "it is for another range");
+}
+
+#[test]
+fn a_permit_is_withdrawn_ahead_of_the_jobs_that_it_does_not_cover_and_renewed_behind_all() {
+    let (mut scene, mut reads) = fresh();
+    let (mut permits, shard) = (Permits::default(), scene.machine.shard());
+    let first = permit(&mut scene, &mut reads).unwrap();
+    let mut review = |job, current: Option<ReadPermit>| {
+        let mut outputs = vec![Output::Rows(shard, job)];
+        permits.doubt(shard);
+        permits.review(&mut outputs, |_| current.clone());
+        String::from_iter(outputs.iter().map(|output| match output {
+            Output::Permit(_, None) => '-',
+            Output::Permit(_, Some(_)) => '+',
+            _ => 'j',
+        }))
+    };
+    let longer = ReadPermit { lease_end: first.lease_end + MAX_STALENESS, ..first.clone() };
+    let without_tables = ReadPermit { tables: Default::default(), ..longer.clone() };
+    assert_eq!(review(RowJob::Age(0), Some(first.clone())), "j+");
+    assert_eq!(review(RowJob::Age(0), Some(first)), "j");
+    assert_eq!(review(RowJob::Age(0), Some(longer.clone())), "j+");
+    assert_eq!(
+        review(RowJob::Reset { seed: 0, portion: embedps_table::Portion::ALL, whole: true }, Some(longer)),
+        "-j+"
+    );
+    assert_eq!(review(RowJob::Age(0), Some(without_tables)), "-j+");
+    assert_eq!(review(RowJob::Age(0), None), "-j");
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! Its rows arrive before its history begins. Until then the replica is in no group, answers no client and has written nothing
 //! to the disk. So whatever fails meanwhile, the shard stays closed, and nobody can take a part of its rows for all of them.
 
+use std::sync::Arc;
+
 use std::time::Duration;
 
 use embedps_protocol::{Answer, Decline, Fill, FillContent, Order, Refusal, Time};
@@ -25,8 +27,8 @@ impl Filling {
     /// It has the order's tables, and nothing else.
     pub(crate) fn first_state(order: &Order) -> State {
         let mut state = State::default();
-        (state.tables, state.tables_claim) = (order.map.tables.clone(), Some(order.map.claim()));
-        order.tables.iter().for_each(|table| state.tables.keep(table.clone()));
+        (state.tables, state.tables_claim) = (order.map.tables.clone().into(), Some(order.map.claim()));
+        order.tables.iter().for_each(|table| Arc::make_mut(&mut state.tables).keep(table.clone()));
         state
     }
 

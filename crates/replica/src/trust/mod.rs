@@ -36,7 +36,7 @@ pub(crate) use self::lives::lives_with;
 pub(crate) use self::parting::{Parting, Reaction};
 use self::probation::Probation;
 use self::recovery::Recovery;
-pub(crate) use self::rollbacks::{Objection, judge_claims, shows_fork};
+pub(crate) use self::rollbacks::{MAX_CLAIMS, Objection, judge_claims, shows_fork};
 pub(crate) use self::tails::TailUse;
 pub(crate) use self::takeover::Takeover;
 pub(crate) use self::witnesses::Question;

@@ -23,7 +23,7 @@ use crate::stage::Stage;
 use crate::view::View;
 
 /// A client has one claim, and more only for the leaders that it has had within one window of pushes.
-const MAX_CLAIMS: usize = 64;
+pub(crate) const MAX_CLAIMS: usize = 64;
 
 /// Why a request is not served.
 pub(crate) struct Objection {

@@ -22,7 +22,7 @@ impl Admin {
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
-        settings.check(nodes).map_err(Error::Invalid)?;
+        settings.sized_for(nodes, 1).check(nodes).map_err(Error::Invalid)?;
         let mut progress = without_repeats(progress);
         let deadline = Instant::now() + timeout;
         let map = self.found(nodes, settings, deadline, &mut progress).await?;

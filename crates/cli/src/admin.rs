@@ -12,7 +12,7 @@ use crate::args::{self, RepairsAction, TokenRole, UpgradeAction};
 use crate::output::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
-    let settings = args.shape.settings(args.nodes);
+    let settings = args.shape.settings(args.nodes)?;
     show(args.cluster.admin()?.init(args.nodes, settings, args.timeout, tell).await?)
 }
 

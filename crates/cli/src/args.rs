@@ -10,8 +10,6 @@ use embedps_protocol::{Address, Durability, Settings, ShardId};
 
 use crate::options::{Cluster, address, duration};
 
-/// Enough that a cluster can grow severalfold and stay balanced.
-const DEFAULT_SHARDS_PER_NODE: u32 = 4;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 const MIN_LOG_LIMIT: ByteSize = ByteSize::mib(1);
 
@@ -125,7 +123,7 @@ pub(crate) enum Command {
 
 #[derive(Args)]
 pub(crate) struct Shape {
-    /// Shards, fixed for the life of the cluster [default: 4 a node]
+    /// Shards, fixed for the life of the cluster [default: 4 a node, or more on nodes with many cores]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
     /// Replicas of each shard: 1, 3 or 5
@@ -182,7 +180,7 @@ pub(crate) struct Serve {
     /// Nodes that may fail together share a zone; a shard's replicas go to different ones
     #[arg(long, value_name = "NAME")]
     pub(crate) zone: Option<String>,
-    /// Threads for rows and sockets [default: the available cores, at most 8]
+    /// Threads for rows and sockets [default: one for each core, or fewer with little memory]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     pub(crate) threads: Option<u16>,
     /// Memory for the process, such as 32GiB; pushes are refused before it is reached [default: 80% of the
@@ -334,18 +332,17 @@ pub(crate) enum TokenRole {
 }
 
 impl Shape {
-    pub(crate) fn settings(&self, nodes: u32) -> Settings {
-        Settings {
-            shards: self
-                .shards
-                .unwrap_or(nodes.saturating_mul(DEFAULT_SHARDS_PER_NODE).clamp(1, Settings::MAX_SHARDS)),
+    pub(crate) fn settings(&self, nodes: u32) -> Result<Settings, String> {
+        let settings = Settings {
+            shards: self.shards.unwrap_or(Settings::SHARDS_BY_CORES),
             replicas: self.replicas,
             durability: match self.durability {
                 Kept::Disk => Durability::Disk,
                 Kept::Memory => Durability::Memory,
             },
             grace: self.grace.unwrap_or(Settings::DEFAULT_GRACE),
-        }
+        };
+        Settings { shards: self.shards.unwrap_or(1), ..settings }.check(nodes).map(|()| settings)
     }
 }
 

@@ -18,8 +18,7 @@ const RESTART_PATIENCE: Duration = Duration::from_secs(15);
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
-    let settings = args.shape.settings(args.nodes);
-    settings.check(args.nodes)?;
+    let settings = args.shape.settings(args.nodes)?.sized_for(args.nodes, 1);
     // The nodes inherit the environment, so what they would refuse is best found here.
     let sources = Sources::from_env();
     let scheme = if sources.tls_ca.is_some() { "https" } else { "http" };
@@ -48,6 +47,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
         first_port,
         data: args.data,
         keeps_data,
+        threads: std::thread::available_parallelism().ok().map(|cores| cores.get().div_ceil(nodes)),
         http: args.http,
         ..Launch::new(this, nodes)
     })?;

@@ -21,6 +21,7 @@ mod read_ahead;
 mod reader;
 mod secret;
 mod sources;
+mod striped;
 mod tls;
 mod traffic;
 mod writer;

@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use embedps_protocol::codec::{self, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::striped::Striped;
 use crate::traffic::{Meter, TURN_BYTES};
 use crate::{Arrivals, Error};
 
@@ -40,6 +41,16 @@ impl Reader {
             arrivals: Arrivals::default(),
             meter: Meter::receiving(),
         }
+    }
+
+    /// Reads what a [`Writer::striped`](crate::Writer::striped) writes to these connections, given in the same order.
+    pub fn striped(mut readers: Vec<Self>) -> Self {
+        if readers.len() == 1 {
+            return readers.remove(0);
+        }
+        let open = |it: Self| (AsyncReadExt::chain(std::io::Cursor::new(it.buffer), it.stream), it.meter);
+        let (streams, meters) = readers.into_iter().map(open).unzip();
+        Self { meter: Meter::receiving().of_all(meters), ..Self::new(Striped::new(streams)) }
     }
 
     /// All that has arrived, whether or not its messages are whole.

@@ -81,25 +81,30 @@ pub(crate) fn tcp_info<const WORDS: usize>(socket: RawFd) -> Option<[u32; WORDS]
 pub(crate) struct Meter {
     total: &'static AtomicU64,
     turn_bytes: usize,
-    packets: Option<Arc<Packets>>,
+    packets: Vec<Arc<Packets>>,
 }
 
 impl Meter {
     pub(crate) fn sending() -> Self {
-        Self { total: &SENT_BYTES, turn_bytes: 0, packets: None }
+        Self { total: &SENT_BYTES, turn_bytes: 0, packets: Vec::new() }
     }
 
     pub(crate) fn receiving() -> Self {
-        Self { total: &RECEIVED_BYTES, turn_bytes: 0, packets: None }
+        Self { total: &RECEIVED_BYTES, turn_bytes: 0, packets: Vec::new() }
     }
 
     pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
-        self.packets = Some(packets);
+        self.packets.push(packets);
+    }
+
+    /// Counts the packets that those did.
+    pub(crate) fn of_all(self, meters: Vec<Self>) -> Self {
+        Self { packets: meters.into_iter().flat_map(|it| it.packets).collect(), ..self }
     }
 
     /// It is open for as long as this direction lives.
     pub(crate) fn socket(&self) -> Option<RawFd> {
-        self.packets.as_ref().map(|packets| packets.socket)
+        self.packets.first().map(|packets| packets.socket)
     }
 
     pub(crate) fn count(&mut self, bytes: usize) {

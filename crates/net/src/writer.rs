@@ -7,6 +7,7 @@ use embedps_protocol::spare::give_back;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::chunk::Chunk;
+use crate::striped::Striped;
 use crate::traffic::{Meter, TURN_BYTES};
 use crate::{Error, Outbox, outbox};
 
@@ -25,6 +26,15 @@ impl Writer {
     /// Writes messages to any stream.
     pub fn new(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
         Self { stream: Box::new(stream), batch: VecDeque::new(), meter: Meter::sending() }
+    }
+
+    /// Spreads what it writes over these connections, for a [`Reader::striped`](crate::Reader::striped).
+    pub fn striped(mut writers: Vec<Self>) -> Self {
+        if writers.len() == 1 {
+            return writers.remove(0);
+        }
+        let (streams, meters) = writers.into_iter().map(|it| (it.stream, it.meter)).unzip();
+        Self { meter: Meter::sending().of_all(meters), ..Self::new(Striped::new(streams)) }
     }
 
     /// Writes one message, for those who need no [`Outbox`].

@@ -32,6 +32,7 @@ mod rows;
 mod seeds;
 mod sockets;
 mod strangers;
+mod stripes;
 mod unfinished;
 mod view;
 mod watch;
@@ -66,8 +67,6 @@ use crate::watch::Watch;
 /// How often a node that could not start on a full disk tries again.
 const ROOM_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
-/// Beyond this the driver's one task is the limit, and more nodes use a machine better.
-const MAX_DEFAULT_THREADS: usize = 8;
 /// Tasks that run before the sockets and the driver get their turn.
 const EVENT_INTERVAL: u32 = 8;
 
@@ -134,7 +133,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
     let memory = Gauge::new(&budget, options.set_frugal);
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = options.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)).max(1);
+    let threads = options.threads.unwrap_or(cores.min(budget.default_threads())).max(1);
     let mut builder = if threads == 1 {
         runtime::Builder::new_current_thread()
     } else {
@@ -209,7 +208,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let express = Express::new(threads);
     let own = OwnIdentity::new(address.clone(), &node);
     let exchange =
-        Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes());
+        Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes(), threads);
     let rows = Rows::new(threads, inbox.clone());
     listener::spawn(
         port.listen()?,

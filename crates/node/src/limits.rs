@@ -19,6 +19,8 @@ const MAX_HTTP_CONNECTIONS: usize = 256;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// What the store's index takes for an entry on the disk, in lists that have room to spare.
 const INDEXED_ENTRY_BYTES: u64 = 48;
+/// A thread keeps some megabytes of free blocks and may have a large request in hand, which must be a small part of the slack.
+const SLACK_BYTES_PER_THREAD: u64 = 32 << 20;
 const MIN_LOG_BYTES: u64 = 16 << 20;
 /// A filesystem smaller than this was most likely made for the node alone.
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
@@ -33,6 +35,11 @@ impl Budget {
     pub(crate) fn new(memory_bytes: u64) -> Self {
         let row_bytes = embedps_protocol::row_limit_bytes(memory_bytes);
         Self { row_bytes, slack_bytes: memory_bytes - row_bytes }
+    }
+
+    /// The most threads that a node starts unasked.
+    pub(crate) fn default_threads(&self) -> usize {
+        self.slack_bytes.div_ceil(SLACK_BYTES_PER_THREAD) as usize
     }
 
     /// For each of the inbox's two queues of frames.

@@ -1,4 +1,5 @@
-//! Connections to other nodes: one for each node and lane, made when there is something to send.
+//! Connections to other nodes: one for each node and lane, made when there is something to send. A large node
+//! spreads its entries over [several](crate::stripes), which count as one here.
 //!
 //! Sending never waits. A frame is dropped if its node cannot be reached or its lane is full, and the
 //! protocol sends again what still matters. A name that leads to another node counts as out of reach, and is
@@ -21,14 +22,16 @@ use embedps_net::{
     Callee, Connection, Credentials, Error, Outbox, PULSE_BYTES, Purpose, Reader, Writer, keep_pulsing, now,
 };
 use embedps_protocol::codec::decode;
-use embedps_protocol::peer::{Frame, Hello, Lane};
+use embedps_protocol::peer::{Frame, Hello, Lane, Stripe};
 use embedps_protocol::{Address, Time};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::express::Express;
 use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
 use crate::memory::Sender;
+use crate::stripes::{self, Calls};
 
 /// A connection that has carried no frame for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
@@ -59,6 +62,8 @@ pub(crate) struct Exchange {
     credentials: Credentials,
     inbox: Inbox,
     max_lane_bytes: usize,
+    threads: usize,
+    calls: Calls,
     /// The connections that nodes with lesser names have made, each with its caller's process.
     accepted: Mutex<BTreeMap<(Address, Lane), (u64, Outbox)>>,
 }
@@ -69,9 +74,19 @@ impl Exchange {
         credentials: Credentials,
         inbox: Inbox,
         max_lane_bytes: usize,
+        threads: usize,
     ) -> Arc<Self> {
         let hello = Hello { from: own.get().name, process: embedps_net::random().max(NOBODY + 1) };
-        Arc::new(Self { own, hello, credentials, inbox, max_lane_bytes, accepted: Mutex::default() })
+        Arc::new(Self {
+            own,
+            hello,
+            credentials,
+            inbox,
+            max_lane_bytes,
+            threads,
+            calls: Calls::default(),
+            accepted: Mutex::default(),
+        })
     }
 
     /// Serves a connection that another node has made, until it ends.
@@ -82,21 +97,48 @@ impl Exchange {
         mut writer: Writer,
     ) -> Result<(), Error> {
         let Hello { from, process } = reader.arrivals().unless_silent(reader.read()).await?;
+        let stripe: Stripe = reader.arrivals().unless_silent(reader.read()).await?;
+        if stripe.nth > 0 {
+            self.calls.add(stripe, (reader, writer));
+            return Ok(());
+        }
+        let gathering = self.calls.begin(stripe);
         writer.write(self.hello.clone()).await?;
+        let whole = timeout(HELLO_PATIENCE, gathering.finish((reader, writer)))
+            .await
+            .map_err(|_| Error::TimedOut)??;
         let accepted = Accepted { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
         if accepted.key.0 < self.hello.from {
             self.accepted().insert(accepted.key.clone(), (process, accepted.outbox.clone()));
         }
-        self.carry(lane, reader, writer, &accepted.outbox).await
+        self.carry(lane, whole, &accepted.outbox, &mut JoinSet::new()).await
     }
 
+    /// One connection of a call, as far as this node's greeting.
+    async fn dial(&self, to: &Address, lane: Lane, stripe: Stripe) -> Result<Connection, Error> {
+        let callee = Callee::Member(self.own.get().cluster);
+        let mut connection = embedps_net::connect(to, callee, Purpose::Peer(lane), &self.credentials).await?;
+        connection.writer.write(self.hello.clone()).await?;
+        connection.writer.write(stripe).await?;
+        Ok(connection)
+    }
+
+    /// Rows are written by a task in `tasks`, so that each direction can have a core to itself.
     async fn carry(
         &self,
         lane: Lane,
-        mut reader: Reader,
-        mut writer: Writer,
+        (mut reader, mut writer): (Reader, Writer),
         outbox: &Outbox,
+        tasks: &mut JoinSet<Result<(), Error>>,
     ) -> Result<(), Error> {
+        let writing = async {
+            if lane == Lane::Control {
+                return writer.drain(outbox).await;
+            }
+            let outbox = outbox.clone();
+            tasks.spawn(async move { writer.drain(&outbox).await });
+            tasks.join_next().await.and_then(Result::ok).unwrap_or(Ok(()))
+        };
         let arrivals = reader.arrivals();
         let reading = async {
             loop {
@@ -114,7 +156,7 @@ impl Exchange {
             }
         };
         tokio::select! {
-            result = writer.drain(outbox) => result,
+            result = writing => result,
             result = reading => result,
             never = keep_pulsing(outbox) => match never {},
         }
@@ -263,20 +305,31 @@ async fn keep_calling(
         if outbox.is_closed() {
             return;
         }
+        let mut tasks = JoinSet::new();
         let calling = async {
-            let (callee, credentials) = (Callee::Member(exchange.own.get().cluster), &exchange.credentials);
-            let Connection { mut reader, mut writer, pass, .. } =
-                embedps_net::connect(&to, callee, Purpose::Peer(lane), credentials).await?;
-            writer.write(exchange.hello.clone()).await?;
+            let first = Stripe {
+                call: embedps_net::random(),
+                nth: 0,
+                of: stripes::connections(lane, exchange.threads),
+            };
+            let Connection { mut reader, writer, pass, .. } = exchange.dial(&to, lane, first).await?;
             let theirs: Hello =
                 timeout(HELLO_PATIENCE, reader.read()).await.map_err(|_| Error::TimedOut)??;
+            let mut all = vec![(reader, writer)];
+            for nth in 1..first.of {
+                let Connection { reader, writer, .. } =
+                    exchange.dial(&to, lane, Stripe { nth, ..first }).await?;
+                all.push((reader, writer));
+            }
             reached.store(theirs.process, Relaxed);
             trouble.ended();
             backoff = MIN_BACKOFF;
-            credentials.unless_withdrawn(&pass, exchange.carry(lane, reader, writer, &outbox)).await
+            let carrying = exchange.carry(lane, stripes::join(all), &outbox, &mut tasks);
+            exchange.credentials.unless_withdrawn(&pass, carrying).await
         };
         let Err(error) = calling.await else { return };
         reached.store(NOBODY, Relaxed);
+        tasks.shutdown().await;
         outbox.clear();
 
         if lane == Lane::Control {

@@ -66,6 +66,17 @@ impl Settings {
         }
     }
 
+    /// In place of [`Self::shards`], it has `init` choose them.
+    pub const SHARDS_BY_CORES: u32 = 0;
+
+    /// Makes that choice, for so many nodes with so many threads each. A thread gets about one replica, which costs less
+    /// than sharing a shard among threads. Four shards for each node leave room to even out the load, and to add nodes.
+    pub fn sized_for(self, nodes: u32, threads: usize) -> Self {
+        let each = (threads as u32).div_ceil(self.replicas.max(1)).max(4);
+        let chosen = nodes.saturating_mul(each).clamp(1, Self::MAX_SHARDS);
+        if self.shards == Self::SHARDS_BY_CORES { Self { shards: chosen, ..self } } else { self }
+    }
+
     /// How many are a majority of the replicas that a group should have. After `recover` it has fewer voters than that.
     pub fn majority(&self) -> usize {
         self.replicas as usize / 2 + 1

@@ -703,6 +703,18 @@ impl Message for Note {
 
 impl Message for Hello {}
 
+/// Follows a caller's [`Hello`]: this connection is the `nth` `of` so many over which one lane's bytes are spread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Stripe {
+    /// Drawn at random, and the same for all of them.
+    pub call: u64,
+    pub nth: u8,
+    pub of: u8,
+}
+
+impl Message for Stripe {}
+
 impl Message for Frame {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         self.notes.iter_mut().for_each(|note| note.payloads(visit));

@@ -28,6 +28,7 @@ impl Discovery {
         if self.lobby.first_map.is_some() {
             return Err(Decline::Enlisting { nodes: vec![cx.address.clone()] });
         }
+        let settings = settings.sized_for(nodes, cx.limits.threads);
         if let Err(why) = settings.check(nodes) {
             return Ok(Answer::Refused(Refusal::Invalid(why)));
         }

@@ -81,16 +81,18 @@ impl Cluster {
         workload: Workload,
         fault: Option<FaultKind>,
     ) -> Result<(Cluster, Processes)> {
-        let (nodes, shards) = match workload {
-            Workload::HotShard => (12, 96),
-            Workload::RealStep => (3, 512),
-            _ => (4, 8),
+        let (nodes, shards, threads) = match workload {
+            Workload::HotShard => (12, 96, 1),
+            Workload::RealStep => (3, 512, 1),
+            Workload::OneSet => (3, 3, 6),
+            _ => (4, 8, 1),
         };
-        let (nodes, threads) = (options.nodes.unwrap_or(nodes), options.threads.unwrap_or(1) as usize);
+        let (nodes, threads) = (options.nodes.unwrap_or(nodes), options.threads.unwrap_or(threads) as usize);
         let settings = Settings {
             shards: options.shards.unwrap_or(shards),
             replicas: options.replicas.unwrap_or(3),
-            durability: match (options.durability, workload.has_full_steps()) {
+            durability: match (options.durability, workload.has_full_steps() || workload == Workload::OneSet)
+            {
                 (Some(options::Durability::Memory), _) | (None, true) => Durability::Memory,
                 _ => Durability::Disk,
             },

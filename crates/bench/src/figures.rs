@@ -156,6 +156,19 @@ pub(crate) fn backlog_grows(steps: &[Step], job: &Job) -> bool {
     last == f64::INFINITY || (last > first + BACKLOG_GROWTH_MS && last > first * BACKLOG_GROWTH_FACTOR)
 }
 
+/// How many more rows were pushed within the window than were saved in it, as a share of the latter. Their pulls took the
+/// servers' time, and count for nothing.
+pub(crate) fn backlog_growth(steps: &[Step], job: &Job) -> f64 {
+    let is_pushed_within = |step: &&Step| {
+        let pushed_us = step.done_us.zip(step.ack_us).map(|(done, ack)| done.saturating_sub(ack));
+        pushed_us.is_some_and(|us| {
+            (job.opens()..job.closes()).contains(&(step.due() + Duration::from_micros(us.into())))
+        })
+    };
+    let pushed: u64 = steps.iter().filter(is_pushed_within).map(|step| u64::from(step.distinct_ids)).sum();
+    pushed as f64 / completed(steps, job).1 as f64 - 1.0
+}
+
 /// The longest wait of the steps due in each slot of the window; zero where none was due.
 pub(crate) fn timeline(steps: &[Step], job: &Job) -> Vec<f64> {
     let slot = |time: Duration| (time.as_micros() / TIMELINE_SLOT.as_micros()) as usize;
@@ -218,6 +231,22 @@ mod tests {
         assert!(backlog_grows(&steps(|n| Some(n / 2)), &job()));
         assert!(!backlog_grows(&steps(|n| Some(if n > 95 { 900 } else { 5 })), &job()));
         assert!(!backlog_grows(&steps(|_| Some(400)), &job()));
+    }
+
+    #[test]
+    fn pushes_that_outrun_their_acknowledgements_are_counted_and_a_steady_backlog_is_not() {
+        let job = Job { warmup_s: 3.0, seconds: 6, ..job() };
+        let growth = |ack_ms: fn(u32) -> u32| {
+            let (ack_us, distinct_ids) = (|n| Some(ack_ms(n) * 1000), 1000);
+            let step = |n| Step {
+                ack_us: ack_us(n),
+                done_us: ack_us(n),
+                distinct_ids,
+                ..Step::due_at(job.period() * n)
+            };
+            backlog_growth(&Vec::from_iter((0..100).map(step)), &job)
+        };
+        assert_eq!([growth(|n| 100 * n), growth(|_| 2000)], [1.0, 0.0]);
     }
 
     #[test]

@@ -67,7 +67,16 @@ impl Job {
             "this workload has one table; leave out --tables"
         );
         let full_step = options.workload.has_full_steps();
+        let one_set = options.workload == Workload::OneSet;
+        let default_ids = if full_step {
+            600_000
+        } else if one_set {
+            1200
+        } else {
+            16_384
+        };
         let default_workers = match (options.no_pause, full_step) {
+            _ if one_set => 56,
             (true, _) => 12,
             (false, true) => 1,
             (false, false) => 4,
@@ -84,9 +93,9 @@ impl Job {
             rows: options.rows,
             model: options.model,
             wire: options.wire,
-            ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
+            ids_per_step: options.ids_per_step.unwrap_or(default_ids),
             hot_factor: options.hot_factor,
-            period_ms: if options.no_pause { 0.0 } else { options.period.as_secs_f64() * 1e3 },
+            period_ms: if options.no_pause || one_set { 0.0 } else { options.period.as_secs_f64() * 1e3 },
             max_unacknowledged: options.max_unacknowledged,
             warmup_s: options.warmup.as_secs_f64(),
             seconds: options.seconds,

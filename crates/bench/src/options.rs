@@ -92,8 +92,8 @@ pub(crate) struct RunOptions {
     /// How long workers run before the timed window
     #[arg(long, default_value = "2s", value_parser = parse_duration, help_heading = "The job")]
     pub(crate) warmup: Duration,
-    /// Rows in the table; the skew is fitted to it
-    #[arg(long, default_value_t = STANDARD_ROWS, value_parser = value_parser!(u64).range(1..), help_heading = "The job")]
+    /// Rows in the table; the skew is fitted to it [one-set: 39000000]
+    #[arg(long, default_value_t = STANDARD_ROWS, default_value_if("workload", "one-set", "39000000"), value_parser = value_parser!(u64).range(1..), help_heading = "The job")]
     pub(crate) rows: u64,
     #[command(flatten)]
     pub(crate) model: Model,
@@ -251,6 +251,8 @@ pub(crate) enum Workload {
     ManyTables,
     /// As full-step, on 512 shards, and 79% of the IDs are distinct; give it --tables
     RealStep,
+    /// Three nodes of six cores hold 39 million rows in memory, and 56 workers draw 1,200 IDs a step with no pause
+    OneSet,
 }
 
 impl Workload {

@@ -55,6 +55,8 @@ pub(crate) struct Speed {
     /// On `bursts`: of the workers with the smallest steps.
     pub(crate) smallest_steps: Option<Latency>,
     pub(crate) backlog_grows: bool,
+    /// See [`figures::backlog_growth`].
+    pub(crate) backlog_growth: f64,
     /// Empty if this load is within capacity.
     pub(crate) missed_targets: Vec<&'static str>,
     pub(crate) per_row: PerRow,
@@ -186,6 +188,7 @@ impl Speed {
                 )
             }),
             backlog_grows,
+            backlog_growth: figures::backlog_growth(steps, job),
             missed_targets: targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect(),
             per_row: PerRow {
                 server_cpu_ns: per_row(servers.cpu_ns.iter().sum()),

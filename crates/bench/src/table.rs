@@ -12,6 +12,9 @@ use crate::text::{Ms, row};
 /// Of an error. The JSON has all of it.
 const MAX_MESSAGE_CHARS: usize = 200;
 
+/// A backlog that changes by no more than this share of the rows saved is not worth a word.
+const STEADY_BACKLOG: f64 = 0.05;
+
 impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(
@@ -133,6 +136,13 @@ impl Report {
         let Speed { rows_per_s, ids_per_s, rows_per_step, latency, .. } = speed;
         let per_shard = rows_per_step / f64::from(self.cluster.shards);
         row!(f, "rows a second", "{rows_per_s:.0} distinct, of {ids_per_s:.0} IDs")?;
+        if speed.backlog_growth.abs() > STEADY_BACKLOG {
+            let (percent, grows) = (100.0 * speed.backlog_growth.abs(), speed.backlog_growth > 0.0);
+            let [trend, count, rate] =
+                if grows { ["growing", "more", "low"] } else { ["shrinking", "fewer", "high"] };
+            row!(f, "", "the backlog was still {trend}: {percent:.0}% {count} rows were pushed than saved")?;
+            row!(f, "", "so this rate may be too {rate}; give a longer --warmup or more --seconds")?;
+        }
         row!(f, "rows a step", "{rows_per_step:.0}, or {per_shard:.0} for each shard")?;
         let apart = if speed.fault.is_some() { " (away from the fault)" } else { "" };
         row!(f, "step wait", "{}{apart}", latency.step_wait_ms)?;

@@ -1,50 +1,69 @@
 """A read token that asks for more rows than a shard can give."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, StartCluster
-from intruder import AS_READER, token
-from raw import Raw, pull, section
-from test_hostile_tokens import MIB, one_node, steps
+from cluster import PATIENCE_S, Node, StartCluster
+from intruder import AS_READER, AS_TRAINER, token
+from raw import ASSIGN, ROWS, SAVED, Raw, pull, push, section
+from test_hostile_tokens import SECRET, one_node
 
 
-def flood(readers: list[Raw], burst: bytes, end: float) -> None:
-    unsent, buffer = dict.fromkeys(readers, memoryview(b"")), bytearray(8 * MIB)
-    for reader in readers:
-        reader.socket.setblocking(False)
-    while time.monotonic() < end:
-        for reader, rest in unsent.items():
-            rest = rest or memoryview(burst)
-            with suppress(BlockingIOError):
-                unsent[reader] = rest[reader.socket.send(rest) :]
-            with suppress(BlockingIOError):
-                assert reader.socket.recv_into(buffer)
-        time.sleep(len(readers) / 1000)
-
-
-@pytest.mark.parametrize(("connections", "ids"), [(100, 7500), (8, 10**6)], ids=["large", "huge"])
-def test_a_read_token_does_not_stop_training_with_pulls_of_rows(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, connections: int, ids: int
+@pytest.mark.parametrize(
+    ("connections", "ids", "most"), [(100, 7500, 10), (8, 10**6, 1)], ids=["large", "huge"]
+)
+def test_a_push_does_not_wait_for_a_read_tokens_backlog_of_pulls(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, connections: int, ids: int, most: int
 ) -> None:
-    """A reader keeps its connections full of pulls of one shard. A worker must keep a tenth of its steps."""
-    cluster = one_node(start_cluster, monkeypatch, 4096)
-    read = token(cluster, "read")
-    with cluster.connect() as client, ExitStack() as closing, ThreadPoolExecutor(1) as pool:
-        table = client.table("t", dim=4)
-        readers = [closing.enter_context(Raw(cluster.nodes[0], read, AS_READER)) for _ in range(connections)]
-        request = pull(0, section(readers[0].table_id("t"), np.arange(ids)))
-        alone = steps(table, time.monotonic() + 5)
-        end = time.monotonic() + 6
-        flooding = pool.submit(flood, readers, request * (1 + MIB // len(request)), end)
-        time.sleep(1)
-        beside = steps(table, end)
-        flooding.result()
-    assert beside >= alone / 10, f"steps in 5 s: {alone} alone, and {beside} beside the reader"
+    """While the node is paused, a pull arrives on each of a reader's connections, and then a push.
+
+    The rows show which pulls were served before it. With one thread and no disk, that order does not
+    depend on the machine's speed."""
+
+    def with_one_thread(node: Node) -> None:
+        node.threads = 1
+
+    limit, in_memory = ["--memory-limit", "16GiB"], ["--durability", "memory"]
+    cluster = start_cluster(
+        1,
+        replicas=1,
+        shards=1,
+        token=SECRET,
+        serve_arguments=limit,
+        init_arguments=in_memory,
+        prepare=with_one_thread,
+    )
+    (node,), read = cluster.nodes, token(cluster, "read")
+    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+    with cluster.connect() as client:
+        client.table("t", dim=4).pull([0], PATIENCE_S)
+    with ExitStack() as closing:
+        readers = [closing.enter_context(Raw(node, read, AS_READER)) for _ in range(connections)]
+        trainer = closing.enter_context(Raw(node, token(cluster, "train"), AS_TRAINER))
+        table, session = trainer.table_id("t"), trainer.open_session(0)
+        request = pull(0, section(table, np.arange(ids)))
+        steps = served = 0
+        deadline = time.monotonic() + PATIENCE_S
+        # A pause may outlast the node's read lease, and it then declines the pulls.
+        while served < 3 * connections:
+            assert time.monotonic() < deadline, f"only {served} pulls were served in {steps} steps"
+            marks = np.full(4000, steps + 1, "<f4").tobytes()
+            batch = section(table, np.arange(1000), 4, ASSIGN)[: -len(marks)] + marks
+            for reader in readers:
+                reader.socket.sendall(request[:-1])
+            node.pause()
+            for reader in readers:
+                reader.socket.sendall(request[-1:])
+            trainer.socket.sendall(push(0, session, steps, batch, table))
+            node.resume()
+            assert trainer.receive().kind == SAVED
+            replies = [reply for reader in readers if (reply := reader.receive()).kind == ROWS]
+            ahead = sum(marks[:16] not in reply.rest for reply in replies)
+            assert ahead <= most, f"the push has waited for {ahead} of {connections} pulls"
+            steps, served = steps + 1, served + len(replies)
 
 
 def test_a_read_tokens_huge_pulls_are_spaced_out_between_pushes(

@@ -5,6 +5,7 @@ mod catalog;
 mod crowd;
 mod detour;
 mod entry;
+mod in_place;
 mod many_faults;
 mod pulls;
 mod pushes;

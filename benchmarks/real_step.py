@@ -26,6 +26,8 @@ import numpy as np
 from real_step_worker import Case
 
 WARMUP_TURNS = 2
+# Makes the system's allocator keep large blocks, as PyTorch's pool of pinned memory does beside a real GPU.
+POOLED = {"MALLOC_MMAP_MAX_": "0", "MALLOC_ARENA_MAX": "1", "MALLOC_TRIM_THRESHOLD_": str(8 << 30)}
 
 
 def parse() -> argparse.Namespace:
@@ -111,7 +113,7 @@ def main() -> None:
                 server = stack.enter_context(started(command, theirs, tls if case.tls else {}))
                 line = next(line for line in server.stdout if "EMBEDPS_ADDRESS=" in line)
                 servers[key] = server, line.split("=")[1].strip()
-            settings = {"EMBEDPS_ADDRESS": servers[key][1]}
+            settings = {"EMBEDPS_ADDRESS": servers[key][1]} | (POOLED if case.device == "clock" else {})
             settings |= {"EMBEDPS_TLS_CA": tls["EMBEDPS_TLS_CA"]} if case.tls else {}
             settings |= {"PYTHONPATH": f"{case.build}/python"} if case.build else {}
             command = [

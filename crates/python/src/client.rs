@@ -1,5 +1,6 @@
 //! The client's calls, blocking. Arrays are contiguous and of the right type, and timeouts are in seconds.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Instant;
@@ -133,6 +134,16 @@ impl Client {
         block_on(py, self.client.get()?.rename_table(&table.0, name, swap, seconds(timeout)))?
             .map(Table)
             .map_err(exception)
+    }
+
+    /// The tables with the wires that they have in the client's map.
+    fn with_present_wires<'py>(&self, tables: Vec<Bound<'py, Table>>) -> PyResult<Vec<Bound<'py, Table>>> {
+        let known = &self.client.get()?.map().tables;
+        let follow = |table: &Bound<'py, Table>| match known.with_present_wire(&table.get().0) {
+            Cow::Borrowed(_) => Ok(table.clone()),
+            Cow::Owned(altered) => Bound::new(table.py(), Table(altered)),
+        };
+        tables.iter().map(follow).collect()
     }
 
     /// What the table, or the one that a restore has put in its place, is called in the client's map.

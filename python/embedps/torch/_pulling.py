@@ -72,6 +72,10 @@ def pull(
     wanted, plans, found = [], [], []
     for lookup, own in zip(lookups, ids, strict=True):
         (layout, places), natives = plan(lookup, own), lookup.tables.natives
+        present = connection.native.with_present_wires(natives)
+        # Another client may have altered their wires, but a matrix has only one.
+        if present != natives and len({it.wire for it in present}) == 1:
+            natives = present
         shape = layout.rows + (lookup.padding is not None), _wires.row_bytes(natives[0].dim, natives[0].wire)
         packed = host_buffer(shape[0] * shape[1], lookup.device)
         array, end = packed.numpy(), layout.rows * shape[1]

@@ -111,6 +111,8 @@ class _Push:
             for it in gradients
             for origin, table in zip(it.tables.positions, it.tables.members, strict=True)
         }
+        present = connection.native.with_present_wires(list(self._natives.values()))
+        self._natives = dict(zip(self._natives, present, strict=True))
         # By the time that another thread sends, the training thread may be in its next batch.
         names = (table.name for it in gradients for table in it.tables.members)
         self._batch = connection.batches.number(_callers.threads(), names)

@@ -1,0 +1,45 @@
+"""A PyTorch job trains on, and saves its own rows, while an operator alters and renames its tables."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster
+
+pytest.importorskip("torch")
+
+import torch
+
+from embedps.torch import Embedding, load, save
+from test_torch_checkpoints import Trainer
+
+
+def test_a_running_module_takes_the_new_wire(cluster: Cluster, client: embedps.Client, name: str) -> None:
+    table = client.table(name, dim=1, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
+    table.assign([7], np.full((1, 1), 257, np.float32)).result(PATIENCE_S)
+    module = Embedding(table, push_on_backward=True)
+    with cluster.connect() as operator:
+        operator.table(name).alter(wire="bfloat16")
+    # Its map would soon follow by itself.
+    client.tables()
+    (257 * (rows := module(torch.tensor([7])))).sum().backward()
+    table.alter(wire="float32")
+    assert (rows.item(), table.pull([7]).item()) == (256, 1)
+
+
+def test_a_checkpoint_holds_the_models_table_whatever_it_is_now_called(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    trainer = Trainer(client, name)
+    with cluster.connect() as operator:
+        rival = operator.clone_table(name, f"{name}-b")
+        trainer.train(2)
+        operator.table(name).alter(lifetime=embedps.Lifetime(max_rows=1000))
+        operator.rename_table(name, f"{name}-b", swap=True)
+        save(trainer.everything(), tmp_path, client).result(PATIENCE_S)
+        rival.assign([7], np.ones((1, 4), np.float32)).result(PATIENCE_S)
+        expected = trainer.train(3)
+        load(trainer.everything(), tmp_path, client)
+        assert trainer.train(3) == expected and (rival.pull([7]) == 1).all()

@@ -130,6 +130,7 @@ def simulate_gpu(case: Any) -> Callable[[], None]:
     ours._pulling.uploading, ours._pushing.Download = uploading, Download
     # Older builds pack on the host.
     if wires := getattr(ours, "_wires", None):
+        ours._kernels._is_large_on_cpu = lambda *_: False
         ours._pushing.has_streams = lambda _: True
         wires.unpack = lambda packed, dim, _: matrix(len(packed), dim)
         wires.pack = lambda values, wire: (

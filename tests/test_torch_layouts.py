@@ -17,7 +17,15 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.nn import functional
 
-from embedps.torch import Embedding, EmbeddingBagCollection, EmbeddingCollection, _devices, _pushing, prefetch
+from embedps.torch import (
+    Embedding,
+    EmbeddingBag,
+    EmbeddingBagCollection,
+    EmbeddingCollection,
+    _devices,
+    _pushing,
+    prefetch,
+)
 from test_torch import LR, ROWS, new_table, rows_of
 from test_torch import device as device
 from torch_loops import on_two_ranks, pushing, sums
@@ -67,6 +75,31 @@ def test_collections_with_mixed_dims_and_modes_and_shared_tables(
         optimizer.step()
     client.flush()
     torch.testing.assert_close([rows_of(it) for it in tables], [it.detach() for it in sides[1]])
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "weighted", None])
+@pytest.mark.parametrize("is_flat", [False, True])
+@pytest.mark.parametrize("padding", [None, 0])
+def test_a_large_lookup_has_pytorchs_gradient(
+    client: embedps.Client, name: str, device: str, mode: str | None, is_flat: bool, padding: int | None
+) -> None:
+    torch.manual_seed(0)
+    table, ids = new_table(client, name, 40), torch.randint(2000, (3000,) if is_flat else (500, 6))
+    table.assign([0], np.zeros((1, 40), np.float32)).result()
+    weight, options, given = torch.from_numpy(table.pull(range(2000))), {"padding_idx": padding}, [ids]
+    if mode is not None:
+        options["mode"] = mode.replace("weighted", "sum")
+        given += [torch.arange(50) ** 2 // 2 if is_flat else None, ids / 2000 if mode == "weighted" else None]
+    ours = (EmbeddingBag if mode else Embedding)(table, **options).to(device)
+    theirs = (nn.EmbeddingBag if mode else nn.Embedding).from_pretrained(weight, freeze=False, **options)
+    upstream = torch.randn(theirs(*given).shape)
+    for module in ours, theirs:
+        optimizer = torch.optim.SGD(module.parameters(), LR)
+        for _ in range(3):
+            module(*given).mul_(2).cpu().backward(upstream)
+            optimizer.step()
+    client.flush()
+    torch.testing.assert_close(torch.from_numpy(table.pull(range(2000))), weight, atol=1e-4, rtol=1e-4)
 
 
 @pytest.mark.parametrize("offsets", [[1, 2], [0, 4], [0, 2, 1], [], None, [0.0, 1.0]], ids=str)

@@ -100,7 +100,7 @@ class Batches:
                 "enter the block in the loop"
             )
         number = numbers.pop()
-        is_due = self._has_had_block or not self._resumed.isdisjoint(tables)
+        is_due = self._has_had_block or (self._resumed and not self._resumed.isdisjoint(tables))
         if number is None and is_due and self._process == _native.this_process():
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "

@@ -17,6 +17,7 @@ mod matrices;
 mod process;
 mod pulling;
 mod snapshots;
+mod sums;
 mod table;
 mod waits;
 
@@ -40,6 +41,8 @@ mod _native {
     use crate::process::{note_fork, this_process};
     #[pymodule_export]
     use crate::snapshots::{Transfer, snapshot_notes};
+    #[pymodule_export]
+    use crate::sums::sum_rows;
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

@@ -16,7 +16,6 @@ from typing import TYPE_CHECKING, Any, ClassVar
 import torch
 from torch import Tensor
 from torch._dynamo import compiled_autograd
-from torch.autograd.graph import get_gradient_edge
 
 from embedps._callers import on_behalf_of
 from embedps.torch._devices import adopt, has_streams, stream_of
@@ -52,7 +51,7 @@ class Tracker:
     def track(self, stand_in: Tensor, lookups: Sequence[Lookup], found: list[Found]) -> list[Found]:
         rows = _Rows.apply(stand_in, self._link(), lookups, found)
         # Registered anew, it runs after all of the user's hooks on the gradient.
-        new = get_gradient_edge(stand_in).node.register_prehook(partial(_after_hooks, self._link))
+        new = rows[0].grad_fn.next_functions[0][0].register_prehook(partial(_after_hooks, self._link))
         old, self._last_hook = self._last_hook, new
         if old is not None:
             old.remove()

@@ -15,28 +15,33 @@ import torch
 from torch import Tensor
 
 # No version shows a write through NumPy or by another process, so contents are compared: this many leading
-# elements, or all of them until the loader has shown that its batches share no memory.
+# elements in all, or all of them until the loader has shown that its batches share no memory.
 _SAMPLE, _ALL = 1024, 1 << 26
+_LEAST_SAMPLE = 64
+_ARRAYS = Tensor, np.ndarray
 # Of all the containers among one object's attributes.
 _CONTAINED_ITEMS = 1024
 
 
-def leaves(*values: Any) -> Iterable[Any]:
-    """Their tensors, arrays and TorchRec's jagged tensors, each once."""
-    found, waiting = {}, list(values)
+def leaves(value: Any, seen: dict[int, Any] | None = None) -> list[Any]:
+    """Its tensors, arrays and TorchRec's jagged tensors, but for those that an earlier call has `seen`."""
+    found, waiting, seen = [], [value], {} if seen is None else seen
     # It grows meanwhile.
     for it in waiting:
+        if (key := id(it)) in seen:
+            continue
+        seen[key] = it
         if isinstance(it, (list, tuple)):
             waiting += it
-        elif isinstance(it, (Tensor, np.ndarray)) or hasattr(type(it), "weights_or_none"):
-            found[id(it)] = it
+        elif isinstance(it, _ARRAYS) or hasattr(type(it), "weights_or_none"):
+            found.append(it)
         elif isinstance(it, Mapping):
             waiting += it.values()
         elif dataclasses.is_dataclass(it):
             waiting += (getattr(it, field.name, None) for field in dataclasses.fields(it))
         else:
             waiting += _held_by(it)
-    return found.values()
+    return found
 
 
 def _held_by(value: Any) -> list[Any]:
@@ -73,7 +78,6 @@ class _Memory:
         if isinstance(member, np.ndarray):
             if member.size and not member.dtype.hasobject:
                 self._span(member.ctypes.data, member.strides)
-                self._is_plain = member.flags.c_contiguous
         elif member.layout is torch.strided and not member.is_nested and (start := member.data_ptr()):
             if member.is_contiguous():
                 self.start, self.end, self._is_plain = start, start + member.nbytes, member.is_cpu
@@ -89,7 +93,7 @@ class _Memory:
         """It changes with the contents. A look at those would stall a GPU."""
         member, sample = self.member, b""
         if self._is_plain:
-            sample = ctypes.string_at(self.start, min(self.end - self.start, elements * member.itemsize))
+            sample = ctypes.string_at(member.data_ptr(), min(member.nbytes, elements * member.itemsize))
         elif isinstance(member, np.ndarray):
             sample = member.flat[:elements].tobytes()
         elif member.is_cpu:
@@ -110,17 +114,18 @@ class Buffers:
         self._marks: list[tuple[int, bytes]] = []
 
     def _look(self) -> None:
-        self._parts = list(leaves(self._batch))
-        members = (
-            it if isinstance(it, (Tensor, np.ndarray)) else it.values()
-            for it in leaves(self._parts, self._ids)
-        )
+        seen: dict[int, Any] = {}
+        self._parts = leaves(self._batch, seen)
+        members = [
+            it if isinstance(it, _ARRAYS) else it.values() for it in self._parts + leaves(self._ids, seen)
+        ]
         self._memories = [it for it in map(_Memory, members) if it.start < it.end]
 
     def note(self, is_suspect: bool) -> None:
         """Just before the loader's turn. The loop itself may change a batch that comes twice."""
-        self._look()
-        self._elements = _ALL if is_suspect else _SAMPLE
+        if is_suspect:
+            self._look()
+        self._elements = _ALL if is_suspect else max(_SAMPLE // (len(self._memories) or 1), _LEAST_SAMPLE)
         self._marks = [it.mark(self._elements) for it in self._memories]
 
     def refuse_reuse(self, later: "Buffers") -> bool:

@@ -12,7 +12,6 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
-from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
@@ -20,9 +19,10 @@ from embedps._table import Table
 from embedps.torch._backward import note_unused
 from embedps.torch._devices import to_device
 from embedps.torch._features import Keyed, Mapped, Names, read
+from embedps.torch._kernels import expand, pool
 from embedps.torch._layout import Tables
 from embedps.torch._link import Link
-from embedps.torch._modules import RemoteModule, check_mode, pool, signed_ids
+from embedps.torch._modules import RemoteModule, check_mode, signed_ids
 from embedps.torch._pulling import Lookup
 from embedps.torch._torchrec import (
     Configured,
@@ -331,7 +331,7 @@ class EmbeddingCollection(Collection):
         lookups = [self._lookup(matrix, batch) for matrix in matrices]
         rows: dict[str, Tensor] = {}
         for matrix, lookup, found in zip(matrices, lookups, self._find(lookups), strict=True):
-            expanded = functional.embedding(found.places, found.rows).to(self.stand_in.dtype)
+            expanded = expand(found.places, found.rows).to(self.stand_in.dtype)
             # Autograd would not let the parts of a plain split be changed in place.
             runs = expanded.unsafe_split_with_sizes(np.diff(lookup.ends, prepend=0).tolist())
             note_unused(found, lookup, runs)

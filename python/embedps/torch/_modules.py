@@ -13,11 +13,10 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.fx.experimental.proxy_tensor import get_proxy_mode
-from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._table import Table
-from embedps.torch._devices import to_device
+from embedps.torch._kernels import expand, pool
 from embedps.torch._layout import Tables
 from embedps.torch._link import Link
 from embedps.torch._optimizer import register
@@ -42,15 +41,6 @@ def check_mode(mode: str) -> str:
     if mode not in MODES:
         raise ValueError(f"mode must be one of {MODES}, not {mode!r}")
     return mode
-
-
-def pool(
-    places: Tensor, rows: Tensor, offsets: Tensor | None, weights: Tensor | None, mode: str, **options: Any
-) -> Tensor:
-    # Under autocast a layer that computes the weights returns 16-bit floats, which the kernel refuses.
-    weights = None if weights is None else to_device(weights.float(), rows.device)
-    offsets = None if offsets is None else to_device(offsets, rows.device)
-    return functional.embedding_bag(places, rows, offsets, mode=mode, per_sample_weights=weights, **options)
 
 
 def _is_recording() -> bool:
@@ -198,8 +188,8 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable
     def forward(self, input: Tensor) -> Tensor:
-        places, rows, padding = self._rows(input)
-        return functional.embedding(places, rows, padding).to(self.stand_in.dtype)
+        places, rows, _ = self._rows(input)
+        return expand(places, rows).to(self.stand_in.dtype)
 
 
 class EmbeddingBag(_OneTable):
@@ -243,12 +233,8 @@ class EmbeddingBag(_OneTable):
         self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None
     ) -> Tensor:
         places, rows, padding = self._rows(input)
-        # PyTorch does not check, and may take the gradients of the remaining IDs from beyond its memory.
-        if self.include_last_offset and offsets is not None and offsets[-1:].tolist() != [input.numel()]:
-            raise ValueError(f"with include_last_offset, the offsets must end with {input.numel()}")
-        # PyTorch 2.6 does the same if it is given that option with a rectangle of IDs.
-        options = {
-            "include_last_offset": self.include_last_offset and input.dim() == 1,
-            "padding_idx": padding,
-        }
-        return pool(places, rows, offsets, per_sample_weights, self.mode, **options).to(self.stand_in.dtype)
+        if self.include_last_offset and offsets is not None:
+            if offsets[-1:].tolist() != [input.numel()]:
+                raise ValueError(f"with include_last_offset, the offsets must end with {input.numel()}")
+            offsets = offsets[:-1]
+        return pool(places, rows, offsets, per_sample_weights, self.mode, padding).to(self.stand_in.dtype)

@@ -88,6 +88,8 @@ def _find(answers: list[_Answer], lookup: Lookup, ids: list[SignedIds]) -> Found
         if is_alike and _native.are_same_ids(joined, [it.ravel() for it in ids]):
             adopt(found.rows)
             adopt(found.places)
+            if asked.device == lookup.device:
+                return found
             return Found(found.layout, found.rows.to(lookup.device), found.places.to(lookup.device))
     return None
 

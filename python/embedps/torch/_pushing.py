@@ -119,7 +119,7 @@ class _Push:
 
     def start(self, on_accepted: Callable[[Connection], None]) -> None:
         connection = self._connection
-        gather = _download([it for each in self._gradients for it in self._by_wire(each)], self._natives)
+        gather = _download(self._by_wire(), self._natives)
         if any(gradient.in_background for gradient in self._gradients):
             connection.push_in_background(partial(self._send_late, gather), self._timeout)
         else:
@@ -132,12 +132,17 @@ class _Push:
                 raise
         on_accepted(connection)
 
-    def _by_wire(self, gradient: Gradient) -> list[Gradient]:
+    def _by_wire(self) -> list[Gradient]:
         """A table's wire may have been altered since the lookup."""
-        origins = defaultdict(set)
-        for origin in gradient.tables.positions:
-            origins[self._natives[origin].wire].add(origin)
-        return [it for some in origins.values() for it in gradient.only(some)]
+        if len({native.wire for native in self._natives.values()}) == 1:
+            return self._gradients
+        parts = []
+        for gradient in self._gradients:
+            origins = defaultdict(set)
+            for origin in gradient.tables.positions:
+                origins[self._natives[origin].wire].add(origin)
+            parts += [it for some in origins.values() for it in gradient.only(some)]
+        return parts
 
     def _send(self, matrices: list[_Matrix], timeout: float) -> None:
         pushed = []

@@ -16,7 +16,6 @@ from torch import Tensor, nn
 from torch.optim.optimizer import _foreach_supported_types as _types_for_optimizers
 from torch.utils._foreach_utils import _foreach_supported_types as _types_for_clipping
 from torch.utils._pytree import tree_leaves, tree_map_only
-from torch.utils.weak import WeakIdKeyDictionary
 
 from embedps.torch import _norms
 from embedps.torch._gradient import overflow_of
@@ -31,7 +30,8 @@ _UNSCALE = "_amp_foreach_non_finite_check_and_unscale_"
 _HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.isnan, Tensor.isnan)
 _METADATA = ("__get__", "size", "stride")
 
-_helds = WeakIdKeyDictionary()
+# By the `id` of the stand-in.
+_helds: weakref.WeakValueDictionary[int, Held] = weakref.WeakValueDictionary()
 
 
 class StandIn(nn.Parameter):
@@ -90,23 +90,24 @@ def tie(stand_in: Tensor, held: Held) -> None:
         )
     # The optimizer has this very object, so it cannot be replaced.
     stand_in.__class__ = StandIn
-    _helds[stand_in], held.stand_in = weakref.ref(held), weakref.ref(stand_in)
+    _helds[id(stand_in)], held.stand_in = held, weakref.ref(stand_in)
     held.mark.put(stand_in)
 
 
 @contextmanager
 def untied(stand_in: Tensor) -> Iterator[None]:
     """For moving it to another device or dtype, which is no change to the rows' gradients."""
-    held = _helds.pop(stand_in, None)
+    held = _helds.pop(id(stand_in), None)
     try:
         yield
     finally:
         if held is not None:
-            _helds[stand_in] = held
+            _helds[id(stand_in)] = held
 
 
 def _held_of(stand_in: Tensor) -> Held | None:
-    return _helds[stand_in]() if stand_in in _helds else None
+    held = _helds.get(id(stand_in))
+    return held if held is not None and held.is_tied_to(stand_in) else None
 
 
 @torch.compiler.disable
@@ -165,6 +166,8 @@ class RowsGrad(Tensor):
     @torch.compiler.disable
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         with torch._C.DisableTorchFunctionSubclass():
+            if (plain := _as_operands(args, kwargs)) is not None:
+                return func(*plain, **kwargs or {})
             if func in _HARMLESS or func is Tensor.__repr__:
                 return func(args[0].value(), **kwargs or {})
             if func in (
@@ -214,6 +217,23 @@ class RowsGrad(Tensor):
 # Or one stand-in would keep all of a model's parameters from the kernels that take many tensors at once.
 _types_for_optimizers.extend([StandIn, _Unstepped])
 _types_for_clipping.append(RowsGrad)
+
+
+def _as_operands(args: Any, kwargs: Any) -> list[Any] | None:
+    """Plain arguments, if a step only reads the gradients that it has pushed. That skips the dispatch."""
+    plain: list[Any] = []
+    for each in args:
+        items = each if isinstance(each, list) else [each]
+        if RowsGrad in map(type, items):
+            if (
+                not plain
+                or "out" in (kwargs or ())
+                or any(type(it) is RowsGrad and it.held.stepping is None for it in items)
+            ):
+                return None
+            items = [it.own if type(it) is RowsGrad else it for it in items]
+        plain.append(items if isinstance(each, list) else items[0])
+    return plain
 
 
 def _like(grad: RowsGrad, view: Tensor) -> Tensor:

@@ -26,12 +26,16 @@ def token(cluster: Cluster, role: str) -> str:
 
 def prove(connection: socket.socket, secret: str, claim: int) -> bool:
     """Whether the node accepts the secret or token for that claim."""
-    ours = bytes(32)
-    connection.sendall(b"embedps\0" + struct.pack("<I", WIRE_VERSION) + ours + bytes([claim]))
+    # A nonce, any level, any version of the workers' protocol, the claim, and the token's terms.
+    terms = re.sub(r"^embedps-[a-z]+-[0-9a-f]{64}|^.*", "", secret).encode()
+    hello = (
+        b"embedps\0" + struct.pack("<I32x5HBH", WIRE_VERSION, 1, 999, 0, 1, 999, claim, len(terms)) + terms
+    )
+    connection.sendall(hello)
     with connection.makefile("rb") as replies:
-        theirs = replies.read(44)[12:]
-        connection.sendall(hmac.digest(secret.encode(), b"caller" + ours + theirs + bytes([claim]), "sha256"))
-        if not any(replies.read(32)):
+        greeting = replies.read(54)
+        connection.sendall(hmac.digest(secret.encode(), b"caller" + hello + greeting, "sha256"))
+        if replies.read(32) != hmac.digest(secret.encode(), b"node" + hello + greeting, "sha256"):
             return False
         # The node then says who it is, which may come later than its proof.
         replies.read(int.from_bytes(replies.read(11)[9:], "little"))

@@ -1,7 +1,6 @@
 """Bad input gets a clear error and changes nothing."""
 
 import contextlib
-import hmac
 import random
 import socket
 import struct
@@ -15,7 +14,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually, reserve_port
-from intruder import WIRE_VERSION
+from intruder import AS_OWNER, prove
 
 IDS = np.arange(100)
 ONES = np.ones((100, 2), dtype=np.float32)
@@ -223,15 +222,8 @@ def test_a_client_never_talks_to_another_cluster_at_the_same_address(start_clust
 
 
 def shake_hands(node: Node) -> socket.socket:
-    """Opens a client's connection, as crates/net/src/handshake.rs describes it."""
-    secret = node.cluster.secret.encode()
-    connection, ours = node.dial(), bytes(32)
-    connection.sendall(b"embedps\0" + struct.pack("<I", WIRE_VERSION) + ours + b"\0")
-    theirs = connection.makefile("rb").read(44)[12:]
-    connection.sendall(hmac.digest(secret, b"caller" + ours + theirs + b"\0", "sha256"))
-    assert connection.makefile("rb").read(32) == hmac.digest(
-        secret, b"node" + ours + theirs + b"\0", "sha256"
-    )
+    connection = node.dial()
+    assert prove(connection, node.cluster.secret, AS_OWNER)
     return connection
 
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op, Prefix, ShardId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ask::{SLOW, excuse};
@@ -112,6 +112,23 @@ impl Admin {
             map = self.leaders_map().await?;
         }
         Ok((map.repairs_paused, map.settings.grace))
+    }
+
+    /// Bounds what the tables under the prefix may reserve, or lifts that bound.
+    pub async fn set_quota(&self, prefix: Prefix, max_bytes: Option<u64>) -> Result<(), Error> {
+        let op = Op::SetQuota { prefix, max_bytes };
+        self.ask_catalog(self.any_map().await?, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
+    }
+
+    /// Each prefix that has a quota, with the bytes that its tables reserve, and those that they may.
+    pub async fn quotas(&self) -> Result<Vec<(Prefix, u64, u64)>, Error> {
+        let map = self.latest_map().await?;
+        let reserved_bytes = |prefix: &Prefix| prefix.reserved(&map.tables, map.shards.len()).bytes;
+        Ok(map
+            .quotas
+            .iter()
+            .map(|(prefix, max_bytes)| (prefix.clone(), reserved_bytes(prefix), *max_bytes))
+            .collect())
     }
 
     async fn set_node_state(

@@ -38,7 +38,7 @@ pub(crate) fn saved(answer: Answer) -> Option<SignedClaim> {
 }
 
 pub(crate) fn writer_page(answer: Answer) -> Option<WriterPage> {
-    if let Answer::Writers(page) = answer { Some(page) } else { None }
+    if let Answer::Writers(page) | Answer::CutWriters(page) = answer { Some(page) } else { None }
 }
 
 impl Admin {

@@ -157,6 +157,7 @@ impl Admin {
     ) -> Result<Arc<ClusterMap>, Error> {
         match self.links.call(node, callee, Op::Map { have: 0, claims: Default::default() }, timeout).await {
             Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
+            Ok(Ok(Answer::Refused(refusal))) => Err(refusal.into()),
             Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
             Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
             other => Err(Error::Unreachable(excuse(node, other))),

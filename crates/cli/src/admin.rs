@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 
+use bytesize::ByteSize;
 use embedps_admin::RecoveryOptions;
 use embedps_export::SnapshotBackup;
-use embedps_net::Credentials;
+use embedps_net::{Credentials, Terms};
 use embedps_protocol::Role;
 
 use crate::args::{self, RepairsAction, TokenRole, UpgradeAction};
@@ -35,7 +36,19 @@ pub(crate) fn token(args: args::Token) -> Outcome {
         TokenRole::Train => Role::Train,
         TokenRole::Read => Role::Read,
     };
-    show(Credentials::from_env()?.tokens(role)?.join("\n") + "\n")
+    show(Credentials::from_env()?.tokens(role, &Terms::new(args.prefix, args.expires))?.join("\n") + "\n")
+}
+
+pub(crate) async fn quota(args: args::Quota) -> Outcome {
+    let admin = args.cluster.admin()?;
+    if let Some(prefix) = args.prefix {
+        admin.set_quota(prefix, args.size).await?;
+    }
+    let line = |(prefix, reserved, most)| {
+        format!("The tables under \"{prefix}\" reserve {} of {}.\n", ByteSize(reserved), ByteSize(most))
+    };
+    let lines: String = admin.quotas().await?.into_iter().map(line).collect();
+    show(if lines.is_empty() { "There are no quotas.\n" } else { &lines })
 }
 
 pub(crate) async fn verify(args: args::Verify) -> Outcome {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use embedps_admin::Force;
-use embedps_protocol::{Address, Durability, Settings, ShardId};
+use embedps_protocol::{Address, Durability, Prefix, Settings, ShardId};
 
 use crate::options::{Cluster, address, duration};
 
@@ -110,9 +110,13 @@ pub(crate) enum Command {
     Gateway(crate::gateway::Gateway),
     /// Print a token that can only train, or only read, for a client's $EMBEDPS_TOKEN
     ///
-    /// It is derived from the cluster's secret, and lasts as long as that does. With several secrets it prints
+    /// It is derived from the cluster's secret, and ends when that does. With several secrets it prints
     /// a line for each.
     Token(Token),
+    /// Show the quotas, or bound the memory of the tables whose names have a prefix
+    ///
+    /// Each such table then needs max_rows. The quota counts one copy of the tables, as they are when full.
+    Quota(Quota),
     /// Train on a small local cluster for 20 seconds, and kill a server on the way
     Demo,
     /// Run the training job on a cluster, check the promises, and report speed and step wait
@@ -321,6 +325,28 @@ pub(crate) struct Token {
     /// What its holder may do
     #[arg(long, value_enum)]
     pub(crate) role: TokenRole,
+    /// Limit it to the tables and writers whose names begin with this. A train token may then also drop, alter,
+    /// clone, rename and restore those tables
+    #[arg(long)]
+    pub(crate) prefix: Option<Prefix>,
+    /// Let it expire after this time, such as 30d
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub(crate) expires: Option<Duration>,
+}
+
+#[derive(Args)]
+pub(crate) struct Quota {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// The start of the tables' names, such as `ads.`
+    #[arg(requires = "bound")]
+    pub(crate) prefix: Option<Prefix>,
+    /// Such as 200GiB
+    #[arg(group = "bound", value_parser = |text: &str| size(text, ByteSize(0)))]
+    pub(crate) size: Option<u64>,
+    /// Lift the prefix's quota
+    #[arg(long, group = "bound", requires = "prefix")]
+    remove: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

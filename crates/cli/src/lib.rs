@@ -58,6 +58,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Follow(args) => block_on(follow::run(args)),
         Command::Gateway(args) => gateway::run(args),
         Command::Upgrade(args) => block_on(admin::upgrade(args)),
+        Command::Quota(args) => block_on(admin::quota(args)),
         Command::Token(args) => admin::token(args),
         Command::Demo => passed(embedps_bench::demo(&this)),
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),

@@ -137,7 +137,7 @@ impl Clients {
         while let Some(answer) = asks.next().await {
             match answer {
                 Ok(node) => return Ok(node),
-                Err(embedps_net::Error::WrongSecret) => failure = denied(),
+                Err(embedps_net::Error::WrongSecret | embedps_net::Error::Expired) => failure = denied(),
                 Err(_) => {}
             }
         }

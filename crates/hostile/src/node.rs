@@ -10,8 +10,8 @@ use std::time::Duration;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, LevelOffer, MapDelta, MapUpdate,
-    Op, Order, Position, Refusal, Request, Response, Settings, ShardId, Source,
+    Access, Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, LevelOffer, Levels,
+    MapDelta, MapUpdate, Op, Order, Position, Refusal, Request, Response, Role, Settings, ShardId, Source,
 };
 use embedps_replica::disk::Trust;
 
@@ -174,10 +174,15 @@ impl<'a> Attack<'a> {
             _ => forge(&mut self.dice),
         };
         match op {
-            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::Recover(_)) if !as_operator => {}
+            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::SetQuota { .. } | Op::Recover(_))
+                if !as_operator => {}
             // That many shards are allowed, and take seconds.
             Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
-            Some(op) => {
+            Some(mut op) => {
+                let token = Access { role: Role::Train, prefix: "w".parse().ok(), levels: Levels::OURS };
+                let map = || self.cluster.machines[0].node.map().cloned();
+                // What is turned away goes on too, since a holder of the secret could send it.
+                let _ = self.dice.one_in(8).then(|| token.admit(&mut op, map));
                 let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
                 let relay = self.dice.one_in(4);
                 for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {

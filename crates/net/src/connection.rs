@@ -174,25 +174,28 @@ async fn try_each_secret(
     credentials: &Credentials,
     held: &Held,
 ) -> Result<Connection, Error> {
+    let mut failure = Error::WrongSecret;
     for secret in &credentials.secrets_for(held, candidate.ip()) {
         let mut stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
         let socket = stream.as_raw_fd();
         let calling = async {
             let Some(connector) = &held.connector else {
-                let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
+                let pass = handshake::call(&mut stream, purpose, secret, credentials.versions(), &[]).await?;
                 let reached = identity::hear(&mut stream).await?;
                 let (input, output) = stream.into_split();
                 return Ok(join(socket, (ReadAhead::new(input), output), pass, reached));
             };
             let mut stream = tls::connect(connector, address, stream).await?;
             let binding = tls::binding(stream.get_ref().1)?;
-            let pass = handshake::call(&mut stream, purpose, secret, &binding).await?;
+            let pass =
+                handshake::call(&mut stream, purpose, secret, credentials.versions(), &binding).await?;
             let reached = identity::hear(&mut stream).await?;
             Ok(join(socket, split(stream), pass, reached))
         };
         match in_time(calling).await {
             Err(Error::WrongSecret) => {}
+            Err(Error::Expired) => failure = Error::Expired,
             Err(error) => return Err(error),
             Ok(mut connection) => {
                 connection.reader.buffer_bytes = CALLER_BUFFER_BYTES;
@@ -200,7 +203,7 @@ async fn try_each_secret(
             }
         }
     }
-    Err(Error::WrongSecret)
+    Err(failure)
 }
 
 /// Has the caller prove a secret or a token, and tells it whom it has reached. It gives up by itself, within seconds.
@@ -213,13 +216,15 @@ pub async fn accept(
     let (held, socket) = (credentials.held(), stream.as_raw_fd());
     in_time(async {
         let Some(acceptor) = &held.acceptor else {
-            let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &[]).await?;
+            let (purpose, pass) =
+                handshake::answer(&mut stream, held.secrets(), credentials.versions(), &[]).await?;
             identity::say(&mut stream, &own).await?;
             return Ok((purpose, join(socket, stream.into_split(), pass, own)));
         };
         let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
         let binding = tls::binding(stream.get_ref().1)?;
-        let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &binding).await?;
+        let (purpose, pass) =
+            handshake::answer(&mut stream, held.secrets(), credentials.versions(), &binding).await?;
         identity::say(&mut stream, &own).await?;
         tls::trust(&mut stream);
         Ok((purpose, join(socket, split(stream), pass, own)))

@@ -8,15 +8,16 @@
 use std::fmt;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use embedps_protocol::{Address, ClaimKeys, Role};
+use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Role};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::handshake::Versions;
 use crate::secret::Secret;
 use crate::sources::{Certificates, MIN_LINE_BYTES, lines};
-use crate::{Error, SettingError, Sources, tls};
+use crate::{Error, SettingError, Sources, Terms, tls};
 
 /// A handle; its clones share what it holds. The default is the empty secret, and no TLS.
 #[derive(Clone)]
@@ -28,6 +29,8 @@ struct Shared {
     /// Under which a node is dialled.
     name: OnceLock<Address>,
     held: watch::Sender<Arc<Held>>,
+    /// Its handshakes prove this too.
+    levels: Mutex<LevelOffer>,
     has_rejected_secrets: AtomicBool,
     has_rejected_certificates: AtomicBool,
 }
@@ -46,7 +49,8 @@ pub(crate) struct Held {
 #[derive(Debug)]
 pub struct Pass {
     /// What its caller may do.
-    pub role: Role,
+    pub access: Access,
+    pub(crate) terms: Terms,
     /// As our own side holds it.
     pub(crate) secret: Secret,
 }
@@ -102,6 +106,7 @@ impl Credentials {
             is_node,
             name: OnceLock::new(),
             held,
+            levels: Mutex::new(LevelOffer::OURS),
             has_rejected_secrets: false.into(),
             has_rejected_certificates: false.into(),
         })))
@@ -149,6 +154,9 @@ impl Credentials {
         if new != old {
             return Err(sources.bad_secrets(format!("it held {old}, and now holds {new}")));
         }
+        if secrets[0].scope() != held[0].scope() {
+            return Err(sources.bad_secrets("it now holds a token for another prefix"));
+        }
         *held = secrets;
         Ok(())
     }
@@ -176,6 +184,18 @@ impl Credentials {
             .map_or(Ok(()), |(authorities, chain)| tls::check(authorities, chain, name))
     }
 
+    /// Sets what later handshakes say of this process's levels.
+    pub fn offer_levels(&self, offer: LevelOffer) {
+        *self.0.levels.lock().unwrap_or_else(PoisonError::into_inner) = offer;
+    }
+
+    pub(crate) fn versions(&self) -> Versions {
+        Versions {
+            levels: *self.0.levels.lock().unwrap_or_else(PoisonError::into_inner),
+            of_workers: Levels::OF_WORKERS,
+        }
+    }
+
     /// When the node's certificate ends, in seconds since 1970.
     pub fn certificate_expiry_s(&self) -> Option<u64> {
         self.held().expiry_s
@@ -192,7 +212,7 @@ impl Credentials {
         sources.token_file.is_some() || sources.default_in_use().is_some() || sources.tls_ca.is_some()
     }
 
-    /// Does a connection's work, but only for as long as the secret behind its pass is held.
+    /// Does a connection's work, but only for as long as the secret behind its pass is held, and its token lasts.
     pub async fn unless_withdrawn(
         &self,
         pass: &Pass,
@@ -203,6 +223,7 @@ impl Credentials {
         tokio::select! {
             result = work => result,
             _ = withdrawn, if self.has_files() => Err(Error::Withdrawn),
+            () = pass.terms.expired() => Err(Error::Expired),
         }
     }
 
@@ -245,14 +266,14 @@ impl Credentials {
     }
 
     /// The role's token for each of the secrets.
-    pub fn tokens(&self, role: Role) -> Result<Vec<String>, SettingError> {
+    pub fn tokens(&self, role: Role, terms: &Terms) -> Result<Vec<String>, SettingError> {
         self.require_owner()?;
         if self.is_open() {
             return Err(self.0.sources.bad_secrets(
                 "there is none; tokens are made from the cluster's secret, so set EMBEDPS_TOKEN to that",
             ));
         }
-        Ok(self.held().secrets().iter().filter_map(|secret| secret.token(role)).collect())
+        Ok(self.held().secrets().iter().filter_map(|secret| secret.token(role, &terms.text())).collect())
     }
 
     /// Opens the hottest IDs on the status page, and nothing else. So the secret need not go through a browser.

@@ -1,23 +1,24 @@
 //! Both sides prove that they know a secret or a token, and neither sends it.
 //!
 //! ```text
-//! caller:  magic | version | nonce | claim
-//! node:    magic | version | nonce
-//! caller:  HMAC("caller", both nonces, claim, binding)
-//! node:    HMAC("node", both nonces, claim, binding), or zeros if the caller's proof was wrong
+//! caller:  magic | version | nonce | levels | claim | length: u16 | the token's terms
+//! node:    magic | version | nonce | levels
+//! caller:  HMAC("caller", both lines above, binding)
+//! node:    HMAC("node" or "expired", the same), or zeros if the caller's proof was wrong
 //! ```
 //!
 //! Fresh nonces keep a proof from being replayed, the labels from being reflected, and the binding, which is
 //! empty without TLS, from being relayed. The caller proves first, so a stranger who calls gets nothing to
-//! guess the secret against. Every read has a fixed size, so a stranger cannot make a node allocate. The
-//! magic and the version keep their place in every release.
+//! guess the secret against. Every read is small, so a stranger cannot make a node allocate. The magic and
+//! the version keep their place in every release. The levels are judged only after the proofs, which cover them, so
+//! nobody on the way can talk two sides down to an older one.
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Role, WIRE_VERSION};
+use embedps_protocol::{Access, Level, LevelOffer, Levels, Role, WIRE_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
 
 use crate::secret::Secret;
-use crate::{Error, Pass, tls};
+use crate::{Error, Pass, Terms, tls};
 
 const MAGIC: [u8; 8] = *b"embedps\0";
 /// In place of the magic, from a node that takes only TLS.
@@ -48,57 +49,128 @@ const CLAIMS: [(Purpose, Role); 6] = [
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 
+/// What one side speaks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Versions {
+    pub(crate) levels: LevelOffer,
+    pub(crate) of_workers: Levels,
+}
+
+impl Versions {
+    /// The start of either side's first line.
+    fn greeting(self) -> Vec<u8> {
+        let Self { levels: LevelOffer { speaks, active }, of_workers } = self;
+        let levels =
+            [speaks.oldest, speaks.newest, active.unwrap_or(Level(0)), of_workers.oldest, of_workers.newest];
+        [
+            &MAGIC[..],
+            &WIRE_VERSION.to_le_bytes(),
+            &nonce(),
+            levels.map(|it| it.0.to_le_bytes()).as_flattened(),
+        ]
+        .concat()
+    }
+
+    /// The other side's, and its greeting.
+    async fn hear(stream: &mut impl Stream) -> Result<(Self, Vec<u8>), Error> {
+        read_preamble(stream).await?;
+        let rest: [u8; NONCE_BYTES + 10] = read(stream).await?;
+        let level = |nth: usize| Level(u16::from_le_bytes(rest[NONCE_BYTES..].as_chunks().0[nth]));
+        let levels = |nth| Levels { oldest: level(nth), newest: level(nth + 1) };
+        let offer = LevelOffer { speaks: levels(0), active: Some(level(2)).filter(|it| it.0 > 0) };
+        Ok((
+            Self { levels: offer, of_workers: levels(3) },
+            [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &rest].concat(),
+        ))
+    }
+
+    /// Both sides come to the same verdict. A client needs the cluster's level only for some requests, so that is checked with each.
+    fn agree(self, theirs: Self, purpose: Purpose) -> Result<Level, Error> {
+        match purpose {
+            Purpose::Client => {
+                let (ours, theirs) = (self.of_workers, theirs.of_workers);
+                ours.common(theirs).ok_or(Error::WrongWorkerVersion { ours, theirs })
+            }
+            Purpose::Peer(_) => {
+                let (ours, theirs) = (self.levels, theirs.levels);
+                ours.agree(theirs).ok_or(Error::WrongLevel { ours, theirs })
+            }
+        }
+    }
+}
+
 /// The side that connected.
 pub(crate) async fn call(
     stream: &mut impl Stream,
     purpose: Purpose,
     secret: &Secret,
+    ours: Versions,
     binding: &[u8],
 ) -> Result<Pass, Error> {
-    let role = secret.role();
-    let claim = [CLAIMS.iter().position(|&known| known == (purpose, role)).ok_or(Error::WrongSecret)? as u8];
-    let ours = nonce();
-    write(stream, &[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &ours, &claim].concat()).await?;
-    read_preamble(stream).await?;
-    let theirs: [u8; NONCE_BYTES] = read(stream).await?;
-    write(stream, &secret.prove(&[b"caller", &ours, &theirs, &claim, binding])).await?;
+    let (role, terms) = (secret.role(), secret.terms_text());
+    let claim = CLAIMS.iter().position(|&known| known == (purpose, role)).ok_or(Error::WrongSecret)? as u8;
+    let hello =
+        [&ours.greeting()[..], &[claim], &(terms.len() as u16).to_le_bytes(), terms.as_bytes()].concat();
+    write(stream, &hello).await?;
+    let (theirs, greeting) = Versions::hear(stream).await?;
+    write(stream, &secret.prove(&[b"caller", &hello, &greeting, binding])).await?;
     let proof: [u8; 32] = read(stream).await?;
-    if !secret.accepts(&[b"node", &ours, &theirs, &claim, binding], &proof) {
-        return Err(Error::WrongSecret);
+    let says = |label: &[u8]| secret.accepts(&[label, &hello, &greeting, binding], &proof);
+    if !says(b"node") {
+        return Err(if says(b"expired") { Error::Expired } else { Error::WrongSecret });
     }
-    Ok(Pass { role, secret: secret.clone() })
+    ours.agree(theirs, purpose)?;
+    Ok(pass(role, Terms::parse(terms).unwrap_or_default(), ours, secret))
 }
 
 /// The side that listened, with all of the cluster's secrets.
 pub(crate) async fn answer(
     stream: &mut impl Stream,
     secrets: &[Secret],
+    ours: Versions,
     binding: &[u8],
 ) -> Result<(Purpose, Pass), Error> {
-    let ours = nonce();
-    let greeting = [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &ours].concat();
-    match read_preamble(stream).await {
+    let greeting = ours.greeting();
+    let (theirs, start) = match Versions::hear(stream).await {
         Err(error @ (Error::WrongVersion { .. } | Error::WeLackTls)) => {
             turn_away(stream, &greeting).await;
             return Err(error);
         }
         other => other?,
-    }
-    let theirs: [u8; NONCE_BYTES] = read(stream).await?;
-    let claim: [u8; 1] = read(stream).await?;
-    let (purpose, role) = *CLAIMS.get(usize::from(claim[0])).ok_or(Error::Stranger)?;
+    };
+    let fields @ [claim, length @ ..]: [u8; 3] = read(stream).await?;
+    let (purpose, role) = *CLAIMS.get(usize::from(claim)).ok_or(Error::Stranger)?;
+    let mut room = [0; Terms::MAX_BYTES];
+    let text = room.get_mut(..u16::from_le_bytes(length).into()).ok_or(Error::Stranger)?;
+    stream.read_exact(text).await?;
+    let (hello, text) =
+        ([&start, &fields[..], text].concat(), str::from_utf8(text).map_err(|_| Error::Stranger)?);
     write(stream, &greeting).await?;
 
     let proof: [u8; 32] = read(stream).await?;
     for secret in secrets {
-        let held = secret.held_by(role);
-        if held.accepts(&[b"caller", &theirs, &ours, &claim, binding], &proof) {
-            write(stream, &held.prove(&[b"node", &theirs, &ours, &claim, binding])).await?;
-            return Ok((purpose, Pass { role, secret: secret.clone() }));
+        let held = secret.held_by(role, text);
+        if held.accepts(&[b"caller", &hello, &greeting, binding], &proof)
+            && let Some(terms) = Terms::parse(text)
+        {
+            let has_expired = terms.has_expired();
+            let label: &[u8] = if has_expired { b"expired" } else { b"node" };
+            write(stream, &held.prove(&[label, &hello, &greeting, binding])).await?;
+            ours.agree(theirs, purpose)?;
+            return if has_expired {
+                Err(Error::Expired)
+            } else {
+                Ok((purpose, pass(role, terms, theirs, secret)))
+            };
         }
     }
     write(stream, &[0; 32]).await?;
     Err(Error::WrongSecret)
+}
+
+fn pass(role: Role, terms: Terms, caller: Versions, secret: &Secret) -> Pass {
+    let access = Access { role, prefix: terms.prefix.clone(), levels: caller.levels.speaks };
+    Pass { access, terms, secret: secret.clone() }
 }
 
 /// Says why, and waits for the caller to hang up: closing with bytes unread would reset the connection, and
@@ -139,95 +211,4 @@ pub(crate) fn nonce() -> [u8; NONCE_BYTES] {
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::io::duplex;
-
-    use super::*;
-
-    const PEER: Purpose = Purpose::Peer(Lane::Log);
-
-    /// What the node takes the caller for, if both are satisfied.
-    async fn meet(caller: &Secret, bindings: [&[u8]; 2], node: &[Secret]) -> Option<(Purpose, Role)> {
-        let (mut a, mut b) = duplex(1024);
-        let purpose = if caller.role() == Role::Owner { PEER } else { Purpose::Client };
-        match tokio::join!(call(&mut a, purpose, caller, bindings[0]), answer(&mut b, node, bindings[1])) {
-            (Ok(_), Ok((purpose, pass))) => Some((purpose, pass.role)),
-            (Err(Error::WrongSecret), Err(Error::WrongSecret)) => None,
-            other => panic!("{other:?}"),
-        }
-    }
-
-    #[tokio::test]
-    async fn each_of_the_nodes_secrets_and_their_tokens_connect_and_nothing_else() {
-        let node = ["sesame", "barley"].map(Secret::new);
-        for (role, purpose) in
-            [(Role::Owner, PEER), (Role::Train, Purpose::Client), (Role::Read, Purpose::Client)]
-        {
-            for secret in &node {
-                assert_eq!(meet(&secret.held_by(role), [b"", b""], &node).await, Some((purpose, role)));
-            }
-            for other in ["", "rye"] {
-                assert_eq!(meet(&Secret::new(other).held_by(role), [b"", b""], &node).await, None);
-            }
-        }
-        assert_eq!(meet(&node[0], [b"", b""], &[Secret::default()]).await, None);
-    }
-
-    #[tokio::test]
-    async fn a_token_proves_only_its_own_claim() {
-        let node = [Secret::new("sesame")];
-        for role in [Role::Train, Role::Read] {
-            for claim in 0..CLAIMS.len() as u8 {
-                let (mut a, mut b) = duplex(1024);
-                let liar = async {
-                    let ours = nonce();
-                    write(&mut a, &[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &ours, &[claim]].concat())
-                        .await?;
-                    let greeting: [u8; 44] = read(&mut a).await?;
-                    let proof = node[0].held_by(role).prove(&[b"caller", &ours, &greeting[12..], &[claim]]);
-                    write(&mut a, &proof).await
-                };
-                let (_, admitted) = tokio::join!(liar, answer(&mut b, &node, b""));
-                let is_its_own = CLAIMS[usize::from(claim)] == (Purpose::Client, role);
-                assert_eq!(admitted.is_ok(), is_its_own, "{role} is misjudged");
-            }
-        }
-    }
-
-    #[tokio::test]
-    async fn a_proof_is_useless_in_another_channel() {
-        let node = [Secret::new("sesame")];
-        assert!(meet(&node[0], [b"one", b"one"], &node).await.is_some());
-        assert!(meet(&node[0], [b"one", b"two"], &node).await.is_none());
-    }
-
-    #[tokio::test]
-    async fn an_impostor_cannot_return_the_callers_own_proof() {
-        let (mut a, mut b) = duplex(1024);
-        let impostor = async {
-            let hello: [u8; 45] = read(&mut b).await.unwrap();
-            write(&mut b, &hello[..44]).await.unwrap();
-            let proof: [u8; 32] = read(&mut b).await.unwrap();
-            write(&mut b, &proof).await.unwrap();
-        };
-        let secret = Secret::new("sesame");
-        let (result, ()) = tokio::join!(call(&mut a, Purpose::Client, &secret, b""), impostor);
-        assert!(matches!(result, Err(Error::WrongSecret)));
-    }
-
-    #[tokio::test]
-    async fn another_version_is_told_ours() {
-        let (mut a, mut b) = duplex(1024);
-        write(&mut a, &[&MAGIC[..], &99u32.to_le_bytes(), b"news"].concat()).await.unwrap();
-        a.shutdown().await.unwrap();
-        assert!(matches!(answer(&mut b, &[], b"").await, Err(Error::WrongVersion { theirs: 99 })));
-        read_preamble(&mut a).await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_browser_is_a_stranger() {
-        let (mut a, mut b) = duplex(1024);
-        write(&mut a, b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        assert!(matches!(answer(&mut b, &[], b"").await, Err(Error::Stranger)));
-    }
-}
+mod tests;

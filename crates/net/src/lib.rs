@@ -22,6 +22,7 @@ mod reader;
 mod secret;
 mod sources;
 mod striped;
+mod terms;
 mod tls;
 mod traffic;
 mod writer;
@@ -29,7 +30,7 @@ mod writer;
 use std::io;
 
 use embedps_protocol::codec::DecodeError;
-use embedps_protocol::{Address, ClusterId, Time, WIRE_VERSION};
+use embedps_protocol::{Address, ClusterId, LevelOffer, Levels, Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
 pub use chunk::Scattered;
@@ -45,6 +46,7 @@ pub use life::{Arrivals, LOOK_PERIOD, MAX_SILENT_LOOKS, PULSE_BYTES, keep_pulsin
 pub use outbox::Outbox;
 pub use reader::Reader;
 pub use sources::{SettingError, Sources};
+pub use terms::Terms;
 pub use tls::acceptor as tls_acceptor;
 pub use traffic::{Traffic, traffic};
 pub use writer::Writer;
@@ -82,6 +84,16 @@ pub enum Error {
     WrongCluster(ClusterId),
     #[error("its secret has been withdrawn")]
     Withdrawn,
+    #[error("the token has expired; get a new one from `embedps token`")]
+    Expired,
+    #[error(
+        "the other node {theirs}, and this one {ours}; run a release that speaks the cluster's level on both"
+    )]
+    WrongLevel { ours: LevelOffer, theirs: LevelOffer },
+    #[error(
+        "the other side speaks version {theirs} of the workers' protocol, and this side version {ours}; upgrade the older one"
+    )]
+    WrongWorkerVersion { ours: Levels, theirs: Levels },
     #[error("the other side uses TLS and this side does not; set EMBEDPS_TLS_CA on both, or on neither")]
     WeLackTls,
     #[error("this side uses TLS and the other side does not; set EMBEDPS_TLS_CA on both, or on neither")]
@@ -108,7 +120,16 @@ impl Error {
     /// Whether trying again is useless until somebody changes a setting.
     pub fn is_permanent(&self) -> bool {
         let is_tls = matches!(self, Self::WeLackTls | Self::TheyLackTls | Self::Tls(_));
-        is_tls || matches!(self, Self::Stranger | Self::WrongVersion { .. } | Self::WrongSecret)
+        is_tls
+            || matches!(
+                self,
+                Self::Stranger
+                    | Self::WrongVersion { .. }
+                    | Self::WrongSecret
+                    | Self::Expired
+                    | Self::WrongLevel { .. }
+                    | Self::WrongWorkerVersion { .. }
+            )
     }
 }
 

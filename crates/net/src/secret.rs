@@ -1,17 +1,21 @@
 //! The cluster's secret, and the tokens that are derived from it.
 //!
 //! A token is an HMAC of the secret, so every node can check it with no further setting, and its holder
-//! learns neither the secret nor another role's token. Only [`Secret::token`] gives away more than a proof.
+//! learns neither the secret nor a token with another role or other terms. Only [`Secret::token`] gives away more than a proof.
 
 use std::fmt;
 use std::sync::Arc;
 
-use embedps_protocol::Role;
+use embedps_protocol::{Prefix, Role};
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
+use crate::Terms;
+
 /// How the tokens begin. Neither these labels nor the handshake's are the start of another.
 const TOKENS: [(Role, &str); 2] = [(Role::Train, "embedps-train-"), (Role::Read, "embedps-read-")];
+/// They follow the label.
+const PROOF_DIGITS: usize = 64;
 const CLAIM_KEY_LABEL: &[u8] = b"claims";
 const PAGE_KEY_LABEL: &[u8] = b"status page";
 
@@ -33,15 +37,29 @@ impl Secret {
         token.map_or(Role::Owner, |(role, _)| *role)
     }
 
-    /// `None` for the owner, who has no token.
-    pub(crate) fn token(&self, role: Role) -> Option<String> {
+    /// `None` for the owner, who has no token. `terms` are as [`Terms::text`] writes them.
+    pub(crate) fn token(&self, role: Role, terms: &str) -> Option<String> {
         let (_, label) = TOKENS.iter().find(|(known, _)| *known == role)?;
-        Some(format!("{label}{}", hex(&self.prove(&[label.as_bytes()]))))
+        Some(format!("{label}{}{terms}", hex(&self.prove(&[label.as_bytes(), terms.as_bytes()]))))
     }
 
     /// What a caller of that role holds, if this is the cluster's secret.
-    pub(crate) fn held_by(&self, role: Role) -> Self {
-        self.token(role).map_or_else(|| self.clone(), Self::new)
+    pub(crate) fn held_by(&self, role: Role, terms: &str) -> Self {
+        self.token(role, terms).map_or_else(|| self.clone(), Self::new)
+    }
+
+    /// The end of a token. A node needs it to derive the rest.
+    pub(crate) fn terms_text(&self) -> &str {
+        let rest =
+            TOKENS.iter().find_map(|(_, label)| self.0.strip_prefix(label.as_bytes())?.get(PROOF_DIGITS..));
+        rest.filter(|it| it.len() <= Terms::MAX_BYTES)
+            .and_then(|it| str::from_utf8(it).ok())
+            .unwrap_or_default()
+    }
+
+    /// What its holder may do. A process keeps to one, since its map shows only that prefix.
+    pub(crate) fn scope(&self) -> (Role, Option<Prefix>) {
+        (self.role(), Terms::parse(self.terms_text()).and_then(|terms| terms.prefix))
     }
 
     pub(crate) fn claim_key(&self) -> [u8; 32] {

@@ -165,8 +165,8 @@ impl Sources {
         }
         let secrets: Vec<_> = lines.into_iter().map(Secret::new).collect();
         let Some(first) = secrets.first() else { return Ok(vec![Secret::default()]) };
-        if secrets.iter().any(|other| other.role() != first.role()) {
-            return Err(self.bad_secrets("its lines are for different roles; keep those of one"));
+        if secrets.iter().any(|other| other.scope() != first.scope()) {
+            return Err(self.bad_secrets("its lines are for different roles or prefixes; keep those of one"));
         }
         Ok(secrets)
     }

@@ -37,6 +37,8 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::SetRepairs { paused: Some(true), .. } => "pause repairs".into(),
         Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),
+        Op::RaiseLevel { level, .. } => format!("raise the level to {level}"),
+        Op::SetQuota { .. } => "change a quota".into(),
         _ => return None,
     })
 }

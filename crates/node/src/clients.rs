@@ -1,14 +1,15 @@
-//! Clients' connections. Every request passes through here, and one that its connection's role does not allow goes no
+//! Clients' connections. Every request passes through here, and one that its connection's token does not allow goes no
 //! further. The way back is in [`crate::outlets`].
 //!
 //! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
 //! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows).
 
 use std::net::SocketAddr;
+use std::ops::ControlFlow::Break;
 use std::time::Duration;
 
 use embedps_net::{Error, Reader, Writer, keep_pulsing, now};
-use embedps_protocol::{Answer, Decline, Op, Refusal, Request, Response, Role, codec};
+use embedps_protocol::{Access, Decline, Op, Request, Response, Role, codec};
 use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
@@ -25,6 +26,7 @@ use crate::strangers::complain;
 struct Open<'a> {
     id: ConnectionId,
     outlet: Outlet,
+    access: Access,
     guest: Guest,
     inbox: &'a Inbox,
     shards: &'a Shards,
@@ -41,14 +43,14 @@ impl Drop for Open<'_> {
 pub(crate) async fn serve(
     id: ConnectionId,
     from: SocketAddr,
-    mut reader: Reader,
-    mut writer: Writer,
+    (mut reader, mut writer): (Reader, Writer),
+    access: Access,
     guest: Guest,
     inbox: &Inbox,
     shards: &Shards,
 ) -> Result<(), Error> {
-    let outlet = Outlet::new(from, guest.role, guest.reserve(), inbox.answers.clone());
-    let open = Open { id, outlet, guest, inbox, shards };
+    let outlet = Outlet::new(from, guest.role, access.prefix.clone(), guest.reserve(), inbox.answers.clone());
+    let open = Open { id, outlet, access, guest, inbox, shards };
     inbox.opened(id, open.outlet.clone());
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
@@ -148,24 +150,20 @@ impl Open<'_> {
     }
 
     fn hand_on(&self, mut requests: Vec<Request>, permit: Permit) {
-        requests.retain(|request| self.is_allowed(request));
+        requests.retain_mut(|request| self.is_allowed(request));
         if let Some(permit) = self.shards.serve_pulls(&mut requests, &self.outlet, permit) {
             self.inbox.requests(self.id, requests, permit);
         }
     }
 
     /// If it is not, the client is told so.
-    fn is_allowed(&self, request: &Request) -> bool {
-        let (role, needed) = (self.guest.role, request.op.needs());
-        if role >= needed {
-            return true;
+    fn is_allowed(&self, request: &mut Request) -> bool {
+        let Break(result) = self.access.admit(&mut request.op, || self.inbox.map()) else { return true };
+        if let Some(wish) = audit::describe(&request.op, None).filter(|_| result.is_ok()) {
+            complain(format_args!("{}, with {}, may not {wish}", self.outlet.from, self.access.role));
         }
-        if let Some(wish) = audit::describe(&request.op, None) {
-            complain(format_args!("{}, with {role}, may not {wish}", self.outlet.from));
-        }
-        let why = format!("this needs {needed}, and the client has {role}");
-        let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-        let _ = self.outlet.outbox.send(Response::bare(request.id, result));
+        let map_version = self.inbox.map().map_or(0, |map| map.version);
+        let _ = self.outlet.outbox.send(Response { map_version, ..Response::bare(request.id, result) });
         false
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, now};
-use embedps_protocol::{Answer, Decline, NodeReport, Op, Request, Response, Role, Time};
+use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, Time};
 use embedps_replica::{ConnectionId, Node, Output, RowJob, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -238,12 +238,13 @@ impl Driver {
             self.node.note_disk_room(self.store.room());
             self.count_permitted_pulls(now);
         }
-        let mut has_pushes = false;
+        // No request of a token with a prefix is admitted without a map.
+        let (mut has_pushes, map) = (false, self.node.map().cloned());
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
             match output {
                 Output::Response(id, response) => {
-                    respond(&mut self.clients, id, response, &self.watch, &self.store)
+                    respond(&mut self.clients, id, response, map.as_ref(), &self.watch, &self.store)
                 }
                 Output::Frame(to, lane, frame) => self.peers.send(to, lane, frame),
                 Output::Meet(seed) => self.seeds.meet(seed),
@@ -266,9 +267,22 @@ impl Driver {
     }
 }
 
-fn respond(clients: &mut Clients, id: ConnectionId, mut response: Response, watch: &Watch, store: &Store) {
+fn respond(
+    clients: &mut Clients,
+    id: ConnectionId,
+    mut response: Response,
+    map: Option<&Arc<ClusterMap>>,
+    watch: &Watch,
+    store: &Store,
+) {
+    let send = |clients: &Clients, mut response: Response| {
+        if let (Some(prefix), Ok(answer), Some(map)) = (clients.prefix(id), &mut response.result, map) {
+            prefix.redact(answer, map);
+        }
+        clients.respond(id, response);
+    };
     if !matches!(response.result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Report(_))) {
-        return clients.respond(id, response);
+        return send(clients, response);
     }
     let (now, began) = (now(), machine::thread_cpu());
     if let Ok(Answer::Report(report)) = &mut response.result {
@@ -277,7 +291,7 @@ fn respond(clients: &mut Clients, id: ConnectionId, mut response: Response, watc
         // A map is encoded only now, and many may have waited for one answer of the catalog's.
         return clients.respond(id, Response::bare(response.id, Err(Decline::Busy)));
     }
-    clients.respond(id, response);
+    send(clients, response);
     clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
 }
 

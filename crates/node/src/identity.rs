@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use embedps_net::Credentials;
 use embedps_protocol::{Address, ClusterId, Identity};
 use embedps_replica::Node;
 
@@ -10,16 +11,18 @@ use embedps_replica::Node;
 pub(crate) struct OwnIdentity {
     name: Address,
     cluster: Arc<OnceLock<ClusterId>>,
+    credentials: Credentials,
 }
 
 impl OwnIdentity {
-    pub(crate) fn new(name: Address, node: &Node) -> Self {
-        let own = Self { name, cluster: Arc::default() };
+    pub(crate) fn new(name: Address, credentials: Credentials, node: &Node) -> Self {
+        let own = Self { name, cluster: Arc::default(), credentials };
         own.follow(node);
         own
     }
 
     pub(crate) fn follow(&self, node: &Node) {
+        self.credentials.offer_levels(node.level_offer());
         if let Some(map) = node.map() {
             self.cluster.get_or_init(|| map.cluster);
         }

@@ -206,7 +206,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);
-    let own = OwnIdentity::new(address.clone(), &node);
+    let own = OwnIdentity::new(address.clone(), options.credentials.clone(), &node);
     let exchange =
         Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes(), threads);
     let rows = Rows::new(threads, inbox.clone());

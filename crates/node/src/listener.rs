@@ -89,7 +89,7 @@ impl Door {
         };
         let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
-        let (door, role) = (self.clone(), connection.pass.role);
+        let (door, role) = (self.clone(), connection.pass.access.role);
         self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
             door.serve(id, from, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
         });
@@ -107,9 +107,18 @@ impl Door {
         let serving = async {
             match purpose {
                 Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
-                Purpose::Client => match self.quotas.admit(pass.role) {
+                Purpose::Client => match self.quotas.admit(pass.access.role) {
                     Some(guest) => {
-                        clients::serve(id, from, reader, writer, guest, &self.inbox, &self.shards).await
+                        clients::serve(
+                            id,
+                            from,
+                            (reader, writer),
+                            pass.access.clone(),
+                            guest,
+                            &self.inbox,
+                            &self.shards,
+                        )
+                        .await
                     }
                     None => Ok(()),
                 },

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use embedps_net::Outbox;
 use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
-use embedps_protocol::{Answer, Decline, Refusal, Response, Role, Time};
+use embedps_protocol::{Answer, Decline, Prefix, Refusal, Response, Role, Time};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -57,6 +57,7 @@ pub(crate) struct Way {
     pub(crate) outbox: Outbox,
     pub(crate) from: SocketAddr,
     pub(crate) role: Role,
+    prefix: Option<Prefix>,
     answers: Arc<Answers>,
     /// Its role's room for the answers to clients that keep up.
     reserve: Pool,
@@ -99,10 +100,16 @@ impl Deref for Outlet {
 }
 
 impl Outlet {
-    pub(crate) fn new(from: SocketAddr, role: Role, reserve: Pool, answers: Arc<Answers>) -> Self {
+    pub(crate) fn new(
+        from: SocketAddr,
+        role: Role,
+        prefix: Option<Prefix>,
+        reserve: Pool,
+        answers: Arc<Answers>,
+    ) -> Self {
         // There is room for acknowledgements even behind the largest answer.
         let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
-        Self(Arc::new(Way { outbox, from, role, answers, reserve, paid_chunks: Arc::default() }))
+        Self(Arc::new(Way { outbox, from, role, prefix, answers, reserve, paid_chunks: Arc::default() }))
     }
 
     pub(crate) fn may_ask(&self) -> bool {
@@ -197,6 +204,10 @@ impl Clients {
         self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
     }
 
+    pub(crate) fn prefix(&self, id: ConnectionId) -> Option<&Prefix> {
+        self.outlets.get(&id)?.prefix.as_ref()
+    }
+
     /// Whether it must do without maps and reports for now. See [`crate::allowance`].
     pub(crate) fn has_had_its_time(&self, id: ConnectionId, now: Time) -> bool {
         self.reader_times.get(&id).is_some_and(|own| own.is_spent(now) || self.readers_time.is_spent(now))
@@ -236,7 +247,7 @@ mod tests {
     }
 
     fn open(answers: &Arc<Answers>, role: Role, reserve: &Pool) -> Outlet {
-        Outlet::new(([127, 0, 0, 1], 0).into(), role, reserve.clone(), answers.clone())
+        Outlet::new(([127, 0, 0, 1], 0).into(), role, None, reserve.clone(), answers.clone())
     }
 
     #[test]

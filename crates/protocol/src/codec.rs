@@ -12,6 +12,7 @@
 //! message counts without anybody having to remember it.
 
 use bytes::{Buf, Bytes};
+use embedps_table::TableId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,6 +29,8 @@ pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 
 /// Opens what stands for a payload that was left out. A batch is made of whole words, so this can be none.
 const LEFT_OUT: &[u8; 7] = b"omitted";
+/// Likewise, for one that is [barred](bar).
+const BARRED: &[u8; 7] = b"barred:";
 
 /// Something that can be sent or stored.
 pub trait Message: Serialize + DeserializeOwned {
@@ -164,6 +167,16 @@ pub fn decode_without_payloads<M: Message>(mut bytes: Bytes) -> Result<M, Decode
 /// If the payload was left out, the limit that it was over.
 pub fn left_out(payload: &[u8]) -> Option<u64> {
     split_left_out(payload).map(|(max_bytes, _)| max_bytes)
+}
+
+/// What stands for a push to a table that its token may not change. It is refused in its turn, as if that had been dropped.
+pub fn bar(table: TableId) -> Bytes {
+    [&BARRED[..], &table.0.to_le_bytes()].concat().into()
+}
+
+/// If the payload is [barred](bar), the table.
+pub fn barred(payload: &[u8]) -> Option<TableId> {
+    payload.strip_prefix(BARRED)?.try_into().ok().map(|id| TableId(u64::from_le_bytes(id)))
 }
 
 /// The batch that names a push's rows: its payload, or what was kept of that.

@@ -127,7 +127,7 @@ pub enum Command {
     },
     /// Brings the shard's tables up to date with those of the map that has this claim.
     TablesOf(Box<Claim>, TableChanges),
-    /// As [`Command::Catalog`], for a change that adds tables. It is refused if they do not fit on the nodes.
+    /// As [`Command::Catalog`], for a change that is refused if the tables would then not fit on the nodes, or in a quota.
     AddTables(Box<Change>),
     /// Any row may have been in a push whose IDs were too many to read. So none expires for a whole lifetime from here.
     KeepAll,

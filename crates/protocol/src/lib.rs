@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod access;
 mod activity;
 pub mod codec;
 pub mod disk;
@@ -14,10 +15,10 @@ mod names;
 mod order;
 pub mod peer;
 mod position;
+mod quota;
 mod ranges;
 mod report;
 mod request;
-mod role;
 mod room;
 mod snapshot;
 pub mod spare;
@@ -26,6 +27,7 @@ mod worker_map;
 mod writer;
 mod zones;
 
+pub use access::{Access, Admission, Prefix, Role};
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use history::{
@@ -39,10 +41,10 @@ pub use map::{
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use order::{Fill, FillContent, Order, OrderStep, Source, TURN_LEASE};
 pub use position::{Position, Reign};
+pub use quota::Reserved;
 pub use ranges::{Epoch, HashRange, Ranges, Tenure, UnsoundRanges, routing_hash};
 pub use report::{Counters, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
-pub use role::Role;
 pub use room::{Shortfall, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;

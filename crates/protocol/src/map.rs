@@ -11,8 +11,8 @@ use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Claim, ClusterId, History, Level, Lineage, Position, Ranges, Reign, ReplicaId, RestoreStep,
-    ShardId, Verdict, routing_hash,
+    Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
+    RestoreStep, ShardId, Verdict, routing_hash,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -254,6 +254,8 @@ pub struct ClusterMap {
     pub ranges: Ranges,
     pub catalog: Placement,
     pub tables: TableSet,
+    /// See [`Change::Quota`].
+    pub quotas: BTreeMap<Prefix, u64>,
 }
 
 /// One edit of the map.
@@ -288,6 +290,8 @@ pub enum Change {
     },
     /// Ignored unless it is higher.
     Level(Level),
+    /// Sets what the tables under the prefix may [reserve](Prefix::reserved), in bytes, or lifts that bound.
+    Quota(Prefix, Option<u64>),
 }
 
 impl Change {
@@ -326,6 +330,7 @@ impl ClusterMap {
             settings,
             repairs_paused: false,
             level: Level::FIRST,
+            quotas: BTreeMap::new(),
             nodes: BTreeMap::new(),
             ranges: Ranges::even(shards.len()),
             shards,
@@ -442,6 +447,8 @@ impl ClusterMap {
                 let id_step = self.table_id_step();
                 step.apply(&mut self.tables, id_step);
             }
+            Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
+            Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),
             Change::Level(level) => self.level = self.level.max(*level),
             Change::Repairs { paused, grace } => {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);

@@ -11,7 +11,7 @@ use embedps_table::TableSet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Ranges, Settings};
+use crate::{Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Settings};
 
 #[derive(Serialize, Deserialize)]
 struct Encoded<'a> {
@@ -39,6 +39,7 @@ enum Addition {
     RepairsPaused,
     Ranges(Ranges),
     Level(Level),
+    Quotas(BTreeMap<Prefix, u64>),
 }
 
 impl Serialize for ClusterMap {
@@ -51,6 +52,7 @@ impl Serialize for ClusterMap {
             settings,
             repairs_paused,
             level,
+            quotas,
             nodes,
             shards,
             ranges,
@@ -61,6 +63,7 @@ impl Serialize for ClusterMap {
             repairs_paused.then_some(Addition::RepairsPaused),
             (!ranges.is_even()).then(|| Addition::Ranges(ranges.clone())),
             (*level != Level::FIRST).then_some(Addition::Level(*level)),
+            (!quotas.is_empty()).then(|| Addition::Quotas(quotas.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -100,6 +103,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
             match addition {
                 Addition::RepairsPaused => map.repairs_paused = true,
                 Addition::Level(level) => map.level = level,
+                Addition::Quotas(quotas) => map.quotas = quotas,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

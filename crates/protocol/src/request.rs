@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, DecodeError, Message};
 use crate::{
     Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, KnownMap, Level,
-    MapUpdate, NodeReport, NodeState, Order, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId,
-    SignedClaim, WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
+    MapUpdate, NodeReport, NodeState, Order, Prefix, PushTag, Refusal, RestoreStep, SessionId, Settings,
+    ShardId, SignedClaim, WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -103,7 +103,7 @@ pub enum Op {
     Scan { shard: ShardId, claims: Claims, from: Cursor, cut: Option<u64> },
     /// To the leader, for [`Answer::Saved`].
     Cut { shard: ShardId, step: CutStep },
-    /// To any voter, for the [`Answer::Writers`] of the cut with this key and index, after the first `skip`.
+    /// To any voter, for the [`Answer::CutWriters`] of the cut with this key and index, after the first `skip`.
     CutWriters { shard: ShardId, key: u64, index: u64, skip: u32 },
     /// To the catalog's leader, for [`Answer::Done`].
     Restore(RestoreStep),
@@ -131,6 +131,8 @@ pub enum Op {
     RaiseFloor(Level),
     /// To the catalog's leader, for [`Answer::Done`]. These nodes have raised their floors, and any others must be dead.
     RaiseLevel { level: Level, nodes: Vec<Address> },
+    /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Quota`].
+    SetQuota { prefix: Prefix, max_bytes: Option<u64> },
 }
 
 impl Request {
@@ -271,6 +273,7 @@ pub enum Answer {
     /// The run of `embedps recover` that has it now.
     Turn(Option<u64>),
     WorkerMap(Arc<WorkerMapUpdate>),
+    CutWriters(WriterPage),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

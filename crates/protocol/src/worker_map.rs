@@ -109,7 +109,7 @@ impl WorkerMapUpdate {
                 Change::DropTable(_) | Change::Restore(_) | Change::EditTable { .. } => {
                     lists_all_tables = true
                 }
-                Change::Repairs { .. } | Change::Level(_) => {}
+                Change::Repairs { .. } | Change::Level(_) | Change::Quota(..) => {}
             }
         }
         let groups = shards.into_iter().filter_map(|shard| Some((shard, map.placement(shard)?)));

@@ -63,7 +63,7 @@ pub use plan::{Plan, Workload};
 pub use referee::Moment;
 pub use run::{
     Failure, Success, run, run_alterations, run_lasting, run_removals, run_rollbacks, run_turnover,
-    run_writers,
+    run_upgrades, run_writers,
 };
 pub use trace::Trace;
 pub use world::{Coverage, World};

@@ -119,6 +119,7 @@ impl World {
     /// Starts the node's process on whatever is on its disk, unless it runs or the machine is gone.
     pub fn start(&mut self, node: usize) {
         let join = self.joins.get(&node).cloned().unwrap_or_else(|| self.contacts());
+        self.draw_release(node);
         let machine = &mut self.machines[node];
         if machine.process.is_some() || machine.destroyed {
             return;

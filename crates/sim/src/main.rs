@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use embedps_sim::{
     Coverage, Failure, Success, Trace, run, run_alterations, run_lasting, run_removals, run_rollbacks,
-    run_turnover, run_writers,
+    run_turnover, run_upgrades, run_writers,
 };
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
@@ -55,6 +55,9 @@ struct Args {
     /// Alter and rename tables under training
     #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals"])]
     alterations: bool,
+    /// Restart nodes with either of two releases, and finalize the upgrade among the faults
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals", "alterations"])]
+    upgrades: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -85,6 +88,7 @@ impl Args {
             Self { lasting: true, .. } => (" --lasting", run_lasting),
             Self { removals: true, .. } => (" --removals", run_removals),
             Self { alterations: true, .. } => (" --alterations", run_alterations),
+            Self { upgrades: true, .. } => (" --upgrades", run_upgrades),
             _ => ("", run),
         }
     }

@@ -108,6 +108,7 @@ impl<'a> Nemesis<'a> {
             let gap = nemesis.world.dice.span(gap / 16..=gap * 4);
             nemesis.wait(gap);
             nemesis.take_snapshot();
+            nemesis.world.push_upgrade_on();
             let fault = nemesis.world.dice.pick(&nemesis.world.plan.faults);
             nemesis.deal(fault);
         }

@@ -52,8 +52,18 @@ thread_local! {
 
 /// Founds the seed's cluster, deals its faults, and judges the outcome.
 pub fn run(seed: u64) -> Result<Success, Failure> {
+    run_after(seed, |_| ())
+}
+
+/// As [`run`], during a rolling upgrade.
+pub fn run_upgrades(seed: u64) -> Result<Success, Failure> {
+    run_after(seed, World::begin_upgrade)
+}
+
+fn run_after(seed: u64, prepare: fn(&mut World)) -> Result<Success, Failure> {
     judge(|| {
         let mut world = World::found(Plan::draw(seed));
+        prepare(&mut world);
         Nemesis::torment(&mut world);
         if world.plan.disaster {
             world.suffer_disaster();

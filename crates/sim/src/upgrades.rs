@@ -7,12 +7,56 @@ use embedps_admin::Upgrade;
 use embedps_protocol::disk::Record;
 use embedps_protocol::{Answer, Command, Level, Levels, Op, ShardId};
 
-use crate::{World, ms};
+use crate::{Weather, World, ms};
 
 /// How often each request of `finalize` is tried.
 const TRIES: usize = 20;
+const OLD: Levels = Levels::OURS;
+const NEW: Levels = Levels::new(OLD.newest.0, OLD.newest.0 + 1);
 
 impl World {
+    /// Restarts every node with the next release.
+    pub(crate) fn begin_upgrade(&mut self) {
+        // On a network that keeps losing packets, a cluster need not settle.
+        let weather = std::mem::replace(&mut self.weather, Weather::CALM);
+        for node in self.running() {
+            assert!(self.restart_as(node, NEW), "the next release refuses a folder");
+            self.settle();
+        }
+        self.weather = weather;
+        self.finalize_from = Some(self.now + self.dice.span(self.plan.torment / 16..=self.plan.torment / 2));
+    }
+
+    /// Before each start. Until the operator finalizes, a node may come back with the old release.
+    pub(crate) fn draw_release(&mut self, node: usize) {
+        if let Some(from) = self.finalize_from {
+            self.machines[node].levels = if self.now < from && self.dice.chance(0.3) { OLD } else { NEW };
+        }
+    }
+
+    /// Just before each fault, sends the requests of `finalize` that are due.
+    pub(crate) fn push_upgrade_on(&mut self) {
+        let status = self.finalize_from.filter(|from| self.now >= *from).and_then(|_| self.upgrade_status());
+        let Some(Upgrade { ready_for: Some(level), nodes, .. }) = status else { return };
+        let nodes = Vec::from_iter(nodes.into_iter().map(|node| node.address));
+        let mut lacking = Vec::from_iter(nodes.iter().map(|node| self.numbers[node]));
+        lacking.retain(|node| self.machines[*node].disk.image.levels.floor < level);
+        if let Some(leader) = self.leader(ShardId::CATALOG).filter(|_| lacking.is_empty()) {
+            self.count("upgrade: the level is raised beside a fault");
+            self.tell(leader, Op::RaiseLevel { level, nodes });
+        }
+        lacking.into_iter().for_each(|node| self.tell(node, Op::RaiseFloor(level)));
+    }
+
+    /// Stops the node in good order, and says whether this release has then started on its folder.
+    pub fn restart_as(&mut self, node: usize, release: Levels) -> bool {
+        self.stop(node);
+        assert!(self.run_until(ms(60_000), |world| world.pid(node).is_none()), "a stop does not end");
+        self.install_release(node, release);
+        self.start(node);
+        self.pid(node).is_some()
+    }
+
     /// Installs a release on the machine, for its next start. A program that refuses its folder does not start.
     pub fn install_release(&mut self, node: usize, levels: Levels) {
         self.machines[node].levels = levels;

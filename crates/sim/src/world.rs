@@ -86,6 +86,8 @@ pub struct World {
     fingerprint: u64,
     /// The start of the present [`STORM_WINDOW`], and the events in it.
     storm: (Duration, usize),
+    /// In a run with an upgrade, when the operator begins to finalize it.
+    pub(crate) finalize_from: Option<Duration>,
 }
 
 impl World {
@@ -108,6 +110,7 @@ impl World {
             machines: Vec::new(),
             numbers: BTreeMap::new(),
             aliases: BTreeMap::new(),
+            finalize_from: None,
             joins: BTreeMap::new(),
             late_founder: LateFounder::None,
             workers: Vec::new(),

@@ -25,7 +25,7 @@ fn program() -> String {
 
 fn sources(role: Role) -> Sources {
     let of = |token: &str| Sources { token: Some(token.into()), ..Sources::default() };
-    let tokens = || Credentials::new(of(SECRET)).unwrap().tokens(role).unwrap();
+    let tokens = || Credentials::new(of(SECRET)).unwrap().tokens(role, &Default::default()).unwrap();
     if role == Role::Owner { of(SECRET) } else { of(&tokens()[0]) }
 }
 

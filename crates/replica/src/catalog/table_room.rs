@@ -46,11 +46,9 @@ pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String
 }
 
 fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
-    if let Some(renamed) = map.tables.formerly_named(name) {
-        return Err(format!(
-            "it was renamed to {:?}; open that, or drop {name:?} to free the name",
-            renamed.name
-        ));
+    if map.tables.formerly_named(name).is_some() {
+        // The new name may be outside the prefix of the caller's token.
+        return Err(format!("it was renamed; open it by its new name, or drop {name:?} to free the old one"));
     }
     let all = &map.tables.tables;
     // A staged table is no second one of its name.

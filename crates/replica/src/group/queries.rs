@@ -167,7 +167,7 @@ impl Replica {
         self.respond(
             cx,
             asker,
-            self.machine.cuts().writers(key, index, skip as usize).map(Answer::Writers).map_err(why_not),
+            self.machine.cuts().writers(key, index, skip as usize).map(Answer::CutWriters).map_err(why_not),
         );
     }
 

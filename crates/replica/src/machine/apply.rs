@@ -244,7 +244,12 @@ impl Machine {
 
     /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
     fn add_tables(&mut self, step: &mut Step, to: Position, change: &Change) -> Answer {
-        match self.state.map.as_ref().map_or(Ok(()), |map| check_room(map, change)) {
+        match self
+            .state
+            .map
+            .as_ref()
+            .map_or(Ok(()), |map| check_room(map, change).and_then(|()| map.check_quotas(change)))
+        {
             Ok(()) => self.apply_catalog(step, to, std::slice::from_ref(change)),
             Err(why) => Answer::Refused(Refusal::Invalid(why)),
         }

@@ -1,6 +1,6 @@
 //! Has the rows follow the [cuts](super::cuts) that snapshots take.
 
-use embedps_protocol::{Answer, Claim, CutStep, Position};
+use embedps_protocol::{Answer, Claim, CutStep, Position, WriterState};
 use embedps_table::Cursor;
 
 use super::Machine;
@@ -19,7 +19,10 @@ impl Machine {
         }
         match *cut {
             CutStep::Take { key, ref tables } if step.host.is_exact => {
-                let writers = self.state.writers.after("").collect();
+                let has_batches = |writer: &WriterState| {
+                    writer.positions.iter().any(|(id, _)| tables.binary_search(id).is_ok())
+                };
+                let writers = self.state.writers.after("").filter(has_batches).collect();
                 if let Some(ended) = self.cuts.take(step.env.now, key, position, writers) {
                     self.thaw(step.out, ended, Cursor::END);
                 }

@@ -225,6 +225,9 @@ impl Node {
             Op::RaiseLevel { level, nodes } => {
                 return self.ask_catalog(map, asker, |it| it.raise_level(level, &nodes));
             }
+            Op::SetQuota { prefix, max_bytes } => {
+                command(ShardId::CATALOG, Command::AddTables(Change::Quota(prefix, max_bytes).into()))
+            }
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
         };

@@ -68,6 +68,9 @@ pub(crate) fn check(
     if let Some(max_bytes) = codec::left_out(batch) {
         return Err(Refusal::TooLarge { max_bytes });
     }
+    if let Some(table) = codec::barred(batch) {
+        return Err(Refusal::TableDropped(table));
+    }
     if batch.len() > MAX_PAYLOAD_BYTES {
         return invalid(format!("{} bytes are too many for one push to one shard; split it", batch.len()));
     }

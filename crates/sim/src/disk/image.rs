@@ -28,7 +28,7 @@ pub struct Image {
     written_bytes: u64,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pledge: Option<Pledge>,
-    levels: FolderLevels,
+    pub(crate) levels: FolderLevels,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
     /// Of the logs that were set aside.

@@ -9,18 +9,9 @@ const OLD: Levels = Levels::new(1, 1);
 const NEW: Levels = Levels::new(1, 2);
 const NEXT: Levels = Levels::new(2, 3);
 
-/// Says whether the program has started.
-fn restart_as(world: &mut World, node: usize, release: Levels) -> bool {
-    world.stop(node);
-    assert!(world.run_until(ms(10_000), |world| !world.running().contains(&node)), "a stop does not end");
-    world.install_release(node, release);
-    world.start(node);
-    world.running().contains(&node)
-}
-
 fn roll(world: &mut World, release: Levels) {
     for node in world.running() {
-        assert!(restart_as(world, node, release), "n{node} refuses its folder");
+        assert!(world.restart_as(node, release), "n{node} refuses its folder");
         world.settle();
     }
 }
@@ -64,7 +55,7 @@ fn the_level_stays_while_one_node_is_old_or_cannot_sync_its_floor() {
         |_| (),
         |world| {
             roll(world, NEW);
-            assert!(restart_as(world, 0, OLD));
+            assert!(world.restart_as(0, OLD));
             world.settle();
             assert!(!world.finalize());
             assert!(matches!(world.ask(0, Op::RaiseFloor(Level(2))), Some(Ok(Answer::Refused(_)))));
@@ -74,7 +65,7 @@ fn the_level_stays_while_one_node_is_old_or_cannot_sync_its_floor() {
                 Some(Ok(Answer::Refused(_)))
             ));
 
-            assert!(restart_as(world, 0, NEW));
+            assert!(world.restart_as(0, NEW));
             world.settle();
             world.set_disk(0, DiskHealth::Hung);
             assert!(!world.finalize());
@@ -89,11 +80,11 @@ fn a_program_that_is_too_old_or_too_new_refuses_the_folder_and_leaves_it_whole()
     tell(
         |_| (),
         |world| {
-            assert!(!restart_as(world, 0, NEXT) && restart_as(world, 0, NEW));
+            assert!(!world.restart_as(0, NEXT) && world.restart_as(0, NEW));
             world.settle();
             roll(world, NEW);
             assert!(world.finalize());
-            assert!(!restart_as(world, 0, OLD) && restart_as(world, 0, NEW));
+            assert!(!world.restart_as(0, OLD) && world.restart_as(0, NEW));
             world.settle();
             assert_eq!(world.report(0).unwrap().counters.copies, 0);
         },
@@ -132,7 +123,7 @@ fn a_power_cut_at_any_step_of_finalize_leaves_it_to_be_run_again() {
 /// Returns with node 0 down on the old release, and the others at level 2.
 fn finalize_without_a_node(world: &mut World) {
     for node in [1, 2] {
-        assert!(restart_as(world, node, NEW));
+        assert!(world.restart_as(node, NEW));
         world.settle();
     }
     world.crash(0);
@@ -157,7 +148,7 @@ fn a_node_that_was_away_is_turned_down_and_keeps_its_replicas() {
         let report = world.report(0).unwrap();
         assert!(report.replicas.iter().all(|it| it.whole && !it.fresh && it.level == Level(1)));
 
-        assert!(restart_as(world, 0, NEW));
+        assert!(world.restart_as(0, NEW));
         assert_eq!(replicas(world), before);
         world.settle();
         await_level(world, 2);

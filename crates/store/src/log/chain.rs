@@ -139,7 +139,8 @@ impl Search<'_> {
 
     fn is_whole(&self, batch: &Batch, buffer: &mut Buffer) -> Result<bool> {
         let mut window = self.window(batch.place.file, buffer)?;
-        let Some(records) = decode_directory(&batch.directory) else { return Ok(false) };
+        let records =
+            decode_directory(&batch.directory).ok_or(Broken::NotUnderstood(batch.header.sequence))?;
         let located = batch.header.locate(batch.place, records);
         for (_, Location { offset, body, .. }) in located.filter(|(_, location)| location.body.bytes() > 0) {
             let bytes = window.read(offset, body.bytes(), READ_AHEAD_BYTES)?;

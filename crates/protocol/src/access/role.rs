@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Op, WriterOp};
+use crate::{Op, ShardId, WriterOp};
 
 /// What a credential allows. Each role may do all that the lesser ones may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,23 +15,49 @@ pub enum Role {
     Owner,
 }
 
+/// What the checks must know of a request.
+enum Kind {
+    /// Part of the workers' protocol, for this role.
+    Work(Role),
+    /// Likewise, but it takes rows or batches away. A token may only do that within its prefix.
+    Manage,
+    /// It, or its answer, has types that change with the level.
+    Operate(Role),
+}
+
 impl Op {
     /// The least role that may ask this.
-    // With no catch-all, a new request does not compile until it has been given a role.
-    #[deny(clippy::wildcard_enum_match_arm)]
-    pub fn needs(&self) -> Role {
+    pub(super) fn needs(&self, has_prefix: bool) -> Role {
+        match self.kind() {
+            Kind::Work(role) | Kind::Operate(role) => role,
+            Kind::Manage if has_prefix => Role::Train,
+            Kind::Manage => Role::Owner,
+        }
+    }
+
+    /// Whether its sender must speak the cluster's level.
+    pub fn follows_level(&self) -> bool {
+        matches!(self.kind(), Kind::Operate(_))
+    }
+
+    fn kind(&self) -> Kind {
         match self {
+            Self::Map { .. }
+            | Self::LatestMap { .. }
+            | Self::Barrier { shard: ShardId::CATALOG }
+            | Self::Inspect => Kind::Operate(Role::Read),
             Self::Pull { .. }
             | Self::Scan { .. }
             | Self::Changes { .. }
             | Self::Barrier { .. }
             | Self::FindLeader { .. }
-            | Self::Map { .. }
-            | Self::LatestMap { .. }
             | Self::WorkerMap { .. }
-            | Self::LatestWorkerMap { .. }
-            | Self::Inspect => Role::Read,
-            Self::Writers { op: WriterOp::Raise { .. }, .. } => Role::Owner,
+            | Self::LatestWorkerMap { .. } => Kind::Work(Role::Read),
+            Self::Writers { op: WriterOp::Raise { .. }, .. }
+            | Self::DropTable { .. }
+            | Self::EditTable { .. }
+            | Self::Restore(_)
+            | Self::AwaitTables { .. } => Kind::Manage,
             Self::Push { .. }
             | Self::Writers { .. }
             | Self::Offer { .. }
@@ -40,22 +66,19 @@ impl Op {
             | Self::CreateTable { .. }
             | Self::Cut { .. }
             | Self::CutWriters { .. }
-            | Self::SetRate { .. } => Role::Train,
+            | Self::SetRate { .. } => Kind::Work(Role::Train),
             // A digest covers the sessions' keys, with a hash that is not made to hide them.
             Self::StartDigest { .. }
             | Self::ReadDigest { .. }
-            | Self::DropTable { .. }
-            | Self::EditTable { .. }
-            | Self::Restore(_)
-            | Self::AwaitTables { .. }
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
+            | Self::SetQuota { .. }
             | Self::Init { .. }
             | Self::Turn { .. }
             | Self::RaiseFloor(_)
             | Self::RaiseLevel { .. }
             | Self::Fill(_)
-            | Self::Recover(_) => Role::Owner,
+            | Self::Recover(_) => Kind::Operate(Role::Owner),
         }
     }
 }
@@ -75,7 +98,7 @@ mod tests {
     use embedps_table::TableId;
 
     use super::*;
-    use crate::{CutStep, ShardId};
+    use crate::CutStep;
 
     #[test]
     fn a_reader_writes_to_no_log_and_a_trainer_takes_no_rows_or_batches_away() {
@@ -83,12 +106,12 @@ mod tests {
         let cut = Op::Cut { shard, step: CutStep::Take { key: 1, tables: Vec::new() } };
         let look = Op::Writers { shard, op: WriterOp::Look { name: "w".into() } };
         for op in [cut, look, Op::OpenSession { shard, key: 1 }] {
-            assert_eq!(op.needs(), Role::Train, "the wrong role for {op:?}");
+            assert_eq!(op.needs(false), Role::Train, "the wrong role for {op:?}");
         }
         let raise = Op::Writers { shard, op: WriterOp::Raise { writers: Vec::new() } };
         for op in [raise, Op::Restore(crate::RestoreStep::Renew { key: 1 }), Op::DropTable { id: TableId(1) }]
         {
-            assert_eq!(op.needs(), Role::Owner, "the wrong role for {op:?}");
+            assert_eq!(op.needs(false), Role::Owner, "the wrong role for {op:?}");
         }
     }
 }

@@ -1,0 +1,212 @@
+//! Keeps a token's requests to the tables and writers whose names begin with its prefix.
+//!
+//! Requests name tables by ID, and the node's map says whose they are. To a request for rows, a table outside the prefix is one
+//! that has been dropped, as it is in the maps that the token is shown. A dropped table is barred too: a replica may still have it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::ControlFlow::{Break, Continue};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_table::{TableId, TableSet, batch};
+use serde::{Deserialize, Serialize};
+
+use super::{Admission, refuse};
+use crate::{Answer, CutStep, Decline, Op, Refusal, RestoreStep, WriterOp, WriterState, WriterTag, codec};
+
+/// The start of some names, such as `ads.`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Prefix(Arc<str>);
+
+impl Prefix {
+    /// It leaves room for the rest of a name.
+    pub const MAX_BYTES: usize = 128;
+
+    /// Whether the name begins with it, and goes on.
+    pub fn covers(&self, name: &str) -> bool {
+        name.len() > self.0.len() && name.starts_with(&*self.0)
+    }
+
+    /// Whether some name has both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.starts_with(&*other.0) || other.0.starts_with(&*self.0)
+    }
+
+    pub(super) fn has(&self, id: TableId, tables: &TableSet) -> bool {
+        tables.get(id).is_some_and(|table| self.covers(&table.name))
+    }
+
+    pub(super) fn confine(&self, op: &mut Op, tables: &TableSet) -> Admission {
+        let within = Within { prefix: self, tables };
+        match op {
+            Op::Pull { keys, .. } => tables_in(keys).try_for_each(|id| within.read(id)),
+            Op::Scan { from, .. } => within.read(from.table),
+            Op::Changes { query, .. } => within.read(query.table),
+            Op::Push { writer, batch, .. } => within.push(writer.as_deref(), batch),
+            Op::Writers { op, .. } => within.writers(op),
+            Op::Restore(step) => within.restore(step),
+            Op::CreateTable { name, .. } => within.name(name),
+            Op::DropTable { id } | Op::SetRate { id, .. } => within.table(*id),
+            Op::EditTable { id, edit, .. } => {
+                within.table(*id)?;
+                edit.other_name().into_iter().try_for_each(|name| within.name(name))
+            }
+            Op::Cut { step: CutStep::Take { tables, .. }, .. } => {
+                tables.iter().try_for_each(|id| within.table(*id))
+            }
+            // Their answers are redacted.
+            Op::Map { .. }
+            | Op::LatestMap { .. }
+            | Op::WorkerMap { .. }
+            | Op::LatestWorkerMap { .. }
+            | Op::Inspect
+            | Op::CutWriters { .. }
+            | Op::Barrier { .. } => Continue(()),
+            // These concern no table, or need a key that only their owner knows.
+            Op::Cut { step: CutStep::Advance { .. }, .. }
+            | Op::OpenSession { .. }
+            | Op::CloseSession { .. }
+            | Op::Offer { .. }
+            | Op::FindLeader { .. }
+            | Op::AwaitTables { .. } => Continue(()),
+            Op::StartDigest { .. }
+            | Op::ReadDigest { .. }
+            | Op::SetNodeState { .. }
+            | Op::SetRepairs { .. }
+            | Op::SetQuota { .. }
+            | Op::Init { .. }
+            | Op::Turn { .. }
+            | Op::RaiseFloor(_)
+            | Op::RaiseLevel { .. }
+            | Op::Fill(_)
+            | Op::Recover(_) => refuse("no token may operate the cluster".into()),
+        }
+    }
+}
+
+/// A shard reads no further than a malformed section either.
+fn tables_in(batch: &[u8]) -> impl Iterator<Item = TableId> {
+    batch::sections(batch).flatten().map(|section| section.table)
+}
+
+struct Within<'a> {
+    prefix: &'a Prefix,
+    tables: &'a TableSet,
+}
+
+impl Within<'_> {
+    fn require(&self, is_within: bool, what: impl fmt::Display) -> Admission {
+        if is_within {
+            return Continue(());
+        }
+        refuse(format!("{what} is not for this token, whose names must begin with {:?}", self.prefix.0))
+    }
+
+    fn name(&self, name: &str) -> Admission {
+        self.require(self.prefix.covers(name), format_args!("the name {name:?}"))
+    }
+
+    /// Declines until the node's map has this version of the tables, or can tell whose this ID is.
+    fn await_version(&self, version: u64) -> Admission {
+        if version > self.tables.version { Break(Err(Decline::Behind)) } else { Continue(()) }
+    }
+
+    /// For a request that does nothing to a dropped table.
+    fn table(&self, id: TableId) -> Admission {
+        self.await_version(id.0)?;
+        self.require(self.prefix.has(id, self.tables) || self.tables.has_dropped(id), "the table")
+    }
+
+    fn read(&self, id: TableId) -> Admission {
+        self.await_version(id.0)?;
+        if self.prefix.has(id, self.tables) {
+            Continue(())
+        } else {
+            Break(Ok(Answer::Refused(Refusal::TableDropped(id))))
+        }
+    }
+
+    /// A push is refused only through the log, so that its session goes on, and a copy that was applied is not called refused.
+    fn push(&self, writer: Option<&WriterTag>, payload: &mut Bytes) -> Admission {
+        writer.iter().try_for_each(|writer| self.name(&writer.name))?;
+        let rows = codec::named_rows(payload);
+        let numbered = writer.iter().flat_map(|it| &it.batch).flat_map(|it| &it.tables).map(|(id, _)| *id);
+        let barred = tables_in(rows).chain(numbered).find(|id| !self.prefix.has(*id, self.tables));
+        if let Some(id) = barred {
+            self.await_version(id.0)?;
+            *payload = codec::bar(id);
+        } else if let Some(max_bytes) = codec::left_out(payload)
+            && batch::sections(rows).any(|section| section.is_err())
+        {
+            // With only some of its IDs known, it would keep the rows of all tables from expiring.
+            *payload = codec::leave_out(&[], max_bytes as usize, Vec::new());
+        }
+        Continue(())
+    }
+
+    fn writers(&self, op: &mut WriterOp) -> Admission {
+        match op {
+            WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
+                self.name(name)
+            }
+            WriterOp::List { after } => {
+                if !self.prefix.covers(after) {
+                    after.clone_from(&self.prefix.0);
+                }
+                Continue(())
+            }
+            WriterOp::Raise { writers } => {
+                writers.iter().try_for_each(|WriterState { name, positions, .. }| {
+                    positions.iter().try_for_each(|(id, _)| self.table(*id))?;
+                    if **name == *WriterState::UNLISTED { Continue(()) } else { self.name(name) }
+                })
+            }
+        }
+    }
+
+    /// A restore ends as a whole, so one that also loads others' tables must be left alone.
+    fn restore(&self, step: &RestoreStep) -> Admission {
+        let own = |key| {
+            let is_own = self.tables.staged_by(key).all(|table| self.prefix.covers(&table.name));
+            self.require(is_own, "a restore that is under way")
+        };
+        match step {
+            RestoreStep::Begin { key, tables_version, tables }
+            | RestoreStep::BeginAlone { key, tables_version, tables } => {
+                self.await_version(*tables_version)?;
+                tables.iter().try_for_each(|(name, ..)| self.name(name))?;
+                let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
+                let rivals = self
+                    .tables
+                    .tables
+                    .iter()
+                    .filter(|it| names.contains(&it.name))
+                    .filter_map(|it| it.staged);
+                BTreeSet::from_iter(rivals.chain([*key])).into_iter().try_for_each(own)
+            }
+            RestoreStep::Finish { key }
+            | RestoreStep::FinishAsNew { key }
+            | RestoreStep::Abandon { key }
+            | RestoreStep::Renew { key } => own(*key),
+        }
+    }
+}
+
+impl FromStr for Prefix {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text.is_empty() || text.len() > Self::MAX_BYTES || text.chars().any(char::is_control) {
+            return Err(format!("a prefix has 1 to {} bytes, and no control characters", Self::MAX_BYTES));
+        }
+        Ok(Self(text.into()))
+    }
+}
+
+impl fmt::Display for Prefix {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

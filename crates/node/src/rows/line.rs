@@ -1,8 +1,11 @@
 //! Hands one shard's row jobs out to threads, a step at a time, so that the outcome is that of running them in order.
 //!
-//! Jobs begin in order, one at a time, and small pushes many in one step. A push or a pull then visits stripes, each only once all earlier jobs are
-//! through with it. Any other job waits until they are through with all. Results leave in order. No step waits for
-//! another, unless both divide a table into stripes: a thread that finds none to take is free for other work.
+//! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so a line does it
+//! only once one thread has fallen behind and it has been [given another](Line::share), and until it has caught up.
+//!
+//! A push or a pull then begins in order, and visits each stripe once all earlier jobs are through with it. Any other job waits
+//! until they are through with all. Results leave in order. No step waits for another, unless both divide a table into stripes: a
+//! thread that finds none to take is free for other work.
 //!
 //! The one exception is that pulls may be put off. They then show more of the committed pushes, never fewer.
 
@@ -20,12 +23,19 @@ const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
 /// Pushes begin in one step while they have no more than this together, and so take a small part of a turn.
 const MAX_STEP_BYTES: usize = 64 << 10;
+/// A line is behind if pushes of so many bytes wait, or pulls of as many rows. It is more than a node hands a shard that has
+/// two of its threads, since sockets keep the second busy.
+const BEHIND_BYTES: usize = 5 << 19;
+/// Any job takes about as long as a push of this size.
+const MIN_JOB_BYTES: usize = 8 << 10;
 
 pub(super) struct Line {
     waiting: VecDeque<RowJob>,
     /// Away while a job begins.
     worker: Option<Box<RowWorker>>,
     begun: VecDeque<Begun>,
+    /// Whether pushes and pulls visit stripes.
+    is_shared: bool,
     /// How many jobs have left the line, and so the number of the first in `begun`.
     finished: u64,
     /// Each with the number of jobs that must have left before it does.
@@ -48,7 +58,7 @@ pub(super) struct Step {
 }
 
 enum Work {
-    Begin(Box<RowWorker>, Vec<RowJob>),
+    Begin { worker: Box<RowWorker>, jobs: Vec<RowJob>, is_shared: bool },
     Visit { number: u64, job: BegunJob, stripe: usize },
 }
 
@@ -61,8 +71,9 @@ pub(super) enum Done {
 impl Step {
     pub(super) fn run(self) -> Done {
         match self.work {
-            Work::Begin(mut worker, jobs) => {
-                let jobs = jobs.into_iter().map(|job| worker.begin(job)).collect();
+            Work::Begin { mut worker, jobs, is_shared } => {
+                let begin = |job| if is_shared { worker.begin(job) } else { BegunJob::done(worker.run(job)) };
+                let jobs = jobs.into_iter().map(begin).collect();
                 Done::Began { jobs, worker, is_long: self.is_long }
             }
             Work::Visit { number, mut job, stripe } => {
@@ -80,6 +91,7 @@ impl Line {
             waiting: VecDeque::new(),
             worker,
             begun: VecDeque::new(),
+            is_shared: false,
             finished: 0,
             places: VecDeque::new(),
         }
@@ -125,6 +137,22 @@ impl Line {
         self.waiting.len() + usize::from(self.worker.is_none()) + self.begun.len()
     }
 
+    /// Offers it a further thread, and says whether it takes that.
+    pub(super) fn share(&mut self) -> bool {
+        let mut bytes = 0;
+        let is_behind = |job: &RowJob| {
+            bytes += match job {
+                RowJob::Apply { batch, .. } => batch.len(),
+                RowJob::Gather { keys, .. } => keys.len() * (LONG_BATCH_BYTES / LONG_KEYS_BYTES),
+                _ => 0,
+            }
+            .max(MIN_JOB_BYTES);
+            bytes > BEHIND_BYTES
+        };
+        self.is_shared = self.is_shared || self.waiting.iter().any(is_behind);
+        self.is_shared
+    }
+
     /// The oldest job's that has one. So a thread mostly stays with its job, whose bytes it has in its cache.
     pub(super) fn poll_step(&mut self) -> Option<Step> {
         let mut taken = 0;
@@ -136,11 +164,11 @@ impl Line {
             }
             taken |= begun.stripes;
         }
-        let may_begin =
-            self.begun.len() < MAX_BEGUN_JOBS && (self.waiting.front()?.may_overlap() || taken == 0);
+        let is_shared = self.waiting.front()?.may_overlap() && self.is_shared;
+        let may_begin = self.begun.len() < MAX_BEGUN_JOBS && (is_shared || taken == 0);
         let worker = self.worker.take_if(|_| may_begin)?;
         let jobs: Vec<_> = self.waiting.drain(..self.small_pushes().max(1)).collect();
-        Some(Step { is_long: is_long(&jobs[0]), work: Work::Begin(worker, jobs) })
+        Some(Step { is_long: is_long(&jobs[0]), work: Work::Begin { worker, jobs, is_shared } })
     }
 
     /// How many of the next jobs are pushes that can begin in one step.
@@ -178,6 +206,7 @@ impl Line {
         }
         if self.len() == 0 {
             self.places.clear();
+            self.is_shared = false;
         }
         None
     }
@@ -270,6 +299,27 @@ mod tests {
     }
 
     #[test]
+    fn stripes_are_visited_only_from_when_a_line_is_behind_until_it_has_caught_up() {
+        let mut line = Line::new(RowWorker::new(Striping { stripes: 4, min_rows: 0 }));
+        jobs(0).take(2).for_each(|job| line.handle_job(job));
+        let ids = Vec::from_iter((0..10_000u64).flat_map(u64::to_le_bytes));
+        let batch = [&Action::Update.header(TableId(1), 2, 10_000)[..], &ids, &[0; 80_000]].concat();
+        let mut visits = |pushes: u64, is_offered: bool| {
+            let push = |index| RowJob::Apply { ticket: Ticket(index), index, batch: batch.clone().into() };
+            (0..pushes).for_each(|index| line.handle_job(push(index)));
+            let (is_taken, mut visits) = (is_offered && line.share(), 0);
+            while let Some(step) = line.poll_step() {
+                visits += usize::from(matches!(step.work, Work::Visit { .. }));
+                line.handle_done(step.run());
+                while line.poll_result().is_some() {}
+            }
+            (is_taken, visits)
+        };
+        let seen = [(3, true), (20, false), (20, true), (3, true)].map(|(pushes, it)| visits(pushes, it));
+        assert_eq!(seen, [(false, 0), (false, 0), (true, 80), (false, 0)]);
+    }
+
+    #[test]
     fn the_results_are_those_of_one_thread_without_stripes() {
         let mut most_at_once = 0;
         for seed in 0..40 {
@@ -280,6 +330,7 @@ mod tests {
             jobs(seed).for_each(|job| line.handle_job(job));
             let (mut running, mut results, mut dice) = (Vec::new(), Vec::new(), seed);
             while line.len() > 0 {
+                line.is_shared ^= dice.is_multiple_of(if line.is_shared { 97 } else { 7 });
                 running.extend(std::iter::from_fn(|| line.poll_step()));
                 (most_at_once, dice) = (most_at_once.max(running.len()), mix(dice + 1));
                 line.handle_done(running.swap_remove(dice as usize % running.len()).run());

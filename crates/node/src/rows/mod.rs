@@ -2,7 +2,7 @@
 //!
 //! Tasks take turns of about a millisecond, first come first served, and after a few turns the sockets and
 //! the driver run. So a heartbeat waits for those few however many shards are busy. A shard gets further tasks only
-//! while there are threads without one, so a hot shard takes little from its neighbours. A step too long for a turn
+//! while it is behind and there are threads without one, so a hot shard takes little from its neighbours. A step too long for a turn
 //! goes to a thread that the kernel can interrupt.
 //!
 //! A pull that finds its shard idle is run at once by whoever brings it, so its rows are still in that thread's cache when
@@ -123,7 +123,9 @@ impl Shard {
     /// If the line has work for one more.
     fn add_task(self: &Arc<Self>, mut state: Locked) {
         let Crew { threads, tasks, .. } = &*self.crew;
-        if state.tasks < state.line.len() && (state.tasks == 0 || tasks.load(Relaxed) < *threads) {
+        if state.tasks < state.line.len()
+            && (state.tasks == 0 || (tasks.load(Relaxed) < *threads && state.line.share()))
+        {
             state.tasks += 1;
             drop(state);
             tasks.fetch_add(1, Relaxed);

@@ -262,12 +262,16 @@ fn restores(tables: &TableSet, batch: &[u8]) -> impl Iterator<Item = u64> {
 
 /// A minority's disks have no push refused.
 fn lacks_disk(view: &View, tables: &TableSet, batch: &[u8]) -> bool {
-    let is_load = batch::is_import(batch) || restores(tables, batch).next().is_some();
+    let is_load = || batch::is_import(batch) || restores(tables, batch).next().is_some();
     view.meta.members.is_majority(|id| {
         let shortage = match id == view.meta.id {
             true => view.disk.shortage,
             false => view.peers.get(id).map(|peer| peer.disk_shortage).unwrap_or_default(),
         };
-        if is_load { shortage.for_loads } else { shortage.for_pushes }
+        if shortage.for_loads != shortage.for_pushes && is_load() {
+            shortage.for_loads
+        } else {
+            shortage.for_pushes
+        }
     })
 }

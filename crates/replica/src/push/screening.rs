@@ -40,7 +40,8 @@ impl Screened {
 
     /// The batch's [`most_crowding`], if that was worked out for these very tables.
     pub(crate) fn crowding(&self, batch: &[u8], tables: &TableSet, seed: u64) -> Option<u64> {
-        let knew = |section: batch::Section| tables.get(section.table).is_some_and(|table| self.knew(table));
+        let (mut find, mut knew) = (tables.finder(), self.knew());
+        let knew = |section: batch::Section| find(section.table).is_some_and(&mut knew);
         let is_same = std::ptr::eq(batch, &*self.batch) && seed == self.map.seed;
         (is_same && batch::sections(batch).flatten().all(knew)).then_some(self.crowding)
     }
@@ -51,8 +52,9 @@ impl Screened {
     }
 
     /// After a rollback of the catalog, an ID may stand for another table.
-    fn knew(&self, table: &Table) -> bool {
-        self.map.tables.get(table.id).is_some_and(|known| known.spec == table.spec)
+    fn knew(&self) -> impl FnMut(&Table) -> bool {
+        let mut find = self.map.tables.finder();
+        move |table| find(table.id).is_some_and(|known| known.spec == table.spec)
     }
 }
 
@@ -75,9 +77,10 @@ pub(crate) fn check(
         return invalid(format!("{} bytes are too many for one push to one shard; split it", batch.len()));
     }
     let screened = screened.filter(|screened| screened.covers(batch, shard, map));
+    let (mut find, mut knew) = (tables.finder(), screened.map(Screened::knew));
     for section in batch::sections(batch) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        let table = find(section.table).ok_or(Refusal::TableDropped(section.table))?;
         let (name, spec) = (&table.name, &table.spec);
         // A worker refuses this by itself, unless the map from which it has opened the table lacked that rate.
         if section.rate_factor.is_some() && table.has_old_rate() {
@@ -86,7 +89,7 @@ pub(crate) fn check(
                 "release 0.2.0 has changed the learning rate of {name:?}; call set_lr({first}) on the table if a \
                  scheduler did that, or set_lr({now}) if the rate is your own"
             ));
-        } else if screened.is_some_and(|screened| screened.knew(table)) {
+        } else if knew.as_mut().is_some_and(|knew| knew(table)) {
             continue;
         } else if let Err(rule) = spec.validate() {
             return invalid(format!("the definition of table {name:?} is damaged ({rule}); drop it"));

@@ -172,10 +172,10 @@ pub(super) fn measure_keys(
     if let Some(left_out_over_bytes) = codec::left_out(keys) {
         return Err(Refusal::TooLarge { max_bytes: left_out_over_bytes.min(max_bytes as u64) });
     }
-    let (mut rows, mut bytes) = (0, 0);
+    let (mut rows, mut bytes, mut find) = (0, 0, tables.finder());
     for section in batch::sections(keys) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        let table = find(section.table).ok_or(Refusal::TableDropped(section.table))?;
         if section.dim != 0 {
             return Err(Refusal::Invalid("a pull carries IDs and no values".into()));
         }

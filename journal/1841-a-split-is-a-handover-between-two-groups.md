@@ -31,6 +31,8 @@ Every state is checked for a second owner, a lost or repeated push, a stale answ
 | the second process repeats the batch | 4,464,737 | no |
 | two pushes and a disaster | 13,518,455 | no |
 | a push and two disasters | 3,322,310 | no |
+| two children, two seals and two disasters | 5,981,210 | no |
+| a push, two children, two seals and a disaster | 35,098,908 | no |
 
 Each of 22 rules was also left out in turn, and each time the expected check failed.
 

@@ -410,7 +410,7 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
     eventually(lambda: len(contents(destination)) == len(expected) - 101, "the deletion to arrive")
     follower.kill()
     # Meanwhile the follower may have saved a record, which would show the rollback or drop the bookmark.
-    # Put back the one that it leaves if it dies before that. Then only the missing seal tells of the deletion.
+    # Put back the one that it leaves if it dies before that. Then only the missing seal shows the deletion.
     (record,) = contents(destination, "_follow")
     server.table("_follow").assign([record], np.float32([records[record]])).result(PATIENCE_S)
     for node, disk in zip(lost, disks, strict=True):

@@ -69,7 +69,7 @@ def train_clicks(form: Form, seed: int, _: int) -> float:
             click.loss(model, batch).backward()
             optimizer.step()
             client.flush()
-        return click.auc(model, data.test)
+        return float(click.auc(model, data.test))
 
 
 def library_tokens() -> tuple[Tensor, Tensor]:
@@ -101,7 +101,7 @@ def train_tokens(form: Form, seed: int, steps: int) -> float:
 
         for _ in range(steps):
             loss(train[torch.randint(len(train), (TOKEN_BATCH,))], learns=True)
-        return statistics.mean(loss(runs, learns=False) for runs in test.split(TOKEN_BATCH)[:-1])
+        return statistics.fmean(loss(runs, learns=False) for runs in test.split(TOKEN_BATCH)[:-1])
 
 
 def main() -> None:

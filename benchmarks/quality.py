@@ -97,7 +97,7 @@ def train_tokens(form: Form, seed: int, steps: int) -> float:
             if learns:
                 gradients = zip(rows, torch.autograd.grad(value, list(rows.values())), strict=True)
                 client.push_many({it: (ids[it], gradient.numpy()) for it, gradient in gradients}).result()
-            return value.item()
+            return float(value.item())
 
         for _ in range(steps):
             loss(train[torch.randint(len(train), (TOKEN_BATCH,))], learns=True)

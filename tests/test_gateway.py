@@ -205,3 +205,18 @@ def test_without_a_secret_it_admits_only_its_user_on_loopback(start_cluster: Sta
         with pytest.raises(Failure, match="Unauthenticated"):
             stranger.call("ListTables", {})
         assert owner.call("ListTables", {}) == {"tables": []}
+
+
+def test_a_caller_reads_only_what_its_own_token_allows(
+    cluster: Cluster, ranker: Ranker, client: embedps.Client
+) -> None:
+    for name in "ads.users", "feed.users":
+        client.table(name, dim=1)
+    assert len(ranker.lookup({"ads.users": [7], "feed.users": [7]})) == 2
+    ranker.token = cluster.run("token", "--role=read", "--prefix=ads.").stdout.strip()
+    assert ranker.call("ListTables", {}) == {"tables": [{"name": "ads.users", "dim": 1}]}
+    assert len(ranker.lookup({"ads.users": [7]})) == 1
+    with pytest.raises(Failure, match="NotFound"):
+        ranker.lookup({"feed.users": [7]})
+    ranker.token = cluster.run("token", "--role=read", "--expires=2s").stdout.strip()
+    eventually(lambda: code_of(ranker, "feed.users") == "Unauthenticated", "the token to expire")

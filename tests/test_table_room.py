@@ -104,7 +104,7 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     cluster = start_cluster(serve_arguments=["--memory-limit", "1GiB"])
     cluster.wait_settled()
     with Raw(cluster.catalog_leader(), cluster.secret, AS_OWNER) as owner:
-        owner.socket.sendall(b"".join(create_table(f"t{nth}", 1, 2**22) for nth in range(10)))
+        owner.socket.sendall(b"".join(create_table(f"t{nth}", 1, 2**21) for nth in range(10)))
         kinds = [owner.receive().kind for _ in range(10)]
     assert kinds == [TABLE] * 4 + [REFUSED] * 6, "tables are made that do not fit"
     for node in cluster.nodes:
@@ -112,10 +112,10 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     cluster.wait_healthy()
     with cluster.connect() as client:
         with pytest.raises(embedps.Error, match=r"late.* 320 MiB in the 4 replicas .* 256 MiB; use fewer"):
-            counting(client, "late", 2**22)
+            counting(client, "late", 2**21)
         client.table("plain", dim=1).push([1], np.ones((1, 1), np.float32)).result(PATIENCE_S)
         client.drop_table("t0")
-        counting(client, "late", 2**22)
+        counting(client, "late", 2**21)
         assert len(client.tables()) == 5
     cluster.verify()
 
@@ -134,13 +134,13 @@ def test_counts_that_do_not_fit_beside_the_rows_are_refused_and_stop_no_pushes(
         time.sleep(3)
         for nth in range(4):
             with suppress(embedps.Error):
-                counting(client, f"t{nth}", 2**22)
+                counting(client, f"t{nth}", 2**21)
         assert sorted(client.tables()) == ["rows", "t0", "t1"], "tables are made that fill the node"
         with pytest.raises(embedps.Error, match=r"64 MiB in the 4 replicas .* free"):
-            counting(client, "t2", 2**22)
+            counting(client, "t2", 2**21)
         rows.push(ids, gradients, PATIENCE_S).result(PATIENCE_S)
         client.drop_table("t0")
-        counting(client, "t2", 2**22)
+        counting(client, "t2", 2**21)
 
 
 def test_a_restore_stages_no_tables_that_do_not_fit(start_cluster: StartCluster, tmp_path: Path) -> None:

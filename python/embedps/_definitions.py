@@ -89,7 +89,7 @@ class Lifetime:
     Attributes:
         admit_after: The push of an ID that creates its row, from 1 to 255. Earlier ones are only counted.
         expire_after: Whole seconds without a push or an assignment, after which a row is deleted.
-        candidates: How many IDs without a row each shard counts at once, in four bytes each: a power of two
+        candidates: How many IDs without a row each shard counts at once, in eight bytes each: a power of two
             from 2**14 to 2**26. Beyond that, those pushed longest ago are forgotten.
         max_rows: The table never has more rows. Its memory is reserved, and new rows replace cold ones.
         evict: Which rows are cold: those pushed least recently (`"lru"`), or least often of late (`"lfu"`).

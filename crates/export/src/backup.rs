@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
 use embedps_protocol::{ClusterId, ClusterMap, FillContent, ShardId, WriterState};
-use embedps_table::batch::Action;
 use embedps_table::{Table, TableSet};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
@@ -160,12 +159,11 @@ fn shard_in_name(name: &str) -> Option<ShardId> {
 }
 
 fn assignment(table: &Table, chunk: &Columns, is_wanted: impl Fn(u64) -> bool) -> FillContent {
-    let (width, widths) = (table.spec.whole_row_floats(), Widths::whole(&table.spec));
-    let with_state = (widths.state > 0).then(|| chunk.whole_rows(widths));
-    let values = with_state.as_ref().unwrap_or(&chunk.vectors);
+    let mut buffer = Vec::new();
+    let (action, width, values) = chunk.edit(&mut buffer).section(&table.spec);
     let rows: Vec<_> =
         chunk.ids.iter().zip(values.chunks(width as usize)).filter(|(id, _)| is_wanted(**id)).collect();
-    let mut batch = Action::Assign.header(table.id, width, rows.len() as u32).to_vec();
+    let mut batch = action.header(table.id, width, rows.len() as u32).to_vec();
     batch.extend(rows.iter().flat_map(|(id, _)| id.to_le_bytes()));
     rows.iter().for_each(|(_, row)| batch.extend(row.iter().flat_map(|value| value.to_le_bytes())));
     FillContent::Rows(batch.into())

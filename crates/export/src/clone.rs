@@ -11,9 +11,10 @@ use embedps_admin::{PARALLEL_REQUESTS, Purpose, Scan};
 use embedps_client::{Edit, Error, PushPlan};
 use embedps_protocol::ShardId;
 use embedps_table::batch::Page;
-use embedps_table::{Conversion, Cursor, Rate, Table, TableSpec};
+use embedps_table::{Conversion, Cursor, Rate, Table, TableSpec, USE_FLOATS};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::columns::Columns;
 use crate::cut::{Ticket, cut};
 use crate::export::SHARD_HASHES;
 use crate::job::{Job, PARALLEL_FILES, progress_bar};
@@ -130,7 +131,7 @@ impl Cloning<'_> {
     }
 
     async fn assign(&self, page: &Page<'_>, clone: &Table) -> Result<()> {
-        let (Job { client, patience, .. }, conversion) =
+        let (Job { client, .. }, conversion) =
             (self.job, Conversion { from: &self.source.spec, to: &clone.spec });
         let max_rows = (embedps_admin::flight_rows(&client.map(), &clone.spec) / PARALLEL_FILES).max(1);
         // A page of narrow rows grows many times over in a wide table.
@@ -138,12 +139,31 @@ impl Cloning<'_> {
         for first in (0..page.rows.ids.len()).step_by(max_rows) {
             let (ids, values) =
                 conversion.apply(&page.rows, first..page.rows.ids.len().min(first + max_rows));
-            let edit =
-                if conversion.keeps_state() { Edit::WholeRows(&values) } else { Edit::Weights(&values) };
-            client.push_batch(PushPlan::import(&client.map(), clone, &ids, edit)?, None, *patience).await?;
-            client.flush(*patience).await?;
-            self.rows.update(|rows| rows + ids.len() as u64);
+            let uses =
+                page.uses.iter().skip(first * USE_FLOATS as usize).take(ids.len() * USE_FLOATS as usize);
+            let uses = uses.copied().map(f32::from_le_bytes).collect();
+            let (rows, mut buffer) =
+                (Columns { ids, vectors: values, uses, ..Columns::default() }, Vec::new());
+            let edit = match conversion.keeps_state() {
+                false => Edit::Weights(&rows.vectors),
+                true if rows.uses.is_empty() => Edit::WholeRows(&rows.vectors),
+                true => rows.edit(&mut buffer),
+            };
+            self.save(clone, &rows.ids, edit).await?;
+            self.rows.update(|count| count + rows.ids.len() as u64);
         }
-        Ok(())
+        let mut counts = Columns::default();
+        counts.add_counts(page);
+        if counts.ids.is_empty() {
+            Ok(())
+        } else {
+            self.save(clone, &counts.ids, Edit::Counts(&counts.pushes)).await
+        }
+    }
+
+    async fn save(&self, clone: &Table, ids: &[u64], edit: Edit<'_>) -> Result<()> {
+        let Job { client, patience, .. } = self.job;
+        client.push_batch(PushPlan::import(&client.map(), clone, ids, edit)?, None, *patience).await?;
+        Ok(client.flush(*patience).await?)
     }
 }

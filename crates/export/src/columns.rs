@@ -1,12 +1,14 @@
 //! Rows in Parquet: the columns `id`, `vector` and, if the optimizer has any, `state`.
 //!
-//! They are written as uint64 and lists of float32.
+//! They are written as uint64 and lists of float32. A snapshot also has each row's `use` if its table keeps that, and files
+//! with the columns `id` and `pushes` for the IDs that await admission.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use embedps_table::TableSpec;
-use embedps_table::batch::Section;
+use embedps_client::Edit;
+use embedps_table::batch::Page;
+use embedps_table::{TableSpec, USE_FLOATS};
 use parquet::data_type::{FloatType, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
@@ -23,6 +25,10 @@ pub(crate) struct Columns {
     pub(crate) ids: Vec<u64>,
     pub(crate) vectors: Vec<f32>,
     pub(crate) states: Vec<f32>,
+    /// [`USE_FLOATS`] for each row, or none at all.
+    pub(crate) uses: Vec<f32>,
+    /// Of IDs that await admission, which have no other values.
+    pub(crate) pushes: Vec<f32>,
 }
 
 /// The floats of a row's vector, and of its state.
@@ -33,6 +39,8 @@ pub(crate) struct Widths {
 }
 
 impl Widths {
+    pub(crate) const NONE: Self = Self { vector: 0, state: 0 };
+
     pub(crate) fn whole(spec: &TableSpec) -> Self {
         Self { vector: spec.dim as usize, state: (spec.whole_row_floats() - spec.dim) as usize }
     }
@@ -40,26 +48,51 @@ impl Widths {
 
 impl Columns {
     pub(crate) fn byte_len(&self) -> usize {
-        size_of_val(&*self.ids) + size_of_val(&*self.vectors) + size_of_val(&*self.states)
+        let floats = self.vectors.len() + self.states.len() + self.uses.len() + self.pushes.len();
+        size_of_val(&*self.ids) + floats * size_of::<f32>()
     }
 
-    pub(crate) fn extend(&mut self, whole_rows: &Section, widths: Widths) {
-        self.ids.extend(whole_rows.ids.iter().copied().map(u64::from_le_bytes));
-        for row in whole_rows.values.chunks_exact(widths.vector + widths.state) {
+    pub(crate) fn add_rows(&mut self, Page { rows, uses, .. }: &Page, widths: Widths) {
+        // A lifetime may change between two pages. Zeros say that a row has just been pushed.
+        let use_floats = if self.uses.is_empty() && uses.is_empty() { 0 } else { USE_FLOATS as usize };
+        self.uses.resize(self.ids.len() * use_floats, 0.0);
+        self.uses.extend(uses.iter().copied().map(f32::from_le_bytes));
+        self.ids.extend(rows.ids.iter().copied().map(u64::from_le_bytes));
+        self.uses.resize(self.ids.len() * use_floats, 0.0);
+        for row in rows.values.chunks_exact(widths.vector + widths.state) {
             self.vectors.extend(row[..widths.vector].iter().copied().map(f32::from_le_bytes));
             self.states.extend(row[widths.vector..].iter().copied().map(f32::from_le_bytes));
         }
     }
 
-    /// Each vector followed by its state.
-    pub(crate) fn whole_rows(&self, widths: Widths) -> Vec<f32> {
-        let rows = self.vectors.chunks(widths.vector).zip(self.states.chunks(widths.state));
-        rows.flat_map(|(vector, state)| vector.iter().chain(state)).copied().collect()
+    pub(crate) fn add_counts(&mut self, Page { counts, .. }: &Page) {
+        self.ids.extend(counts.ids.iter().copied().map(u64::from_le_bytes));
+        self.pushes.extend(counts.values.iter().copied().map(f32::from_le_bytes));
+    }
+
+    /// What gives the IDs all of this. Several columns are put together in `buffer`.
+    pub(crate) fn edit<'a>(&'a self, buffer: &'a mut Vec<f32>) -> Edit<'a> {
+        if !self.pushes.is_empty() {
+            return Edit::Counts(&self.pushes);
+        } else if self.states.is_empty() && self.uses.is_empty() {
+            return Edit::Weights(&self.vectors);
+        }
+        let columns = [&self.vectors, &self.states, &self.uses].map(|it| (it, it.len() / self.ids.len()));
+        for row in 0..self.ids.len() {
+            columns.iter().for_each(|(values, width)| buffer.extend(&values[row * width..][..*width]));
+        }
+        if self.uses.is_empty() { Edit::WholeRows(buffer) } else { Edit::UsedRows(buffer) }
     }
 
     /// A file of one row group. It is not compressed, because trained floats hardly shrink.
     pub(crate) fn encode(&self, widths: Widths) -> Result<Vec<u8>> {
-        let lists = [("vector", &self.vectors, widths.vector), ("state", &self.states, widths.state)];
+        let width = |values: &[f32]| values.len() / self.ids.len().max(1);
+        let lists = [
+            ("vector", &self.vectors, widths.vector),
+            ("state", &self.states, widths.state),
+            ("use", &self.uses, width(&self.uses)),
+            ("pushes", &self.pushes, width(&self.pushes)),
+        ];
         let lists = lists.iter().filter(|(_, _, width)| *width > 0);
         let field = |name| {
             format!("required group {name} (LIST) {{ repeated group list {{ required float element; }} }}")

@@ -84,31 +84,40 @@ pub(crate) async fn write_rows<'a, 'b>(
     let (shard, whole, widths) = (scan.shard(), table.spec.whole_row_floats(), Widths::whole(&table.spec));
     let after_table = Cursor { table: TableId(table.id.0.saturating_add(1)), hash: 0 };
     let read_file = async |(scan, mut next_hash): (&'a mut Scan<'b>, Option<u32>)| {
-        let mut columns = Columns::default();
+        let (mut columns, mut counts) = (Columns::default(), Columns::default());
         let Some(first_hash) = next_hash else { return Ok(None) };
-        while let Some(hash) = next_hash.filter(|_| columns.byte_len() < FILE_BYTES) {
+        while let Some(hash) = next_hash.filter(|_| columns.byte_len() + counts.byte_len() < FILE_BYTES) {
             let bytes = scan.page(Cursor { table: table.id, hash }).await?;
             let page = Page::parse(&bytes)?;
             let fits = page.rows.dim == whole && page.next_hash.is_none_or(|next| next > hash);
             ensure!(fits, "shard {shard} sent rows that do not fit the request");
-            columns.extend(&page.rows, widths);
+            columns.add_rows(&page, widths);
+            counts.add_counts(&page);
             next_hash = page.next_hash;
             on_page(next_hash.map_or(after_table, |hash| Cursor { table: table.id, hash }));
             bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
         }
         // Even an empty table gets one file, from which readers learn its columns.
         let is_wanted = !columns.ids.is_empty() || (shard.0, first_hash) == (0, 0);
-        Ok(is_wanted.then_some((columns, (scan, next_hash))))
+        let counts = (!counts.ids.is_empty()).then_some(("pushes.parquet", counts, Widths::NONE));
+        Ok(Some(([is_wanted.then_some(("parquet", columns, widths)), counts], (scan, next_hash))))
     };
-    let files = stream::try_unfold((scan, Some(0)), &read_file).enumerate().map(async |(nth, columns)| {
-        write(publisher, format!("{prefix}{:05}-{nth:05}.parquet", shard.0), columns?, widths).await
+    let files = stream::try_unfold((scan, Some(0)), &read_file).enumerate().map(async |(nth, contents)| {
+        let mut files = Vec::new();
+        for (ending, columns, widths) in contents?.into_iter().flatten() {
+            files.push(
+                write(publisher, format!("{prefix}{:05}-{nth:05}.{ending}", shard.0), columns, widths)
+                    .await?,
+            );
+        }
+        Ok(files)
     });
     // The next file is read while one is written. The sooner rows are read, the fewer a snapshot has to put aside.
-    files.buffered(2).try_collect().await
+    files.buffered(2).try_concat().await
 }
 
 async fn write(publisher: &Publisher<'_>, name: String, columns: Columns, widths: Widths) -> Result<Listed> {
-    let rows = columns.ids.len() as u64;
+    let rows = (columns.ids.len() - columns.pushes.len()) as u64;
     let encode = move || {
         let bytes = Bytes::from(columns.encode(widths)?);
         anyhow::Ok((sha256(&*bytes)?, bytes))

@@ -4,7 +4,7 @@ use std::io::Seek;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
-use embedps_client::{Edit, PushPlan};
+use embedps_client::PushPlan;
 use embedps_table::Table;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -89,19 +89,18 @@ pub(crate) async fn load(
     let bar = progress_bar("Importing", rows);
     let loads = stream::iter(sources).map(async |source| {
         let (reader, (sender, mut chunks)) = (open(folder, source).await?, mpsc::channel(1));
-        let (layout, widths) = (layout.clone(), layout.widths);
+        let layout = layout.clone();
         let reading = spawn_blocking(move || {
             reader.read(&layout, flight_rows / PARALLEL_FILES, |chunk| Ok(sender.blocking_send(chunk)?))
         });
         let assigning = async {
             while let Some(chunk) = chunks.recv().await {
-                let whole_rows = (widths.state > 0).then(|| chunk.whole_rows(widths));
-                let edit = whole_rows.as_deref().map_or(Edit::Weights(&chunk.vectors), Edit::WholeRows);
-                let plan = PushPlan::import(&job.client.map(), table, &chunk.ids, edit)?;
+                let plan =
+                    PushPlan::import(&job.client.map(), table, &chunk.ids, chunk.edit(&mut Vec::new()))?;
                 job.client.push_batch(plan, None, job.patience).await?;
                 // With the other files' chunks the shards have enough to do, and a failure stops the import.
                 job.client.flush(job.patience).await?;
-                bar.inc(chunk.ids.len() as u64);
+                bar.inc((chunk.ids.len() - chunk.pushes.len()) as u64);
             }
             Ok(())
         };

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_client::abridge;
+use embedps_table::USE_FLOATS;
 use half::f16;
 use parquet::basic::{ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -77,6 +78,12 @@ impl Reader {
             let group = self.0.get_row_group(group)?;
             let open = |name, width| (width > 0).then(|| Column::open(&*group, name, width)).transpose();
             let mut ids = Column::open(&*group, &names.id, 1)?;
+            let own = |name, width| {
+                let is_there = self.is_of_an_export() && find(group.metadata().schema_descr(), name).is_ok();
+                open(name, if is_there { width } else { 0 })
+            };
+            let (mut uses, mut pushes) = (own("use", USE_FLOATS as usize)?, own("pushes", 1)?);
+            let widths = if pushes.is_some() { Widths::NONE } else { *widths };
             let (mut vectors, mut states) =
                 (open(&names.vector, widths.vector)?, open("state", widths.state)?);
             let mut left = usize::try_from(group.metadata().num_rows())?;
@@ -88,6 +95,8 @@ impl Reader {
                     ids: ids.integers(rows)?,
                     vectors: floats(&mut vectors)?,
                     states: floats(&mut states)?,
+                    uses: floats(&mut uses)?,
+                    pushes: floats(&mut pushes)?,
                 })?;
                 left -= rows;
             }

@@ -1,7 +1,8 @@
-//! Counts the pushes of IDs that have no row yet, in four bytes an ID and a fixed amount of memory.
+//! Counts the pushes of IDs that have no row yet, in eight bytes an ID and a fixed amount of memory.
 //!
 //! The leading bits of an ID's hash pick a bucket, which lists the last 16 such IDs that were pushed, newest
 //! first, as a fingerprint and a count. A seventeenth pushes the oldest out, which then counts from zero again.
+//! The rest of each hash is kept only so that a snapshot can name the ID. Checkpoints of earlier formats lack it.
 //!
 //! A bucket depends on the log alone, and on no ID outside its own range of hashes. Pieces of such a table end
 //! only where buckets do, so a bucket and the rows that it admits always carry the same stamp.
@@ -11,21 +12,30 @@
 
 use std::ops::Range;
 
-use bytemuck::cast_slice;
+use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut};
 
 use crate::{BadPiece, mix};
 
 const BUCKET_IDS: usize = 16;
-/// A bucket in a piece: its number, and its entries.
-pub(crate) const ENCODED_BUCKET_BYTES: usize = size_of::<u32>() * (1 + BUCKET_IDS);
+/// A bucket in a piece: its number, its entries, and the rests of their hashes.
+pub(crate) const ENCODED_BUCKET_BYTES: usize = size_of::<u32>() + size_of::<Bucket>();
+/// Set in a rest that is known, and in the number of a piece's bucket that comes with its rests.
+const HAS_REST: u32 = 1 << 31;
 /// The most buckets that one piece looks at, however empty they are.
 const MAX_SPAN_BUCKETS: usize = 1 << 16;
 /// An entry is 24 bits of fingerprint above these bits of count. It is 0 if it is unused.
 const COUNT_BITS: u32 = 8;
-/// They take 4 KiB. The smallest stripe has this many.
+/// They take 8 KiB. The smallest stripe has this many.
 const PAGE_BUCKETS: usize = 64;
 
-type Bucket = [u32; BUCKET_IDS];
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Bucket {
+    entries: [u32; BUCKET_IDS],
+    /// The bits of each hash above its fingerprint. The bucket's number gives the leading ones.
+    rests: [u32; BUCKET_IDS],
+}
+
 type Page = [Bucket; PAGE_BUCKETS];
 
 /// Those of one stripe. Buckets are numbered over the whole table.
@@ -67,15 +77,39 @@ impl Counts {
     pub(crate) fn admits(&mut self, hash: u64, pushes: u8) -> bool {
         let count = self.forget(hash) + 1;
         if count < u32::from(pushes) {
-            let bucket = self.use_bucket(self.position(hash));
-            bucket.rotate_right(1);
-            bucket[0] = (hash as u32) << COUNT_BITS | count;
+            self.insert(hash, count as u8);
         }
         count >= u32::from(pushes)
     }
 
+    /// The ID must have no count yet, and this one must not be 0.
+    pub(crate) fn insert(&mut self, hash: u64, count: u8) {
+        let Bucket { entries, rests } = self.use_bucket(self.position(hash));
+        entries.rotate_right(1);
+        rests.rotate_right(1);
+        entries[0] = (hash as u32) << COUNT_BITS | u32::from(count);
+        rests[0] = (hash >> (u32::BITS - COUNT_BITS)) as u32 | HAS_REST;
+    }
+
+    /// The hashes that are known in these buckets, with their counts. In each bucket the oldest comes first.
+    pub(crate) fn list(&self, span: Range<usize>) -> impl Iterator<Item = (u64, u8)> {
+        self.used(span).flat_map(move |(number, bucket)| {
+            let known =
+                std::iter::zip(bucket.entries, bucket.rests).rev().filter(|(_, rest)| rest & HAS_REST != 0);
+            known.map(move |(entry, rest)| {
+                let trailing =
+                    u64::from(rest ^ HAS_REST) << (u32::BITS - COUNT_BITS) | u64::from(entry >> COUNT_BITS);
+                ((number as u64) << (u32::BITS + self.shift) | trailing, entry as u8)
+            })
+        })
+    }
+
     pub(crate) fn count(&self, hash: u64) -> u32 {
-        let entries = self.bucket(self.position(hash)).into_iter().flatten().filter(|entry| **entry != 0);
+        let entries = self
+            .bucket(self.position(hash))
+            .into_iter()
+            .flat_map(|it| it.entries)
+            .filter(|entry| *entry != 0);
         let mut counts = entries.map(|entry| entry ^ (hash as u32) << COUNT_BITS);
         counts.find(|count| count >> COUNT_BITS == 0).unwrap_or(0)
     }
@@ -84,19 +118,21 @@ impl Counts {
     pub(crate) fn forget(&mut self, hash: u64) -> u32 {
         let (position, fingerprint) = (self.position(hash), (hash as u32) << COUNT_BITS);
         let Some(Some(page)) = self.pages.get_mut(position / PAGE_BUCKETS) else { return 0 };
-        let bucket = &mut page[position % PAGE_BUCKETS];
+        let Bucket { entries, rests } = &mut page[position % PAGE_BUCKETS];
         let is_ours = |entry: &u32| *entry != 0 && (entry ^ fingerprint) >> COUNT_BITS == 0;
-        let Some(at) = bucket.iter().position(is_ours) else { return 0 };
-        let count = std::mem::take(&mut bucket[at]) ^ fingerprint;
-        bucket[at..].rotate_left(1);
-        self.used_buckets -= usize::from(bucket[0] == 0);
+        let Some(at) = entries.iter().position(is_ours) else { return 0 };
+        let count = std::mem::take(&mut entries[at]) ^ fingerprint;
+        rests[at] = 0;
+        entries[at..].rotate_left(1);
+        rests[at..].rotate_left(1);
+        self.used_buckets -= usize::from(entries[0] == 0);
         count
     }
 
     pub(crate) fn encode(&self, span: Range<usize>, out: &mut Vec<u8>) {
         for (number, bucket) in self.used(span) {
-            out.extend_from_slice(&(number as u32).to_le_bytes());
-            out.extend_from_slice(cast_slice(bucket));
+            out.extend_from_slice(&(number as u32 | HAS_REST).to_le_bytes());
+            out.extend_from_slice(bytes_of(bucket));
         }
     }
 
@@ -112,7 +148,7 @@ impl Counts {
 
     pub(crate) fn fingerprint(&self, span: Range<usize>) -> u64 {
         let of_bucket = |(number, bucket): (usize, &Bucket)| {
-            bucket.iter().fold(number as u64, |hash, entry| mix(hash) ^ u64::from(*entry))
+            bucket.entries.iter().fold(number as u64, |hash, entry| mix(hash) ^ u64::from(*entry))
         };
         self.used(span).map(of_bucket).map(mix).fold(0, u64::wrapping_add)
     }
@@ -120,7 +156,7 @@ impl Counts {
     fn used(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &Bucket)> {
         let own = span.start.max(self.first_number)..span.end.min(self.first_number + self.buckets);
         own.filter_map(|number| Some((number, self.bucket(number - self.first_number)?)))
-            .filter(|(_, bucket)| bucket[0] != 0)
+            .filter(|(_, bucket)| bucket.entries[0] != 0)
     }
 
     fn bucket(&self, position: usize) -> Option<&Bucket> {
@@ -132,9 +168,9 @@ impl Counts {
         if self.pages.is_empty() {
             self.pages = vec![None; self.buckets.div_ceil(PAGE_BUCKETS)];
         }
-        let page = self.pages[position / PAGE_BUCKETS].get_or_insert_with(|| Box::new([[0; _]; _]));
+        let page = self.pages[position / PAGE_BUCKETS].get_or_insert_with(|| Box::new([Bucket::zeroed(); _]));
         let bucket = &mut page[position % PAGE_BUCKETS];
-        self.used_buckets += usize::from(bucket[0] == 0);
+        self.used_buckets += usize::from(bucket.entries[0] == 0);
         bucket
     }
 
@@ -171,19 +207,26 @@ pub(crate) fn check_encoded(
     in_range: impl Fn(u32) -> bool,
 ) -> Result<(), BadPiece> {
     BadPiece::unless(
-        buckets.len().is_multiple_of(ENCODED_BUCKET_BYTES),
+        buckets.len().is_multiple_of(encoded_bucket_bytes(buckets)),
         "it ends within a bucket of counts",
     )?;
     decode(buckets).try_for_each(|(number, bucket)| {
         let first_hash = u32::try_from(u64::from(number) << shift(candidates));
-        let is_packed = bucket[0] != 0 && bucket.is_sorted_by_key(|entry| *entry == 0);
+        let is_packed = bucket.entries[0] != 0 && bucket.entries.is_sorted_by_key(|entry| *entry == 0);
         BadPiece::unless(first_hash.is_ok_and(&in_range) && is_packed, "a bucket of counts is impossible")
     })
 }
 
+/// All buckets of a piece are alike.
+fn encoded_bucket_bytes(buckets: &[u8]) -> usize {
+    let has_rests = buckets.first_chunk().is_some_and(|number| u32::from_le_bytes(*number) & HAS_REST != 0);
+    ENCODED_BUCKET_BYTES - if has_rests { 0 } else { size_of::<[u32; BUCKET_IDS]>() }
+}
+
 fn decode(buckets: &[u8]) -> impl Iterator<Item = (u32, Bucket)> {
-    buckets.chunks_exact(ENCODED_BUCKET_BYTES).map(|bytes| {
-        let (number, entries) = bytes.split_at(size_of::<u32>());
-        (bytemuck::pod_read_unaligned(number), bytemuck::pod_read_unaligned(entries))
+    buckets.chunks_exact(encoded_bucket_bytes(buckets)).map(|bytes| {
+        let ((number, rest), mut bucket) = (bytes.split_at(size_of::<u32>()), Bucket::zeroed());
+        bytes_of_mut(&mut bucket)[..rest.len()].copy_from_slice(rest);
+        (bytemuck::pod_read_unaligned::<u32>(number) & !HAS_REST, bucket)
     })
 }

@@ -17,7 +17,8 @@
 
 use crate::links;
 pub use crate::links::Linker;
-use crate::{Optimizer, Table, TableId, TableSet, TableSpec, Wire};
+pub use crate::page::Page;
+use crate::{Optimizer, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
@@ -50,12 +51,14 @@ pub struct Malformed;
 pub enum Action {
     /// Hands a gradient to the optimizer.
     Update = 0,
-    /// Sets the row: its weights alone, or [the whole of it](TableSpec::whole_row_floats).
+    /// Sets the row: its weights alone, or [the whole of it](TableSpec::whole_row_floats), or that and its [use](USE_FLOATS).
     Assign = 1,
     /// Deletes the row. There are no values.
     Delete = 2,
     /// Puts off the expiry of the row, if there is one, as a push would. There are no values.
     Keep = 3,
+    /// Sets how many pushes an ID that awaits admission has had. That is its one value.
+    Count = 6,
 }
 
 /// One table's part of a batch.
@@ -127,7 +130,10 @@ impl<'a> Section<'a> {
     pub fn fits(&self, spec: &TableSpec) -> bool {
         match self.action {
             Action::Update => self.dim == self.wire(spec).words(spec.dim),
-            Action::Assign => self.dim == spec.dim || self.dim == spec.whole_row_floats(),
+            Action::Assign => {
+                [spec.dim, spec.whole_row_floats(), spec.whole_row_floats() + USE_FLOATS].contains(&self.dim)
+            }
+            Action::Count => self.dim == 1,
             Action::Delete | Action::Keep => self.dim == 0,
         }
     }
@@ -137,24 +143,6 @@ impl<'a> Section<'a> {
         let mut rows = self.values.chunks_exact(self.dim.max(1) as usize);
         let is_sound = |row: &[[u8; 4]]| spec.has_sound_state(&row[spec.dim as usize..]);
         self.fits(spec) && (self.action != Action::Assign || rows.all(is_sound))
-    }
-}
-
-/// The answer to a scan: `next: u64 | section`, where `next` is beyond 32 bits on the last page.
-#[derive(Clone, Copy, Debug)]
-pub struct Page<'a> {
-    /// Whole rows, as an assignment.
-    pub rows: Section<'a>,
-    /// The cursor's hash to go on from.
-    pub next_hash: Option<u32>,
-}
-
-impl<'a> Page<'a> {
-    /// Reads what [`crate::Rows::scan`] wrote.
-    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let (next, rest) = bytes.split_first_chunk().ok_or(Malformed)?;
-        let (rows, []) = split_section(rest).ok_or(Malformed)? else { return Err(Malformed) };
-        Ok(Self { rows, next_hash: u64::from_le_bytes(*next).try_into().ok() })
     }
 }
 
@@ -321,7 +309,7 @@ impl Keeper {
 }
 
 #[inline(always)]
-fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
+pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     links::follow(*header, bytes);
     let header = links::unlinked(*header);
@@ -332,6 +320,7 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let action = match code {
         SCHEDULED_UPDATE => Action::Update,
         IMPORT => Action::Assign,
+        _ if code == Action::Count as u32 => Action::Count,
         _ => *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(code as usize)?,
     };
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;

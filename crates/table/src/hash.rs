@@ -30,6 +30,13 @@ impl Order {
         mix(id ^ self.key)
     }
 
+    /// The ID that has this hash.
+    pub(crate) fn id(self, mut x: u64) -> u64 {
+        x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+        x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+        x ^ x >> 30 ^ x >> 60 ^ self.key
+    }
+
     /// The part of the hash that a cursor holds.
     #[inline]
     pub(crate) fn cursor_hash(self, id: u64) -> u32 {

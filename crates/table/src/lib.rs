@@ -27,6 +27,7 @@ mod index;
 mod init;
 mod links;
 mod optimizer;
+mod page;
 mod pass;
 mod piece;
 mod rate;

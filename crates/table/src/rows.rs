@@ -12,12 +12,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 use bytes::Bytes;
 
 pub use self::census::Census;
-use crate::batch::{Action, located_sections, sections};
+use crate::batch::{Action, Page, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::cut::{Cut, CutRoom, Unread};
 use crate::hash::Order;
 use crate::pass::Pass;
-use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
+use crate::store::{Listing, Mark, Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
 use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
@@ -277,8 +277,9 @@ impl Rows {
 
     fn page(&self, frozen_at: Option<u64>, from: Cursor, max_bytes: usize) -> Option<Bytes> {
         let store = self.tables.get(&from.table)?;
+        let (usage, _) = self.census_of(from.table, store, 0);
         let (whole, max_rows) = (store.whole(), max_bytes / encoded_row_bytes(store.spec()));
-        let (rows, next_hash) = match frozen_at {
+        let Listing { rows, counts, next_hash } = match frozen_at {
             Some(index) => {
                 let cut =
                     self.frozen.get(&index)?.unread(from.table).filter(|it| it.from_hash <= from.hash)?;
@@ -286,10 +287,14 @@ impl Rows {
             }
             None => whole.first_rows(from.hash, max_rows),
         };
-        let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
-        let floats = store.spec().whole_row_floats();
-        out.extend(Action::Assign.header(from.table, floats, rows.len() as u32));
-        whole.export(&rows, floats, &mut out);
+        let mut out = Page::head(next_hash, usage);
+        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), rows.len() as u32));
+        let mut tail = Vec::new();
+        Page::write_counts(from.table, &counts, &mut tail);
+        if frozen_at.is_some() && Mark::encoded_bytes(store.spec()) > 0 {
+            tail.extend(rows.iter().flat_map(|(.., floats)| floats).flat_map(|value| value.to_le_bytes()));
+        }
+        whole.export(&rows, &tail, &mut out);
         Some(out.into())
     }
 

@@ -215,7 +215,7 @@ impl TableSpec {
 
     /// What the counts for admission take in each replica.
     pub fn count_bytes(&self) -> u64 {
-        self.admission.map_or(0, |rule| 4 * u64::from(rule.candidates))
+        self.admission.map_or(0, |rule| 8 * u64::from(rule.candidates))
     }
 
     fn record_bytes(&self) -> u64 {

@@ -151,6 +151,10 @@ impl<'a> Work<'a> {
         match section.action {
             Action::Delete => return table.store(stripe).delete_on_request(positions.map(id), at),
             Action::Keep => return table.store(stripe).keep(positions.map(id), at.age_s),
+            Action::Count => {
+                let (mut store, count) = (table.store(stripe), |at| f32::from_le_bytes(section.row(at)[0]));
+                return positions.for_each(|position| store.set_count(id(position), count(position) as u8));
+            }
             Action::Update | Action::Assign => {}
         }
         // Strides go by positions, since the number of IDs in a stripe depends on the node.

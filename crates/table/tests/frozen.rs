@@ -25,7 +25,7 @@ fn section(action: Action, dim: u32, ids: &[u64], value: f32) -> Vec<u8> {
 
 /// Adds a page's rows, and returns where the next starts.
 fn read(page: &[u8], into: &mut Model) -> Option<u32> {
-    let Page { rows, next_hash } = Page::parse(page).unwrap();
+    let Page { rows, next_hash, .. } = Page::parse(page).unwrap();
     for (id, row) in rows.ids.iter().zip(rows.values.chunks(rows.dim as usize)) {
         assert!(into.insert(u64::from_le_bytes(*id), row.to_vec()).is_none(), "a row is read twice");
     }

@@ -63,7 +63,7 @@ fn frozen(rows: &Rows, index: u64, from: Cursor) -> Vec<([u8; 8], Vec<[u8; 4]>)>
     let (mut all, mut next) = (Vec::new(), Some(from.hash));
     while let Some(hash) = next {
         let bytes = rows.scan_frozen(index, Cursor { hash, ..from }, 1 << 20);
-        let Page { rows, next_hash } = Page::parse(&bytes).unwrap();
+        let Page { rows, next_hash, .. } = Page::parse(&bytes).unwrap();
         all.extend(rows.ids.iter().copied().zip(rows.values.chunks(rows.dim as usize).map(Vec::from)));
         next = next_hash;
     }

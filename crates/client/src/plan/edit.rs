@@ -2,8 +2,8 @@
 
 use bytemuck::cast_slice;
 use embedps_protocol::{ShardId, WorkerMap};
-use embedps_table::Table;
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
+use embedps_table::{Table, TableSpec, USE_FLOATS};
 
 use super::{Payload, PushPlan, check_size};
 use crate::Error;
@@ -15,8 +15,25 @@ pub enum Edit<'a> {
     Weights(&'a [f32]),
     /// Sets [whole rows](embedps_table::TableSpec::whole_row_floats).
     WholeRows(&'a [f32]),
+    /// As that, with each row followed by its [use](USE_FLOATS).
+    UsedRows(&'a [f32]),
+    /// Sets how many pushes each ID has had towards its admission.
+    Counts(&'a [f32]),
     /// Makes the IDs as if they had never been pushed.
     Delete,
+}
+
+impl<'a> Edit<'a> {
+    /// Its action, the values for each ID, and all values.
+    pub fn section(self, spec: &TableSpec) -> (Action, u32, &'a [f32]) {
+        match self {
+            Self::Weights(values) => (Action::Assign, spec.dim, values),
+            Self::WholeRows(values) => (Action::Assign, spec.whole_row_floats(), values),
+            Self::UsedRows(values) => (Action::Assign, spec.whole_row_floats() + USE_FLOATS, values),
+            Self::Counts(values) => (Action::Count, 1, values),
+            Self::Delete => (Action::Delete, 0, &[]),
+        }
+    }
 }
 
 impl PushPlan {
@@ -37,11 +54,7 @@ impl PushPlan {
         edit: Edit,
         is_import: bool,
     ) -> Result<Self, Error> {
-        let (action, dim, values) = match edit {
-            Edit::Weights(values) => (Action::Assign, table.spec.dim, values),
-            Edit::WholeRows(values) => (Action::Assign, table.spec.whole_row_floats(), values),
-            Edit::Delete => (Action::Delete, 0, &[][..]),
-        };
+        let (action, dim, values) = edit.section(&table.spec);
         let invalid =
             |why: &str| Err(Error::Invalid(format!("cannot assign rows of {:?}: {why}", table.name)));
         let (width, all) = (

@@ -94,7 +94,7 @@ impl Requests<'_> {
 
     pub(crate) fn drop_table(self, id: TableId) -> Checked {
         self.memory.relieved_at = self.env.now;
-        self.steward.into_iter().for_each(|steward| steward.hear_drop(self.env, self.map));
+        self.steward.into_iter().for_each(|steward| steward.hear_drop(self.env, self.map, id));
         edit(Change::DropTable(id))
     }
 

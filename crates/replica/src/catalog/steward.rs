@@ -10,7 +10,7 @@ use embedps_protocol::{
     Address, Change, ClusterMap, Decline, Membership, NodeState, Progress, RestoreStep, ShardId, Shortfall,
     Time,
 };
-use embedps_table::TableSpec;
+use embedps_table::{TableId, TableSpec};
 
 use super::FormerNodes;
 use super::placement::{Facts, Heat, Planner};
@@ -89,8 +89,9 @@ impl Steward {
         self.restores_heard.entry(key).and_modify(|heard| *heard = now);
     }
 
-    pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap) {
-        self.new_tables.note_drop(env.now, env.down_after(map.nodes.len()));
+    pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap, id: TableId) {
+        let name = map.tables.get(id).map(|table| &*table.name);
+        self.new_tables.note_drop(env.now, env.down_after(map.nodes.len()), name);
     }
 
     /// See [`NewTables::admit`]. A node that is down will be as full as it was.

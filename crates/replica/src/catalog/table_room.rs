@@ -83,8 +83,7 @@ fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<()
     let visible =
         others.clone().filter(|table| table.staged.is_none()).map(|table| &table.spec).chain([spec]);
     if spec.admission.is_some() {
-        let bytes = visible.clone().map(TableSpec::count_bytes).sum();
-        check_nodes(map, "the counts of all tables' `candidates`", |_| bytes, LIMIT_BYTES_PER_COUNT_BYTE)?;
+        check_counts(map, visible.clone().map(judged_count_bytes).sum())?;
     }
     if spec.capacity.is_some() {
         check_shares(map, spec)?;
@@ -108,6 +107,15 @@ fn check_restore(map: &ClusterMap, tables: &[(String, TableSpec, Rate)]) -> Resu
     check_empty_tables(map, old().map(|table| &table.spec).chain(new))
 }
 
+/// What counts took when these verdicts were first logged. [`NewTables`] goes by what they take now.
+fn judged_count_bytes(spec: &TableSpec) -> u64 {
+    spec.admission.map_or(0, |rule| 4 * u64::from(rule.candidates))
+}
+
+fn check_counts(map: &ClusterMap, bytes: u64) -> Result<(), String> {
+    check_nodes(map, "the counts of all tables' `candidates`", |_| bytes, LIMIT_BYTES_PER_COUNT_BYTE)
+}
+
 /// What a table counts for in a replica before it has a row.
 fn set_aside_bytes(spec: &TableSpec, portion: Portion) -> u64 {
     spec.count_bytes() + spec.reserved_bytes(portion)
@@ -123,7 +131,7 @@ fn check_empty_tables<'a>(
     map: &ClusterMap,
     specs: impl Iterator<Item = &'a TableSpec>,
 ) -> Result<(), String> {
-    let bytes = specs.map(|spec| EMPTY_TABLE_BYTES + spec.count_bytes()).sum();
+    let bytes = specs.map(|spec| EMPTY_TABLE_BYTES + judged_count_bytes(spec)).sum();
     check_nodes(map, "the tables, with their `candidates` but without a row,", |_| bytes, 1)
 }
 
@@ -184,8 +192,8 @@ struct Former {
 
 impl NewTables {
     /// A table is dropped, which the announcements show within `lag`.
-    pub(crate) fn note_drop(&mut self, now: Time, lag: Duration) {
-        self.pending.retain(|_, _| now < self.shown_at);
+    pub(crate) fn note_drop(&mut self, now: Time, lag: Duration, name: Option<&str>) {
+        self.pending.retain(|other, _| now < self.shown_at && Some(&**other) != name);
         self.shown_at = now + lag;
     }
 
@@ -209,10 +217,13 @@ impl NewTables {
         if added_bytes(&own, Portion::ALL) == 0 {
             return Ok(Ok(()));
         }
-        if let Err(why) = check_definition(map, name, spec) {
+        self.pending.retain(|_, _| !is_shown);
+        let mut all = BTreeMap::from_iter(map.tables.visible().map(|table| (&*table.name, &table.spec)));
+        all.extend(self.pending.iter().map(|(name, (_, spec))| (&**name, spec)).chain([(name, spec)]));
+        let count_bytes = spec.admission.map_or(0, |_| all.into_values().map(TableSpec::count_bytes).sum());
+        if let Err(why) = check_counts(map, count_bytes).and_then(|()| check_definition(map, name, spec)) {
             return Ok(Err(why));
         }
-        self.pending.retain(|_, _| !is_shown);
         let others = || self.pending.iter().filter(|(other, _)| *other != name).map(|(_, change)| change);
         let bytes = |portion| others().chain([&own]).map(|change| added_bytes(change, portion)).sum();
         for (node, limit_bytes, (count, needed_bytes)) in nodes(map, bytes) {

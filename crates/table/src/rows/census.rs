@@ -38,15 +38,21 @@ impl Rows {
                 .get(at + AHEAD_TABLES)
                 .into_iter()
                 .for_each(|(_, later)| prefetch_whole(&later.stores()[0]));
-            let (mut usage, crowd) = table.census(node_bytes);
-            let row_bytes = usage.bytes.saturating_sub(table.spec().count_bytes());
-            usage.reserved_bytes = self.reserved_bytes(*id, table).saturating_sub(row_bytes);
+            let (usage, crowd) = self.census_of(*id, table, node_bytes);
             census.staged_bytes += if self.staged.contains(id) { usage.bytes } else { 0 };
             census.bytes += usage.bytes;
             census.largest_crowd = census.largest_crowd.max(crowd);
             census.tables.push((*id, usage));
         }
         census
+    }
+
+    /// One table's usage, and its largest crowd.
+    #[inline]
+    pub(super) fn census_of(&self, id: TableId, table: &Stripes, node_bytes: u64) -> (Usage, u64) {
+        let (usage, crowd) = table.census(node_bytes);
+        let row_bytes = usage.bytes.saturating_sub(table.spec().count_bytes());
+        (Usage { reserved_bytes: self.reserved_bytes(id, table).saturating_sub(row_bytes), ..usage }, crowd)
     }
 
     /// See [`crate::Table::has_reserved_room`].

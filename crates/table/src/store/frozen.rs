@@ -1,14 +1,16 @@
 //! A table as it was at one index of the log, for a snapshot to read while pushes go on.
 //!
 //! Freezing copies nothing. A row is put aside just before its first change, and an ID that had no row is noted just
-//! before it may get one. So the table at that index is what was put aside, and the live rows of all other IDs.
+//! before it may get one, with its count for admission as its state.
+//! So the table at that index is what was put aside, and the live rows of all other IDs.
 
 use std::sync::Arc;
 
 use super::marks::{Marks, Use};
-use super::ranges::Exported;
+use super::ranges::{Listing, encoded_row_bytes};
 use super::{Store, Whole};
 use crate::USE_FLOATS;
+use crate::admission::{self, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
 use crate::cut::{Account, Charge, Unread};
 use crate::hash::stripe_of;
@@ -50,10 +52,11 @@ impl Frozens {
 
 impl Frozen {
     /// The first state of an ID holds.
-    fn put_aside(&mut self, id: u64, row: Option<(f32, &[f32])>, mark: Use) {
+    fn put_aside(&mut self, id: u64, old_state: f32, row: Option<&[f32]>, mark: Use) {
         let mut state = None;
         let place = self.index.find_or_insert(id, || {
-            let Some((old_state, old)) = row else { return NO_ROW };
+            state = Some(old_state);
+            let Some(old) = row else { return NO_ROW };
             let chunk_floats = CHUNK_RECORDS * self.floats;
             if self.chunks.last().is_none_or(|last| last.len() == chunk_floats) {
                 self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { chunk_floats }));
@@ -63,7 +66,6 @@ impl Frozen {
             let old = &old[..old.len().min(self.floats)];
             self.chunks[last].extend_from_slice(old);
             self.chunks[last].extend_from_slice(&mark[..self.floats - old.len()]);
-            state = Some(old_state);
             last * CHUNK_RECORDS + self.chunks[last].len() / self.floats
         });
         if let Some(state) = state {
@@ -71,12 +73,9 @@ impl Frozen {
         }
     }
 
-    fn row(&self, slot: &Slot) -> Option<(f32, &[f32])> {
+    fn row(&self, slot: &Slot) -> Option<&[f32]> {
         let record = slot.row().checked_sub(1)?;
-        Some((
-            slot.state,
-            &self.chunks[record / CHUNK_RECORDS][record % CHUNK_RECORDS * self.floats..][..self.floats],
-        ))
+        Some(&self.chunks[record / CHUNK_RECORDS][record % CHUNK_RECORDS * self.floats..][..self.floats])
     }
 
     fn memory_bytes(&self) -> usize {
@@ -125,7 +124,10 @@ impl Store {
                 let slot = place.map(|place| *self.index.slot_mut(place));
                 let mark = slot.map(|slot| Marks::of(self.marks.as_deref(), &slot, account.age_s));
                 let mark = mark.map_or(Use::default(), |mark| mark.to_floats(account.age_s));
-                frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))), mark);
+                let count =
+                    || self.counts.as_ref().map_or(0, |counts| counts.count(self.order.hash(id))) as f32;
+                let state = slot.map_or_else(count, |slot| slot.state);
+                frozen.put_aside(id, state, slot.map(|slot| self.records.get(slot.row())), mark);
             }
             frozen.charge.settle(frozen.memory_bytes());
         }
@@ -160,7 +162,12 @@ impl Whole<'_> {
             for slot in old.index.ordered(0) {
                 let stripe = self.stripe_of(slot.id);
                 let at = self.stores[stripe].place_of(&old.charge.account);
-                self.stores[stripe].frozen.0[at].put_aside(slot.id, old.row(&slot), Use::default());
+                self.stores[stripe].frozen.0[at].put_aside(
+                    slot.id,
+                    slot.state,
+                    old.row(&slot),
+                    Use::default(),
+                );
             }
         }
         for new in self.stores.iter_mut().flat_map(|store| &mut store.frozen.0) {
@@ -175,7 +182,7 @@ impl Whole<'_> {
         &Account { index, age_s, .. }: &Account,
         from_hash: u32,
         max_rows: usize,
-    ) -> (Vec<Exported<'_>>, Option<u32>) {
+    ) -> Listing<'_> {
         let stripe = stripe_of(from_hash, self.stores.len());
         let store = &*self.stores[stripe];
         let frozen = store.frozen.get(index);
@@ -183,6 +190,13 @@ impl Whole<'_> {
 
         // Each of the two gives at most half of the page.
         let mut to_hash = ((stripe as u64 + 1) << u32::BITS) / self.stores.len() as u64;
+        let counted = store.counts.as_ref().zip(store.spec.admission.map(|rule| rule.candidates));
+        if let Some((counts, candidates)) = counted {
+            let max_buckets =
+                max_rows.saturating_mul(encoded_row_bytes(&store.spec)) / ENCODED_BUCKET_BYTES / 4;
+            let end = admission::span_end(candidates, [counts].into_iter(), (from_hash, None), max_buckets);
+            to_hash = end.map_or(to_hash, |end| to_hash.min(end.into()));
+        }
         let [live, old] = [Some(&store.index), frozen.map(|it| &it.index)].map(|index| {
             let mut slots: Vec<Slot> = Vec::new();
             for slot in index.into_iter().flat_map(|index| index.ordered(u64::from(from_hash) << 32)) {
@@ -197,14 +211,29 @@ impl Whole<'_> {
             }
             slots
         });
-        let unchanged = live.iter().filter(|slot| frozen.is_none_or(|it| it.index.search(slot.id).is_err()));
+        let (next_hash, is_unchanged) =
+            (to_hash.try_into().ok(), |id| frozen.is_none_or(|it| it.index.search(id).is_err()));
+        let live_counts = counted.into_iter().flat_map(|(counts, candidates)| {
+            let buckets = admission::buckets_between(candidates, from_hash, next_hash);
+            counts
+                .list(buckets.start..buckets.end + 1)
+                .map(|(hash, count)| (store.order.id(hash), count.into()))
+        });
+        let old_counts =
+            old.iter().filter(|it| it.row() == NO_ROW && it.state > 0.0).map(|it| (it.id, it.state));
+        let is_within = |id| (from_hash.into()..to_hash).contains(&u64::from(store.order.cursor_hash(id)));
+        let counts = live_counts
+            .filter(|(id, _)| is_unchanged(*id))
+            .chain(old_counts)
+            .filter(|(id, _)| is_within(*id));
+        let unchanged = live.iter().filter(|slot| is_unchanged(slot.id));
         let mark = |slot| Marks::of(store.marks.as_deref(), slot, age_s).to_floats(age_s);
         let unchanged = unchanged.map(|slot| (*slot, store.records.get(slot.row()), mark(slot)));
         let old = old.iter().filter_map(|slot| {
-            let (record, mark) = frozen?.row(slot)?.1.split_at(store.records.width());
+            let (record, mark) = frozen?.row(slot)?.split_at(store.records.width());
             Some((*slot, record, mark.try_into().unwrap_or_default()))
         });
         let rows = unchanged.chain(old).filter(|(slot, ..)| hash(slot) < to_hash).collect();
-        (rows, to_hash.try_into().ok())
+        Listing { rows, counts: counts.collect(), next_hash }
     }
 }

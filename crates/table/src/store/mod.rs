@@ -24,7 +24,7 @@ use bytemuck::cast_slice_mut;
 pub(crate) use self::marks::Mark;
 use self::marks::Marks;
 pub(crate) use self::pools::Division;
-pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes};
+pub(crate) use self::ranges::{Listing, Span, Whole, check_encoded, encoded_row_bytes};
 pub(crate) use self::window::{Run, Window};
 use crate::admission::Counts;
 use crate::crowds::Crowds;
@@ -166,6 +166,13 @@ impl Store {
         self.index.search(id).is_ok() || counts.admits(self.order.hash(id), rule.pushes)
     }
 
+    pub(crate) fn set_count(&mut self, id: u64, count: u8) {
+        self.forget_count(id);
+        if let Some(counts) = self.counts.as_mut().filter(|_| count > 0 && self.index.search(id).is_err()) {
+            counts.insert(self.order.hash(id), count);
+        }
+    }
+
     fn forget_count(&mut self, id: u64) {
         if let Some(counts) = &mut self.counts {
             counts.forget(self.order.hash(id));
@@ -204,22 +211,12 @@ mod tests {
     use crate::stripes::Stripes;
     use crate::{Init, Optimizer, TableId};
 
-    /// The ID that has this hash.
-    fn unhash(order: Order, hash: u64) -> u64 {
-        let unmix = |mut x: u64| {
-            x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
-            x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
-            x ^ x >> 30 ^ x >> 60
-        };
-        unmix(hash) ^ unmix(order.hash(0))
-    }
-
     #[test]
     fn ids_chosen_to_collide_cost_little_memory_and_stay_in_one_range() {
         let order = Order::new(1);
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
-        let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
+        let ids: Vec<_> = hashes.map(|hash| order.id(hash).to_le_bytes()).collect();
         let (table, mut window) = (Stripes::new(spec, None, order), Window::default());
         let values = &vec![(-1f32).to_le_bytes(); ids.len()];
         let section = Section {

@@ -29,6 +29,13 @@ pub(crate) struct Span {
 /// A row's slot, its record and its [use](crate::USE_FLOATS).
 pub(crate) type Exported<'a> = (Slot, &'a [f32], Use);
 
+/// What goes into a page.
+pub(crate) struct Listing<'a> {
+    pub(crate) rows: Vec<Exported<'a>>,
+    pub(crate) counts: Vec<(u64, f32)>,
+    pub(crate) next_hash: Option<u32>,
+}
+
 /// All stripes of a table, as one.
 pub(crate) struct Whole<'a> {
     spec: TableSpec,
@@ -97,11 +104,11 @@ impl<'a> Whole<'a> {
     }
 
     /// As [`Self::first_slots`], with their records.
-    pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> (Vec<Exported<'_>>, Option<u32>) {
+    pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> Listing<'_> {
         let (slots, to_hash) = self.first_slots(from_hash, max_rows);
         let row =
             |slot: Slot| (slot, self.stores[self.stripe_of(slot.id)].records.get(slot.row()), Use::default());
-        (slots.into_iter().map(row).collect(), to_hash)
+        Listing { rows: slots.into_iter().map(row).collect(), counts: Vec::new(), next_hash: to_hash }
     }
 
     pub(super) fn slots_between(&self, from_hash: u32, to_hash: Option<u32>) -> Vec<Slot> {
@@ -125,20 +132,22 @@ impl<'a> Whole<'a> {
         out
     }
 
-    /// Appends the IDs and then the whole rows, as an assignment of so many floats would carry them.
-    pub(crate) fn export(&self, rows: &[Exported], floats: u32, out: &mut Vec<u8>) {
-        out.reserve_exact(rows.len() * (ID_BYTES + floats as usize * size_of::<f32>()));
+    /// Appends the IDs and then the whole rows, as an assignment would carry them, and last the `tail`.
+    pub(crate) fn export(&self, rows: &[Exported], tail: &[u8], out: &mut Vec<u8>) {
+        out.reserve_exact(
+            tail.len() + rows.len() * (ID_BYTES + self.spec.whole_row_floats() as usize * size_of::<f32>()),
+        );
         out.extend(rows.iter().flat_map(|(slot, ..)| slot.id.to_le_bytes()));
         let (spec, mut buffer) = (&self.spec, Vec::new());
-        for (at, (slot, record, mark)) in rows.iter().enumerate() {
+        for (at, (slot, record, _)) in rows.iter().enumerate() {
             if let Some((_, ahead, _)) = rows.get(at + AHEAD_ROWS) {
                 prefetch(&[Spot::of(ahead, 0)], size_of_val(*ahead));
             }
             out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
             out.extend_from_slice(cast_slice(&record[spec.weight_words()..][..spec.column_state_floats()]));
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
-            out.extend_from_slice(cast_slice(&mark[..(floats - spec.whole_row_floats()) as usize]));
         }
+        out.extend_from_slice(tail);
     }
 
     /// Takes in the bytes of a piece, which [`check_encoded`] has passed.

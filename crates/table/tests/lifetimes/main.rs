@@ -2,6 +2,7 @@
 
 mod eviction;
 mod hit_rates;
+mod snapshots;
 
 use std::collections::BTreeMap;
 
@@ -45,7 +46,7 @@ fn read(page: impl Fn(Cursor) -> bytes::Bytes) -> BTreeMap<u64, f32> {
     let (mut contents, mut next) = (BTreeMap::new(), Some(0));
     while let Some(hash) = next {
         let bytes = page(Cursor { table: TABLE, hash });
-        let Page { rows, next_hash } = Page::parse(&bytes).unwrap();
+        let Page { rows, next_hash, .. } = Page::parse(&bytes).unwrap();
         for (id, row) in rows.ids.iter().zip(rows.values.chunks(rows.dim as usize)) {
             assert_eq!(contents.insert(u64::from_le_bytes(*id), f32::from_le_bytes(row[0])), None);
         }
@@ -121,7 +122,7 @@ impl Source {
         }
         let (count, row) = (self.counts.remove(&id).unwrap_or(0) + 1, self.model.remove(&id));
         let weight = match (action, row) {
-            (Action::Delete | Action::Keep, _) => return,
+            (Action::Delete | Action::Keep | Action::Count, _) => return,
             (Action::Assign, _) => 100.0,
             (Action::Update, Some((weight, _))) => weight + 1.0,
             (Action::Update, None) if self.spec.admission.is_none_or(|rule| count == rule.pushes) => 1.0,

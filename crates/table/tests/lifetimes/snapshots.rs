@@ -1,0 +1,75 @@
+//! A cut's pages carry ages, heats and counts as they were, in a form that a cluster with another seed takes back.
+
+use super::eviction::bounded;
+use super::*;
+
+/// A new shard with what the cut at index 1 holds.
+fn restored(source: &Rows, spec: TableSpec) -> Rows {
+    let (mut rows, mut next) = (Rows::new(SEED + 1), Some(0));
+    rows.set_tables(&tables(spec));
+    while let Some(hash) = next {
+        let bytes = source.scan_frozen(1, Cursor { table: TABLE, hash }, 9000);
+        let page = Page::parse(&bytes).unwrap();
+        let mut write = |action, id: &[u8; 8], values: &[[u8; 4]]| {
+            let values = Vec::from_iter(values.iter().copied().map(f32::from_le_bytes));
+            rows.apply(1, &section(action, [u64::from_le_bytes(*id)], &values));
+        };
+        for (nth, id) in page.rows.ids.iter().enumerate() {
+            let uses = page.uses.chunks(USE_FLOATS as usize).nth(nth).unwrap_or_default();
+            write(Action::Assign, id, &[&page.rows.values[nth..=nth], uses].concat());
+        }
+        std::iter::zip(page.counts.ids, page.counts.values)
+            .for_each(|(id, it)| write(Action::Count, id, &[*it]));
+        next = page.next_hash;
+    }
+    rows
+}
+
+#[test]
+fn counts_come_back_as_they_were_at_the_cut() {
+    let spec = TableSpec { admission: Some(Admission { pushes: 3, candidates: 4 * CANDIDATES }), ..PLAIN };
+    let mut source = shard(spec).striped(Striping { stripes: 4, min_rows: 4000 });
+    source.apply(1, &act(Action::Update, (0..3000).chain(0..2000).chain(0..1000)));
+    source.freeze(1, &[TABLE], CutRoom::default());
+    source.apply(2, &act(Action::Update, (0..4000).step_by(2)));
+    source.apply(3, &act(Action::Delete, (0..4000).step_by(3)));
+    source.apply(4, &act(Action::Assign, 10_000..15_000));
+
+    let mut rows = restored(&source, spec);
+    rows.apply(2, &act(Action::Update, (0..4000).cycle().take(12_000)));
+    assert!(contents(&rows).into_iter().eq((0..4000).map(|id| (id, (4 - id / 1000) as f32))));
+}
+
+#[test]
+fn rows_come_back_as_old_as_they_were_at_the_cut() {
+    let spec = TableSpec { expire_after_s: Some(8), ..PLAIN };
+    let mut source = shard(spec);
+    for id in 0..6 {
+        source.set_age(100 + id as u32);
+        source.apply(1, &act(Action::Update, [id]));
+    }
+    source.freeze(1, &[TABLE], CutRoom::default());
+    source.sweep(2, &Sweep { age_s: 110, part: 0, parts: 1 });
+    source.apply(3, &act(Action::Update, [3]));
+
+    let mut rows = restored(&source, spec);
+    let oldest = (1..10).map(|age_s| {
+        rows.sweep(2, &Sweep { age_s, part: 0, parts: 1 });
+        contents(&rows).into_keys().next().unwrap_or(6)
+    });
+    assert_eq!(Vec::from_iter(oldest), [0, 0, 0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn restored_rows_are_evicted_in_the_order_that_they_had() {
+    for evict in [Eviction::Lru, Eviction::Lfu] {
+        let mut source = shard(bounded(2000, evict));
+        for step in (0..5).cycle().take(20).chain(5..20) {
+            source.apply(1, &act(Action::Update, step * 100..step * 100 + 100));
+        }
+        source.freeze(1, &[TABLE], CutRoom::default());
+        let mut both = [restored(&source, bounded(2000, evict)), source];
+        both.iter_mut().for_each(|rows| rows.apply(2, &act(Action::Update, 5000..5900)));
+        assert!(contents(&both[0]) == contents(&both[1]), "{evict}");
+    }
+}

@@ -8,8 +8,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// A table is swept this many times in the life of a row.
-const PASSES_PER_LIFETIME: u32 = 8;
+/// A table is swept this many times in the life of a row. A row may be an eighth late, and the rest is for the seconds, each of
+/// which waits for its leader's next tick.
+const PASSES_PER_LIFETIME: u32 = 16;
+/// Set in [`Sweep::parts`]. The sweeps in logs of formats 5 and 6 lack it, and make half as many passes.
+const FULL_SPEED: u8 = 1 << 7;
 
 /// One step of expiry, for all tables that have it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,19 +21,34 @@ pub struct Sweep {
     pub age_s: u32,
     /// Which part of that second's slice to sweep, from 0.
     pub part: u8,
-    /// Into how many parts the slice is cut.
+    /// Into how many parts the slice is cut, in the lower seven bits.
     pub parts: u8,
 }
 
 impl Sweep {
+    /// The first of so many parts of a second.
+    pub fn first(age_s: u32, parts: u8) -> Self {
+        Self { age_s, part: 0, parts: parts | FULL_SPEED }
+    }
+
+    /// Unless it is the last of its second.
+    pub fn next_part(self) -> Option<Self> {
+        (self.part < self.part_count() - 1).then(|| Self { part: self.part + 1, ..self })
+    }
+
     /// How long one pass over a table takes.
     pub fn pass_s(expire_after_s: u32) -> u32 {
         (expire_after_s / PASSES_PER_LIFETIME).max(1)
     }
 
+    fn part_count(self) -> u8 {
+        (self.parts & !FULL_SPEED).max(1)
+    }
+
     /// The cursor hashes that it covers in a table.
     pub(crate) fn hashes(&self, expire_after_s: u32) -> Range<u64> {
-        let (pass_s, parts) = (Self::pass_s(expire_after_s), u128::from(self.parts.max(1)));
+        let passes = if self.parts & FULL_SPEED == 0 { PASSES_PER_LIFETIME / 2 } else { PASSES_PER_LIFETIME };
+        let (pass_s, parts) = ((expire_after_s / passes).max(1), u128::from(self.part_count()));
         let step = u128::from(self.age_s % pass_s) * parts + u128::from(self.part);
         let start = |step: u128| ((step << 32) / (u128::from(pass_s) * parts)) as u64;
         start(step)..start(step + 1)

@@ -20,14 +20,14 @@ const INVITE_TICKS: u64 = 4;
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
         let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
-        let (tag, waiter) = (proposal.tag(), proposal.waiter());
+        let (tag, holds_push) = (proposal.tag(), proposal.holds_up_a_push());
         let taken = self.check_leading(cx, claims, proposal.saves()).and_then(|()| {
             let leader = self.leader.as_mut().ok_or(Decline::NotLeader)?;
             leader.take_in(view!(self, cx), &mut cx.out, &cx.buffers.push_reserve, asker, proposal)
         });
         if let Err(decline) = taken {
             cx.out.counters.declined_pushes += u64::from(tag.is_some());
-            self.put_off(cx, asker, waiter, decline);
+            self.put_off(cx, asker, holds_push, decline);
         }
     }
 
@@ -36,13 +36,13 @@ impl Replica {
             self.leader.as_mut().ok_or(Decline::NotLeader)?.take_offer(view!(self, cx), asker, tag, bytes)
         });
         if let Err(decline) = taken {
-            self.put_off(cx, asker, Some(tag), decline);
+            self.put_off(cx, asker, true, decline);
         }
     }
 
-    fn put_off(&mut self, cx: &mut Context, asker: Asker, waiter: Option<PushTag>, decline: Decline) {
-        if let (Some(leader), Some(waiter)) = (&mut self.leader, waiter) {
-            leader.note_waiting(view!(self, cx), waiter);
+    fn put_off(&mut self, cx: &mut Context, asker: Asker, holds_push: bool, decline: Decline) {
+        if let (Some(leader), true) = (&mut self.leader, holds_push) {
+            leader.note_waiting(view!(self, cx));
         }
         self.respond(cx, asker, Err(decline));
     }

@@ -62,8 +62,8 @@ impl Leader {
     }
 
     /// Call it for every push that is declined, so that its rows do not expire while it waits.
-    pub(crate) fn note_waiting(&mut self, view: &View, waiter: PushTag) {
-        self.aging.turned_away(waiter, view.env.now, view.machine.state().sessions.len());
+    pub(crate) fn note_waiting(&mut self, view: &View) {
+        self.aging.turned_away(view.env.now);
     }
 
     /// Only if its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
@@ -72,7 +72,7 @@ impl Leader {
         if view.machine.applied() < self.first_index
             || view.machine.state().sessions.next_sequence(tag.session).is_some()
         {
-            self.note_waiting(view, tag);
+            self.note_waiting(view);
         }
     }
 
@@ -141,7 +141,7 @@ impl Leader {
             return None;
         };
         let (Next { asker, proposal, loan: _loan, crowding, ignored_by, .. }, mut logged) = (next, None);
-        let (tag, waiter, saves) = (proposal.tag(), proposal.waiter(), proposal.saves());
+        let (tag, holds_push, saves) = (proposal.tag(), proposal.holds_up_a_push(), proposal.saves());
         let entry = view.check_epoch(asker).and_then(|()| self.vet(view, out, proposal, fit));
         if let Ok(Vetted { before, command, payload }) = &entry {
             let index = view.log().last().index + 1 + u64::from(before.is_some());
@@ -155,14 +155,18 @@ impl Leader {
             if let (Command::Push(_) | Command::Write(..), Fit::Fits(bytes)) = (command, fit) {
                 logged = Some((index, bytes));
             }
-            waiter.into_iter().for_each(|waiter| self.aging.logged(waiter));
+            if tag.is_some() && !matches!(command, Command::Repeat(_)) {
+                self.aging.logged();
+            }
             self.majority.send(now, index, cost_bytes);
             self.stopwatch.send(now, index);
             let shows = matches!(command, Command::Writers { .. });
             self.unanswered.push(Pending { index, asker, saves, shows, cost_bytes, admitted: now, _loan });
         } else {
             out.counters.declined_pushes += u64::from(tag.is_some());
-            waiter.into_iter().for_each(|waiter| self.note_waiting(view, waiter));
+            if holds_push {
+                self.note_waiting(view);
+            }
         }
         self.account.charge(view.env.ticks, logged, crowding.unwrap_or(0));
         Some(Admission { asker, entry, ignored_by })
@@ -199,19 +203,11 @@ impl Leader {
 
     /// At each tick. See [`crate::push::Aging`].
     pub(crate) fn poll_sweep(&mut self, view: &View) -> Option<Sweep> {
-        let (state, now) = (view.machine.state(), view.env.now);
         if view.is_log_full() || view.has_too_few_replicas() {
             return None;
         }
-        if self.tables.at_end(state).tables.iter().all(|it| it.spec.expire_after_s.is_none()) {
-            self.aging.rest(now, state.sessions.len() > 0);
-        }
-        let rows = rows_to_sweep_each_second(view.machine)?;
-        // No push can keep a row alive while its table is being restored.
-        if state.tables.tables.iter().any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some()) {
-            return None;
-        }
-        self.aging.poll(now, state.age_s, rows, self.oldest_unanswered())
+        let (age_s, in_line) = (view.machine.state().age_s, self.oldest_in_line());
+        self.aging.poll(view.env.now, age_s, in_line, || rows_to_sweep_each_second(view.machine))
     }
 
     /// At each tick. The members' disks say [how fast](crate::grants::LogPace) it may log.
@@ -238,8 +234,12 @@ impl Leader {
     }
 }
 
-/// `None` if no table's rows expire.
+/// `None` if no table's rows expire, or while such a table is being restored, since no push can keep its rows alive.
 fn rows_to_sweep_each_second(machine: &Machine) -> Option<u64> {
+    if machine.state().tables.tables.iter().any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some())
+    {
+        return None;
+    }
     let share = |(table, Usage { rows, .. }): &(_, Usage)| {
         Some(rows / u64::from(Sweep::pass_s(machine.state().tables.get(*table)?.spec.expire_after_s?)))
     };

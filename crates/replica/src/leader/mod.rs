@@ -180,8 +180,11 @@ impl Leader {
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(crate) fn oldest_unanswered(&self) -> Option<Time> {
         let logged = self.unanswered.iter().next();
-        let next = self.next.as_ref().map(|next| next.since);
-        logged.map(|pending| pending.admitted).into_iter().chain(next).chain(self.inbox.oldest()).min()
+        logged.map(|pending| pending.admitted).into_iter().chain(self.oldest_in_line()).min()
+    }
+
+    fn oldest_in_line(&self) -> Option<Time> {
+        self.next.iter().map(|next| next.since).chain(self.inbox.oldest()).min()
     }
 
     /// When the entry that is next to be answered went into the log, and its size.

@@ -2,24 +2,15 @@
 //!
 //! It raises the shard's age by one, and only when its own monotonic clock has run for a second since it last
 //! did, or since it took office. So the age never runs ahead of true time between any two entries, whatever
-//! pauses, elections and wall clocks do: a row may expire late, but never early. While a shard has no leader,
-//! nobody can push to it, and its rows do not age.
+//! pauses, elections and wall clocks do: a row may expire late, but never early.
 //!
-//! Nor may a row expire because the shard does not take its pushes. A push that is refused for good still keeps
-//! its rows, by the entry that refuses it. Any other holds up the age: a second is counted only once the pushes that
-//! came before its end have been answered. A client whose window is full sends no more, so the age stands still for
-//! the pushes behind those too. Under overload it goes slower, but does not stop.
-//!
-//! A second is counted only once the one before it has been applied. So while a log commits nothing, sweeps do not pile
-//! up in it, to be applied ahead of the pushes that have waited for it all that time.
-//!
-//! A new leader cannot know which pushes wait, since they were declined by another or found no leader. So it counts
-//! nothing until their clients have had time to come back.
+//! Nor may a row expire because its shard takes no pushes. So **rows age only while pushes get through**. A second takes its turn
+//! behind the pushes that are in line, and behind the second before it. After an election, or once a push has been turned away,
+//! none is counted until some push enters the log, or every client has had time to come back.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{PushTag, SessionId, Time};
+use embedps_protocol::Time;
 use embedps_table::Sweep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -29,93 +20,58 @@ const PART_ROWS: u64 = 4096;
 const MAX_PARTS: u64 = 32;
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
 const RETRY_PATIENCE: Duration = Duration::from_secs(12);
-/// Beside one note for each open session. Any further client is awaited for all of that time, whether or not it comes back.
-const MAX_TURNED_AWAY: usize = 4096;
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
-#[derive(Default)]
 pub(crate) struct Aging {
-    /// The last sweep that this leader proposed, and when its second began. `None` until some table's rows expire.
-    second: Option<(Sweep, Time)>,
-    /// Of each session, the first push that was declined and has not entered the log since.
-    turned_away: BTreeMap<SessionId, TurnedAway>,
+    /// The last sweep that this leader has proposed.
+    last: Option<Sweep>,
+    second_ends: Time,
+    /// Whether a push has entered the log in this second.
+    has_taken_push: bool,
     held_until: Time,
-}
-
-struct TurnedAway {
-    sequence: u64,
-    since: Time,
-    last_seen: Time,
-}
-
-impl TurnedAway {
-    fn is_awaited(&self, now: Time) -> bool {
-        now - self.last_seen < RETRY_PATIENCE
-    }
 }
 
 impl Aging {
     pub(crate) fn after_election(now: Time) -> Self {
-        Self { held_until: now + RETRY_PATIENCE, ..Self::default() }
-    }
-
-    /// No table's rows expire. But a client may know of one before the shard does, so only a shard without sessions
-    /// has nobody to wait for.
-    pub(crate) fn rest(&mut self, now: Time, has_sessions: bool) {
-        self.turned_away.retain(|_, push| push.is_awaited(now));
-        if !has_sessions {
-            self.held_until = Time::default();
+        Self {
+            last: None,
+            second_ends: now + SECOND,
+            has_taken_push: false,
+            held_until: now + RETRY_PATIENCE,
         }
     }
 
-    /// The push was declined, so its client will send it again.
-    pub(crate) fn turned_away(
-        &mut self,
-        PushTag { session, sequence, .. }: PushTag,
-        now: Time,
-        sessions: usize,
-    ) {
-        if let Some(push) = self.turned_away.get_mut(&session) {
-            push.last_seen = now;
-        } else if self.turned_away.len() < MAX_TURNED_AWAY + sessions {
-            self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
-        } else {
-            self.held_until = now + RETRY_PATIENCE;
-        }
+    /// A push was declined or only offered, so its client will send it again.
+    pub(crate) fn turned_away(&mut self, now: Time) {
+        self.held_until = now + RETRY_PATIENCE;
     }
 
-    /// The push has entered the log, to be saved or refused.
-    pub(crate) fn logged(&mut self, tag: PushTag) {
-        if self.turned_away.get(&tag.session).is_some_and(|push| push.sequence <= tag.sequence) {
-            self.turned_away.remove(&tag.session);
-        }
+    /// A push has entered the log, to be saved or refused. Either keeps its rows.
+    pub(crate) fn logged(&mut self) {
+        (self.has_taken_push, self.held_until) = (true, Time::default());
     }
 
-    /// The sweep that is due, if any. `age_s` is as applied, and `unanswered` is since when the leader has held its oldest request.
+    /// The sweep that is due, if any. `age_s` is as applied, and `in_line` is since when the oldest request has waited for the log.
+    /// `rows` says how many a second must look at, unless no table's rows may expire now.
     pub(crate) fn poll(
         &mut self,
         now: Time,
         age_s: u32,
-        rows: u64,
-        unanswered: Option<Time>,
+        in_line: Option<Time>,
+        rows: impl FnOnce() -> Option<u64>,
     ) -> Option<Sweep> {
-        let (last, began) = self.second.get_or_insert((Sweep { age_s, part: 0, parts: 1 }, now));
-        if last.part + 1 < last.parts {
-            last.part += 1;
-            return Some(*last);
+        if let Some(next) = self.last.and_then(Sweep::next_part) {
+            return Some(*self.last.insert(next));
         }
-        let end = *began + SECOND;
-        if now < end.max(self.held_until) || age_s < last.age_s {
+        let is_held = now < self.held_until && !self.has_taken_push;
+        let is_next = self.last.is_none_or(|last| last.age_s <= age_s)
+            && in_line.is_none_or(|it| it >= self.second_ends);
+        if now < self.second_ends || is_held || !is_next {
             return None;
         }
-        self.turned_away.retain(|_, push| push.is_awaited(now));
-        let mut waiting = self.turned_away.values().map(|push| push.since).chain(unanswered);
-        if waiting.any(|since| since < end) {
-            return None;
-        }
-        let parts = rows.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
-        (*last, *began) = (Sweep { age_s: last.age_s.saturating_add(1), part: 0, parts }, now);
-        Some(*last)
+        (self.second_ends, self.has_taken_push) = (now + SECOND, false);
+        let parts = rows()?.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
+        Some(*self.last.insert(Sweep::first(age_s.saturating_add(1), parts)))
     }
 }
 
@@ -127,62 +83,45 @@ mod tests {
         Time::default() + Duration::from_millis(ms)
     }
 
-    fn push(session: u64, sequence: u64) -> PushTag {
-        PushTag { session: SessionId { index: session, key: 0 }, sequence, answered_below: 0 }
+    fn ages(aging: &mut Aging, ms: u64, in_line_ms: Option<u64>) -> bool {
+        let applied_s = aging.last.map_or(0, |last| last.age_s);
+        aging.poll(at(ms), applied_s, in_line_ms.map(at), || Some(0)).is_some()
     }
 
-    fn ages(aging: &mut Aging, ms: u64, unanswered_ms: Option<u64>) -> bool {
-        let applied_s = aging.second.map_or(0, |(last, _)| last.age_s);
-        aging.poll(at(ms), applied_s, 0, unanswered_ms.map(at)).is_some()
+    fn taking_pushes() -> Aging {
+        let mut aging = Aging::after_election(at(0));
+        aging.logged();
+        aging
+    }
+
+    #[test]
+    fn a_new_leader_counts_from_its_first_push_or_once_all_clients_could_be_back() {
+        let [idle, busy] = &mut [Aging::after_election(at(0)), taking_pushes()];
+        assert!(!ages(idle, 11_999, None) && ages(idle, 12_000, None));
+        assert!(!ages(busy, 999, None) && ages(busy, 1000, None) && ages(busy, 2000, None));
     }
 
     #[test]
     fn a_second_is_counted_once_the_one_before_is_applied() {
-        let aging = &mut Aging::default();
-        assert!(!ages(aging, 0, None) && ages(aging, 1000, None));
-        assert_eq!(aging.poll(at(9000), 0, 0, None), None, "sweeps pile up in the log");
-        assert_eq!(aging.poll(at(9000), 1, 0, None).map(|sweep| sweep.age_s), Some(2));
+        let aging = &mut taking_pushes();
+        assert!(ages(aging, 1000, None));
+        assert_eq!(aging.poll(at(9000), 0, None, || Some(0)), None, "sweeps pile up in the log");
+        assert_eq!(aging.poll(at(9000), 1, None, || Some(0)).map(|sweep| sweep.age_s), Some(2));
     }
 
     #[test]
-    fn a_second_is_counted_once_the_pushes_that_came_in_it_are_answered() {
-        let aging = &mut Aging::default();
-        assert!(!ages(aging, 0, None) && !ages(aging, 999, None));
+    fn a_second_waits_for_the_pushes_that_came_in_it() {
+        let aging = &mut taking_pushes();
         assert!(!ages(aging, 60_000, Some(999)), "rows age while a push is in line");
         assert!(ages(aging, 60_000, Some(1000)), "a queue that moves does not stop the age");
-
-        aging.turned_away(push(1, 5), at(60_500), 0);
-        aging.logged(push(1, 4));
-        aging.turned_away(push(1, 5), at(68_500), 0);
-        assert!(!ages(aging, 76_000, None), "rows age while a push is turned away");
-        aging.turned_away(push(2, 0), at(76_100), 0);
-        aging.logged(push(1, 5));
-        assert!(ages(aging, 76_500, None));
-
-        assert!(!ages(aging, 88_000, None));
-        assert!(ages(aging, 88_100, None), "a client that has died is not awaited for ever");
     }
 
     #[test]
-    fn rows_age_though_all_the_workers_of_a_large_job_wait_at_each_step() {
-        let (aging, workers) = (&mut Aging::default(), 3 * MAX_TURNED_AWAY);
-        assert!(!ages(aging, 0, None));
-        for step in 0..3 {
-            let pushes = || (0..workers as u64).map(|session| push(session, step));
-            pushes().for_each(|tag| aging.turned_away(tag, at(1000 * step), workers));
-            pushes().for_each(|tag| aging.logged(tag));
-            assert!(ages(aging, 1000 * (step + 1), None), "no push waits, and the age stands still");
-        }
-    }
-
-    #[test]
-    fn a_push_is_awaited_though_there_was_no_room_to_note_it() {
-        let aging = &mut Aging::default();
-        assert!(!ages(aging, 0, None));
-        let others = || (1..=MAX_TURNED_AWAY as u64).map(|session| push(session, 0));
-        others().chain([push(0, 0)]).for_each(|tag| aging.turned_away(tag, at(500), 0));
-        others().for_each(|tag| aging.logged(tag));
-        assert!(!ages(aging, 8500, None), "rows age while a push is turned away");
-        assert!(ages(aging, 12_500, None));
+    fn a_push_that_is_turned_away_stops_the_age_unless_others_get_through() {
+        let aging = &mut taking_pushes();
+        aging.turned_away(at(900));
+        assert!(ages(aging, 1000, None), "a busy shard does not age");
+        assert!(!ages(aging, 12_899, None), "rows age while pushes are turned away");
+        assert!(ages(aging, 12_900, None), "a client that has died is awaited for ever");
     }
 }

@@ -1,7 +1,7 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, SessionId, WriterOp, WriterTag};
+use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, WriterOp, WriterTag};
 
 use super::screening::Screened;
 use crate::asker::REQUEST_COST_BYTES;
@@ -33,10 +33,9 @@ impl Proposal {
         if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
     }
 
-    /// The push that waits as long as this does: itself, or the first of a session that has no index yet.
-    pub(crate) fn waiter(&self) -> Option<PushTag> {
-        let &Self::Command(Command::OpenSession { key, .. }) = self else { return self.tag() };
-        Some(PushTag { session: SessionId { index: 0, key }, sequence: 0, answered_below: 0 })
+    /// Whether a push waits as long as this does: itself, or the first of a session.
+    pub(crate) fn holds_up_a_push(&self) -> bool {
+        matches!(self, Self::Push { .. } | Self::Command(Command::OpenSession { .. }))
     }
 
     pub(crate) fn cost_bytes(&self) -> usize {

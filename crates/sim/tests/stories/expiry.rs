@@ -343,3 +343,21 @@ fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined_before_its
     };
     tell(|_| (), |world| decline_a_push_for_a_coming_table(world, elect));
 }
+
+#[test]
+fn a_row_expires_on_time_though_its_shard_changes_leaders() {
+    tell(
+        |_| (),
+        |world| {
+            let pusher = Pusher::with(world, TableSpec { expire_after_s: Some(32), ..SPEC });
+            let (pushed_at, leader) = (world.now() - PAUSE, cast(world)[0]);
+            world.run_for(TROUBLE);
+            world.crash(leader);
+            world.start(leader);
+            world.run_for(pushed_at + Duration::from_millis(31_500) - world.now());
+            pusher.assert_no_push_is_lost(world);
+            world.run_for(pushed_at + Duration::from_secs(32 + 4 + 2) - world.now());
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
+        },
+    );
+}

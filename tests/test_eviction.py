@@ -1,5 +1,6 @@
 """A table with `max_rows` keeps its size and its warm rows, and trains on in a cluster that is full."""
 
+import re
 from pathlib import Path
 
 import numpy as np
@@ -7,10 +8,11 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
-from snapshots import count, stored_rows
+from snapshots import count
 from test_follow import Follower
 from test_full_cluster import fill
 from test_table_room import peak_mib
+from web import get, open_http
 
 HOT = np.arange(500)
 
@@ -44,7 +46,10 @@ def test_replicas_and_a_follower_evict_alike_through_crashes_and_copies(
             pushes = table.pull(ids)[:, 0]
             assert (pushes[HOT] == 120).all() and (pushes[-30_000:] == 1).all()
             assert 36_000 < np.count_nonzero(pushes) <= 40_000
-            eventually(lambda: stored_rows(cluster) == np.count_nonzero(pushes), "the rows to be counted")
+            rows = np.count_nonzero(pushes)
+            totals = {"rows": rows, "admitted": len(ids), "evicted": len(ids) - rows}
+            assert totals.items() <= table.stats(PATIENCE_S).items()
+            cluster.verify()
             follower.wait_until_level()
             copy = reader.table("t")
             eventually(lambda: (copy.pull(ids)[:, 0] == pushes).all(), "the copy to have the same rows")
@@ -65,13 +70,35 @@ def test_no_other_table_takes_the_room_of_one_with_max_rows(start_cluster: Start
         with pytest.raises(embedps.Error, match=r"`max_rows`.* would take \d+ MiB"):
             create("second", 280_000)
         fill(cluster)
-        unbounded_rows = stored_rows(cluster)
         train(table, range(40), new=20_000)
         client.flush(PATIENCE_S)
         assert (table.pull(HOT) == 40).all()
-        assert 260_000 < stored_rows(cluster) - unbounded_rows <= 280_000
+        assert 260_000 < table.stats(PATIENCE_S)["rows"] <= 280_000
         assert (client.table("stream").pull(np.arange(100_000)) == 1).all()
     assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+def test_stats_status_and_metrics_agree(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, init_arguments=None)
+    (url,) = open_http(cluster)
+    cluster.init(replicas=1)
+    with cluster.connect() as client:
+        table = client.table("t", 4, lifetime=embedps.Lifetime(max_rows=10_000))
+        empty = table.stats(PATIENCE_S)
+        train(table, range(10))
+        table.delete(HOT).result(PATIENCE_S)
+        stats, rows = table.stats(PATIENCE_S), np.count_nonzero(table.pull(np.arange(20_500))[:, 0])
+    assert empty["rows"] == 0 and empty["reserved_bytes"] > 10_000 * 16 and stats["bytes"] > rows * 16
+    counts = {"rows": rows, "admitted": 20_500, "evicted": 20_000 - rows, "expired": 0, "deleted": 500}
+    assert counts.items() <= stats.items()
+    eventually(lambda: stats.items() <= cluster.wait_healthy()["tables"][0].items(), "status to agree")
+    assert f"{rows}/10000" in cluster.run("status").stdout
+
+    def metrics() -> dict[str, float]:
+        found = re.findall(r'embedps_table_(\w+){table="t"} (\S+)', get(f"{url}/metrics")[1])
+        return {name: float(value) for name, value in found}
+
+    eventually(lambda: metrics() == stats, "the metrics to agree")
 
 
 def test_an_import_of_more_than_max_rows_is_refused(cluster: Cluster, tmp_path: Path) -> None:

@@ -34,7 +34,7 @@ def get_securely(url: str, authority: Authority, timeout: float = PATIENCE_S) ->
         return str(response.read().decode())
 
 
-def test_the_headline_tells_of_refused_pushes(start_cluster: StartCluster) -> None:
+def test_the_headline_tells_of_refused_rows(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     with cluster.connect() as client:
         table, ones = client.table("t", dim=256), np.ones((2000, 256), np.float32)
@@ -43,10 +43,10 @@ def test_the_headline_tells_of_refused_pushes(start_cluster: StartCluster) -> No
                 table.push(np.arange(2000) + 2000 * nth, ones).result(PATIENCE_S)
         with suppress(embedps.PushError):
             client.flush()
-        assert "REFUSING PUSHES on 4 of 4 shards" in headline(cluster)
+        assert "FULL, refusing new rows on 4 of 4 shards" in headline(cluster)
         assert cluster.run("status", "--check", check=False).returncode == 1
         status = cluster.wait_healthy()
-        assert not status["well"] and not any(shard["takes_pushes"] for shard in status["shards"])
+        assert not status["well"] and all(it["takes_pushes"] and it["full"] for it in status["shards"])
         client.drop_table("t")
     eventually(lambda: cluster.run("status", "--check", check=False).returncode == 0, "all to be well")
     version = cluster.run("--version").stdout.split()[1]

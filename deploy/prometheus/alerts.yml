@@ -110,6 +110,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory for rows"
 
+      - alert: EmbedpsMemoryFillingUp
+        # Both trends must agree, so a load or a new table that has ended wakes nobody.
+        expr: |
+          predict_linear(embedps_row_bytes[1h], 6 * 3600) > embedps_row_limit_bytes
+          and predict_linear(embedps_row_bytes[5m], 6 * 3600) > embedps_row_limit_bytes
+          and embedps_row_bytes > embedps_row_limit_bytes / 2
+          and embedps_row_bytes < embedps_row_limit_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will have no memory for new rows within six hours, if they keep coming"
+
       - alert: EmbedpsSlowNode
         expr: |
           min by (job, peer) (embedps_peer_round_trip_seconds) > 0.002

@@ -89,6 +89,19 @@ tests:
           - {labels: '{alertname="EmbedpsLeadersUnstable", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsHotShard", job="bad"}', value: 1}
 
+  - name: rows that keep coming are noticed hours ahead, and one large load is not
+    interval: 1m
+    input_series:
+      - {series: 'embedps_row_bytes{job="growing"}', values: 500+2x60}
+      - {series: 'embedps_row_limit_bytes{job="growing"}', values: 1000x60}
+      - {series: 'embedps_row_bytes{job="loaded"}', values: 100x30 700x30}
+      - {series: 'embedps_row_limit_bytes{job="loaded"}', values: 1000x60}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsMemoryFillingUp", job="growing"}', value: 1}
+
   - name: an election wakes nobody, and a shard that stays without a leader does
     interval: 30s
     input_series:

@@ -313,6 +313,19 @@ class Table:
             # It may have been renamed, with no other table in its place.
             return Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
 
+    def stats(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, int]:
+        """Returns the table's size and totals, with every push that was acknowledged before the call.
+
+        `rows` take `bytes` of memory in one replica of all shards, and `reserved_bytes` more are set aside
+        for `max_rows`. `admitted`, `evicted`, `expired` and `deleted` count the rows that have come and gone
+        since the table was created or restored. It asks every shard, so do not call it at every step.
+
+        Raises:
+            ShardUnavailable: Some shards did not answer within `timeout` seconds.
+        """
+        native, left_s = self._connection.within(as_seconds(timeout))
+        return native.table_stats(native.present_name(self._native), left_s)
+
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
         return self._connection.native.shard_of(as_ids(ids))

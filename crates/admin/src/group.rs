@@ -181,12 +181,13 @@ impl<'a> Group<'a> {
                 && !(is_durable && reports[node].disk_trouble)
         });
         let writers: Vec<_> = writers.map(|(node, _)| node).collect();
-        let is_full =
-            self.id != ShardId::CATALOG && self.voters().any(|(node, _)| reports[node].out_of_memory);
         writers.contains(&leader)
             && writers.len() >= self.members.majority().max(self.settings.majority())
-            && !is_full
             && self.halted().next().is_none()
+    }
+
+    pub(crate) fn is_full(&self, reports: &Reports) -> bool {
+        self.id != ShardId::CATALOG && self.voters().any(|(node, _)| reports[node].out_of_memory)
     }
 
     pub(crate) fn is_healthy(&self) -> bool {

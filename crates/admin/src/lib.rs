@@ -33,6 +33,7 @@ mod survey;
 mod text;
 mod turns;
 mod upgrade;
+mod usage;
 mod verify;
 
 use std::collections::BTreeMap;

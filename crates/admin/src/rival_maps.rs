@@ -33,7 +33,7 @@ fn best_replica<'a>(group: &Group<'a>) -> Option<&'a ReplicaReport> {
 /// How good a table's claim to the name that it shares with `other` is. Rows on every shard on which that has some count
 /// for more than their number: what is left of a table that a restore has replaced can be larger than the restored one.
 fn claim_to_name(table: TableId, other: TableId, shards: &[&ReplicaReport]) -> (bool, u64) {
-    let rows = |shard: &ReplicaReport, id| shard.rows.iter().find(|it| it.0 == id).map_or(0, |it| it.1);
+    let rows = ReplicaReport::rows_of;
     let is_everywhere = shards.iter().all(|shard| rows(shard, table) > 0 || rows(shard, other) == 0);
     (is_everywhere, shards.iter().map(|shard| rows(shard, table)).sum())
 }

@@ -53,7 +53,7 @@ impl Admin {
             return if rows > capacity.max_rows { Err(Error::Invalid(why)) } else { Ok(()) };
         }
         let needed_bytes = |replica: &ReplicaReport| {
-            let held = replica.rows.iter().find(|(id, _)| Some(*id) == existing).map_or(0, |(_, rows)| *rows);
+            let held = existing.map_or(0, |table| replica.rows_of(table));
             (rows / map.shards.len() as u64)
                 .saturating_sub(held)
                 .saturating_mul(spec.least_row_memory_bytes())

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{
     Address, ClusterMap, Counters, Durability, Level, Load, Member, NodeInfo, NodeReport, NodeState, Phase,
-    ShardId, Shortfall,
+    ReplicaReport, ShardId, Shortfall,
 };
-use embedps_table::{TableId, TableSpec};
+use embedps_table::{Table, TableSpec, Tally, Usage};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
@@ -101,6 +101,8 @@ pub struct GroupStatus {
     pub serving: bool,
     /// Whether it can save pushes, or for the catalog changes to the map.
     pub takes_pushes: bool,
+    /// Whether it refuses new rows for lack of memory, except in tables with `max_rows`.
+    pub full: bool,
     /// Whether it has lost acknowledged pushes, and refuses everybody until `embedps recover`.
     pub halted: bool,
     pub leader: Option<Address>,
@@ -150,6 +152,14 @@ pub struct TableStatus {
     pub rows: u64,
     /// Of the weights in one replica of those rows.
     pub weight_bytes: u64,
+    /// All the memory that they take there.
+    pub bytes: u64,
+    /// What more is set aside there for its `max_rows`.
+    pub reserved_bytes: u64,
+    /// The rows that have been created since the table was, or since its restore.
+    pub admitted: u64,
+    #[serde(flatten)]
+    pub tally: Tally,
 }
 
 impl Status {
@@ -193,16 +203,11 @@ impl Status {
         let mut problems = problems::list(map, &nodes, &groups);
         problems.extend(placement::problems(shortfall.as_ref()));
 
-        let mut rows = BTreeMap::<TableId, u64>::new();
-        for (table, count) in groups.values().filter_map(Group::foremost).flat_map(|replica| &replica.rows) {
-            *rows.entry(*table).or_default() += count;
-        }
-        let tables = map.tables.visible().map(|table| TableStatus {
-            name: table.name.clone(),
-            spec: table.present_spec(),
-            rows: rows.get(&table.id).copied().unwrap_or(0),
-            weight_bytes: rows.get(&table.id).map_or(0, |rows| rows * table.spec.weight_words() as u64 * 4),
-        });
+        let usage = ReplicaReport::sum_tables(groups.values().filter_map(Group::foremost));
+        let tables = map
+            .tables
+            .visible()
+            .map(|it| TableStatus::of(it, usage.get(&it.id).copied().unwrap_or_default()));
 
         let takes_pushes = shards.iter().chain([&catalog]).all(|group| group.takes_pushes);
         Self {
@@ -274,12 +279,13 @@ impl GroupStatus {
             healthy: group.is_healthy(),
             serving: group.is_fresh(),
             takes_pushes: group.takes_pushes(reports),
+            full: group.is_full(reports),
             halted: group.halted().next().is_some(),
             leader: group.leader().cloned(),
             replicas: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
             missing: group.missing().into_iter().cloned().collect(),
             target: group.target.to_vec(),
-            rows: group.foremost().map_or(0, |replica| total(&replica.rows)),
+            rows: group.foremost().map_or(0, ReplicaReport::rows),
             members: group.members.members().map(|member| ReplicaStatus::of(group, member)).collect(),
             load: Load::default(),
             hot: false,
@@ -297,7 +303,7 @@ impl ReplicaStatus {
             fresh: report.is_some_and(|report| report.fresh),
             term: report.map_or(0, |report| report.term),
             applied: report.map_or(0, |report| report.applied),
-            rows: report.map_or(0, |report| total(&report.rows)),
+            rows: report.map_or(0, ReplicaReport::rows),
             sessions: report.map_or(0, |report| report.sessions),
             checkpoints: report.map_or(0, |report| report.checkpoints),
             progress: report.and_then(|report| report.gauges.progress),
@@ -305,8 +311,19 @@ impl ReplicaStatus {
     }
 }
 
-fn total(rows: &[(TableId, u64)]) -> u64 {
-    rows.iter().map(|(_, count)| count).sum()
+impl TableStatus {
+    fn of(table: &Table, usage: Usage) -> Self {
+        Self {
+            name: table.name.clone(),
+            spec: table.present_spec(),
+            rows: usage.rows,
+            weight_bytes: usage.rows * table.spec.weight_words() as u64 * 4,
+            bytes: usage.bytes,
+            reserved_bytes: usage.reserved_bytes,
+            admitted: usage.admitted(),
+            tally: usage.tally,
+        }
+    }
 }
 
 fn number_or_name<S: Serializer>(id: &ShardId, serializer: S) -> Result<S::Ok, S::Error> {

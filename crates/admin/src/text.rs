@@ -51,7 +51,10 @@ impl Display for Status {
         write!(f, "\n{}", columns(head, shown.map(node_line)))?;
         let shown = select(self.groups(), |group| {
             let is_rebuilt = group.members.iter().any(|member| !member.voter);
-            (!group.healthy || !group.takes_pushes || group.hot || is_rebuilt, group.load.rows_per_s())
+            (
+                !group.healthy || !group.takes_pushes || group.full || group.hot || is_rebuilt,
+                group.load.rows_per_s(),
+            )
         });
         write!(f, "\n{}", columns(["SHARD", "ROWS", "ROWS/S", "REPLICAS (* leads)"], shown.map(group_line)))?;
         if nodes.max(shards + 1) > MAX_LINES {
@@ -68,9 +71,11 @@ impl Status {
     /// The gravest thing that is true.
     fn verdict(&self) -> String {
         let refusing = self.shards.iter().filter(|shard| !shard.takes_pushes).count();
+        let full = self.shards.iter().filter(|shard| shard.full).count();
         match () {
             () if self.shards.iter().any(|shard| !shard.serving) => "UNAVAILABLE on some shards".into(),
             () if refusing > 0 => format!("REFUSING PUSHES on {refusing} of {} shards", self.shards.len()),
+            () if full > 0 => format!("FULL, refusing new rows on {full} of {} shards", self.shards.len()),
             () if !self.catalog.serving || !self.catalog.takes_pushes => "WITHOUT ITS CATALOG".into(),
             () if !self.well => "DEGRADED, with every shard serving".into(),
             () => "healthy".into(),
@@ -134,12 +139,17 @@ pub fn tables_text(tables: &[TableStatus]) -> String {
         [
             table.name.clone(),
             table.spec.dim.to_string(),
-            table.rows.to_string(),
-            ByteSize(table.weight_bytes).to_string(),
+            table
+                .spec
+                .capacity
+                .map_or(table.rows.to_string(), |it| format!("{}/{}", table.rows, it.max_rows)),
+            ByteSize(table.bytes).to_string(),
+            Count(table.admitted as f64).to_string(),
+            Count(table.tally.evicted as f64).to_string(),
             optimizer,
         ]
     });
-    columns(["TABLE", "DIM", "ROWS", "WEIGHTS", "OPTIMIZER"], lines)
+    columns(["TABLE", "DIM", "ROWS", "MEMORY", "ADMITTED", "EVICTED", "OPTIMIZER"], lines)
 }
 
 fn node_line(node: &NodeStatus) -> [String; 11] {

@@ -140,7 +140,7 @@ impl Meter {
             total.peak_resident_bytes += last.counters.peak_resident_bytes;
             total.row_bytes += last.row_bytes;
             for replica in last.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG) {
-                total.stored_rows += replica.rows.iter().map(|(_, rows)| rows).sum::<u64>();
+                total.stored_rows += replica.rows();
                 total.replicas += 1;
                 total.checkpointed_replicas += u64::from(checkpoints[&replica.shard] > 0);
             }

@@ -91,7 +91,7 @@ pub(crate) fn rows_held(cluster: &Cluster, table: &Table) -> Result<u64> {
     let survey = cluster.runtime.block_on(cluster.admin.survey())?;
     let mut by_shard = BTreeMap::new();
     for replica in survey.reports.values().flat_map(|node| &node.replicas) {
-        let held = replica.rows.iter().find(|(id, _)| *id == table.id).map_or(0, |(_, rows)| *rows);
+        let held = replica.rows_of(table.id);
         by_shard.entry(replica.shard).and_modify(|most: &mut u64| *most = held.max(*most)).or_insert(held);
     }
     Ok(by_shard.values().sum())

@@ -69,6 +69,11 @@ impl Reader {
         Ok(Self { client, admin, paging: Mutex::default() })
     }
 
+    /// What it asks the shards through.
+    pub fn admin(&self) -> &Admin {
+        &self.admin
+    }
+
     /// Unless it says that there is more, it holds every push to the table of this name that was acknowledged before the call.
     pub async fn read(
         &self,

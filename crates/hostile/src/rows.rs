@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use embedps_table::batch::{self, Action};
 use embedps_table::{
-    Admission, Bookmark, ChangeQuery, Cursor, Init, Optimizer, Rows, Storage, Striping, Sweep, Table,
-    TableId, TableSet, TableSpec, Wire,
+    Admission, Bookmark, Capacity, ChangeQuery, Cursor, Eviction, Init, Optimizer, Rows, Storage, Striping,
+    Sweep, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire,
 };
 
 use crate::dice::Dice;
@@ -20,7 +20,12 @@ const SPEC: TableSpec = TableSpec::new(
 /// The plainest table, and others that have each feature between them.
 pub(crate) const SPECS: [TableSpec; 4] = [
     SPEC,
-    TableSpec { storage: Storage::Float16, wire: Wire::Bfloat16, ..SPEC },
+    TableSpec {
+        storage: Storage::Float16,
+        wire: Wire::Bfloat16,
+        capacity: Some(Capacity { max_rows: 24, evict: Eviction::Lfu }),
+        ..SPEC
+    },
     TableSpec { expire_after_s: Some(1), wire: Wire::Int8, ..SPEC },
     TableSpec {
         optimizer: Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.99, eps: 1e-8 },
@@ -35,12 +40,14 @@ pub(crate) fn sound_batch(dice: &mut Dice, table: TableId, dim: u32) -> Bytes {
     section(dice, Action::Update, table, dim)
 }
 
-/// Mostly gradients, and otherwise an assignment or a deletion.
+/// Mostly gradients, and otherwise an assignment, a count or a deletion.
 pub(crate) fn sound_push(dice: &mut Dice, table: TableId, spec: &TableSpec) -> Bytes {
-    match dice.below(8) {
+    match dice.below(10) {
         0..=4 => section(dice, Action::Update, table, spec.wire_words()),
         5 => section(dice, Action::Assign, table, spec.dim),
         6 => section(dice, Action::Assign, table, spec.whole_row_floats()),
+        7 => section(dice, Action::Assign, table, spec.whole_row_floats() + USE_FLOATS),
+        8 => section(dice, Action::Count, table, 1),
         _ => section(dice, Action::Delete, table, 0),
     }
 }

@@ -1,8 +1,9 @@
 //! What a node says about itself. `status`, `recover` and the benchmark are built on it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_table::{Table, TableId, TableSet};
+use embedps_table::{Table, TableId, TableSet, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -140,13 +141,36 @@ pub struct ReplicaReport {
     pub halted: Option<Loss>,
     /// The pushes, or in the catalog the changes to the map, that its state holds.
     pub updates: u64,
-    /// Of each table that has any.
-    pub rows: Vec<(TableId, u64)>,
+    /// Those that have had rows, or have memory reserved.
+    pub tables: Vec<(TableId, Usage)>,
+    /// With what is reserved.
     pub row_bytes: u64,
     pub sessions: u64,
     /// Completed since the node started.
     pub checkpoints: u64,
     pub gauges: Gauges,
+}
+
+impl ReplicaReport {
+    /// In all tables.
+    pub fn rows(&self) -> u64 {
+        self.tables.iter().map(|(_, usage)| usage.rows).fold(0, u64::saturating_add)
+    }
+
+    /// In one.
+    pub fn rows_of(&self, table: TableId) -> u64 {
+        self.tables.iter().find(|(id, _)| *id == table).map_or(0, |(_, usage)| usage.rows)
+    }
+
+    /// Each table's sum over these replicas.
+    pub fn sum_tables<'a>(replicas: impl IntoIterator<Item = &'a Self>) -> BTreeMap<TableId, Usage> {
+        let mut sums = BTreeMap::<_, Usage>::new();
+        for (id, usage) in replicas.into_iter().flat_map(|replica| &replica.tables) {
+            let sum = sums.entry(*id).or_default();
+            *sum = [*sum, *usage].into_iter().sum();
+        }
+        sums
+    }
 }
 
 /// What keeps a leader from saving pushes.

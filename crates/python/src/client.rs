@@ -24,6 +24,7 @@ use crate::process::{Local, block_on, detach, runtime, seconds};
 use crate::pulling::Pulling;
 use crate::snapshots::{Contents, SnapshotOf, Transfer};
 use crate::table::{Definition, Table};
+use crate::table_stats::{TableStats, table_stats};
 use crate::waits::{Wait, is_background};
 
 #[pyclass(frozen, module = "embedps._native")]
@@ -58,6 +59,17 @@ impl Client {
 
 fn skip(partial: bool) -> Skip {
     if partial { Skip::Unavailable } else { Skip::Nothing }
+}
+
+impl Client {
+    fn reader(&self) -> PyResult<&Reader> {
+        let reader = self.reader.get()?;
+        if let Some(reader) = reader.get() {
+            return Ok(reader);
+        }
+        let new = Reader::new(self.client.get()?.clone(), &self.config).map_err(exception)?;
+        Ok(reader.get_or_init(|| new))
+    }
 }
 
 #[pymethods]
@@ -188,15 +200,13 @@ impl Client {
         wire: &str,
         timeout: f64,
     ) -> PyResult<Changes<'py>> {
-        let (reader, wire) = (self.reader.get()?, wire.parse().map_err(PyValueError::new_err)?);
-        let reader = match reader.get() {
-            Some(reader) => reader,
-            None => {
-                let new = Reader::new(self.client.get()?.clone(), &self.config).map_err(exception)?;
-                reader.get_or_init(|| new)
-            }
-        };
+        let (reader, wire) = (self.reader()?, wire.parse().map_err(PyValueError::new_err)?);
         Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
+    }
+
+    fn table_stats(&self, py: Python, name: &str, timeout: f64) -> PyResult<TableStats> {
+        let asking = table_stats(self.client.get()?, self.reader()?.admin(), name, seconds(timeout));
+        block_on(py, asking)?.map_err(exception)
     }
 
     fn shard_of<'py>(

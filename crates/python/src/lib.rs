@@ -19,6 +19,7 @@ mod pulling;
 mod snapshots;
 mod sums;
 mod table;
+mod table_stats;
 mod waits;
 
 #[pyo3::pymodule]

@@ -114,8 +114,8 @@ impl World {
         if let Some(mortal) = self.map().and_then(|map| Some(map.tables.named(MORTAL)?.id)) {
             self.eventually(|world| {
                 let replicas = world.reports().into_values().flat_map(|report| report.replicas);
-                let left = replicas.flat_map(|replica| replica.rows).find(|it| it.0 == mortal && it.1 > 0);
-                left.map_or(Ok(()), |(_, rows)| Err(format!("rows do not expire: a replica keeps {rows}")))
+                let left = replicas.map(|replica| replica.rows_of(mortal)).find(|rows| *rows > 0);
+                left.map_or(Ok(()), |rows| Err(format!("rows do not expire: a replica keeps {rows}")))
             });
         }
     }

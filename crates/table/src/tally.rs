@@ -26,6 +26,20 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Under the names that users see.
+    pub fn named(&self) -> [(&'static str, u64); 7] {
+        let Self { rows, bytes, reserved_bytes, tally: Tally { deleted, evicted, expired } } = *self;
+        [
+            ("rows", rows),
+            ("bytes", bytes),
+            ("reserved_bytes", reserved_bytes),
+            ("admitted", self.admitted()),
+            ("evicted", evicted),
+            ("expired", expired),
+            ("deleted", deleted),
+        ]
+    }
+
     /// How many rows have been created.
     pub fn admitted(&self) -> u64 {
         let Tally { deleted, evicted, expired } = self.tally;

@@ -1,12 +1,13 @@
 //! The node's metrics, in Prometheus's text format.
 //!
-//! No label names a shard, a table or a client, so a node has some 150 series whatever its cluster holds.
+//! No label names a shard or a client, so a node has some 150 series, and a few for each of its largest tables.
 //! Replicas are summed up, or the worst stands for all; `status` and the page then tell which one it is.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use embedps_protocol::{Gauges, NodeReport, Phase, ReplicaReport, ShardId};
+use embedps_table::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -18,6 +19,8 @@ use crate::watch::{Timed, Totals};
 
 /// The slowest this many get a series.
 const MAX_PEERS: usize = 8;
+/// The largest this many do.
+const MAX_TABLES: usize = 64;
 
 pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
     let (mut registry, node) = (Registry::with_prefix("embedps"), &view.report);
@@ -25,6 +28,7 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
     register_totals(&mut registry, &view.totals);
     register_node(&mut registry, view);
     register_replicas(&mut registry, node);
+    register_tables(&mut registry, view);
 
     let sum =
         |bytes: fn(&Gauges) -> u64| node.replicas.iter().map(|at| bytes(&at.gauges)).sum::<u64>() as f64;
@@ -104,7 +108,7 @@ fn register_node(registry: &mut Registry, view: &View) {
         ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
         ("ready", is_ready.into(), "1 while /readyz says so"),
         ("map_version", node.map_version, "Of the cluster map here; 0 before init"),
-        ("row_bytes", node.row_bytes, "Memory held by rows, their indexes, sessions and tables"),
+        ("row_bytes", node.row_bytes, "Memory held by or reserved for rows, their indexes, sessions and tables"),
         ("row_limit_bytes", node.memory_limit_bytes, "Memory that rows may take"),
         ("resident_bytes", node.counters.resident_bytes, "Memory held by the process"),
         ("log_bytes", node.log_bytes, "Log on disk that is still needed"),
@@ -143,10 +147,27 @@ fn register_replicas(registry: &mut Registry, node: &NodeReport) {
         ("replication_lag_entries", replicas().map(|at| at.gauges.lag_entries).max().unwrap_or(0) as f64,
             "Committed and not applied, on the replica that is furthest behind"),
         ("rebuild_progress_ratio", progress.into(), "Of the replicas being copied or loaded; 1 if there are none"),
-        ("rows", replicas().flat_map(|at| &at.rows).map(|(_, rows)| rows).sum::<u64>() as f64, "In all replicas"),
+        ("rows", replicas().map(ReplicaReport::rows).sum::<u64>() as f64, "In all replicas"),
         ("sessions", replicas().map(|at| at.sessions).sum::<u64>() as f64, "Open, in all replicas"),
     ] {
         registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+/// They are sums over this node's replicas, so they jump when one comes or goes. That makes the totals gauges too.
+fn register_tables(registry: &mut Registry, view: &View) {
+    let usage = ReplicaReport::sum_tables(&view.report.replicas);
+    let known = view.map.iter().flat_map(|map| map.tables.visible());
+    let mut tables = Vec::from_iter(known.filter_map(|table| Some((&table.name, usage.get(&table.id)?))));
+    tables.sort_by_key(|(_, usage)| Reverse(usage.bytes + usage.reserved_bytes));
+    for (nth, (name, _)) in Usage::default().named().into_iter().enumerate() {
+        let values =
+            tables.iter().take(MAX_TABLES).map(|(table, usage)| (table, usage.named()[nth].1 as f64));
+        registry.register(
+            format!("table_{name}"),
+            "As in Table.stats(), of the replicas here",
+            family("table", values),
+        );
     }
 }
 

@@ -264,14 +264,14 @@ impl Replica {
             rolled_back: self.trust.is_rolled_back(view!(self, cx)),
             halted: self.meta.halted.clone().filter(|_| self.takeover.is_none()),
             updates: self.machine.state().updates,
-            rows: self
-                .machine
-                .rows()
-                .usage()
-                .iter()
-                .map(|(id, it)| (*id, it.rows))
-                .filter(|(_, rows)| *rows > 0)
-                .collect(),
+            tables: Vec::from_iter(
+                self.machine
+                    .rows()
+                    .usage()
+                    .iter()
+                    .copied()
+                    .filter(|(_, it)| it.admitted().max(it.reserved_bytes) > 0),
+            ),
             row_bytes: self.machine.rows().bytes() + self.machine.rows().reserved_bytes(),
             sessions: self.machine.state().sessions.len() as u64,
             checkpoints: self.checkpoints.count(),

@@ -206,7 +206,7 @@ impl Leader {
         if view.is_log_full() || view.has_too_few_replicas() {
             return None;
         }
-        let (age_s, in_line) = (view.machine.state().age_s, self.oldest_in_line());
+        let (age_s, in_line) = (view.machine.state().age_s, self.in_line_since());
         self.aging.poll(view.env.now, age_s, in_line, || rows_to_sweep_each_second(view.machine))
     }
 

@@ -180,10 +180,10 @@ impl Leader {
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(crate) fn oldest_unanswered(&self) -> Option<Time> {
         let logged = self.unanswered.iter().next();
-        logged.map(|pending| pending.admitted).into_iter().chain(self.oldest_in_line()).min()
+        logged.map(|pending| pending.admitted).into_iter().chain(self.in_line_since()).min()
     }
 
-    fn oldest_in_line(&self) -> Option<Time> {
+    fn in_line_since(&self) -> Option<Time> {
         self.next.iter().map(|next| next.since).chain(self.inbox.oldest()).min()
     }
 

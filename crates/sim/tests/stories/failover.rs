@@ -213,7 +213,11 @@ fn a_node_at_its_memory_limit_has_pushes_refused_until_it_is_raised() {
                 world.run_for(ms(2000));
             };
             restart_with(world, 1);
-            let rows = |world: &embedps_sim::World| world.replica(follower, SHARD).unwrap().rows.clone();
+            let rows = |world: &embedps_sim::World| {
+                Vec::from_iter(
+                    world.replica(follower, SHARD).unwrap().tables.iter().map(|(id, it)| (*id, it.rows)),
+                )
+            };
             let (since, before) = (world.now(), rows(world));
             world.run_for(ms(1000));
             let service = world.service(SHARD, since);

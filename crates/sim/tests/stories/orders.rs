@@ -286,7 +286,8 @@ fn a_checkpoint_that_leaves_tables_out_has_the_rows_of_those_around_them() {
         world.recover();
         world.mend_all();
         world.settle();
-        let rows = world.replica(node, SHARD).unwrap().rows;
+        let rows =
+            Vec::from_iter(world.replica(node, SHARD).unwrap().tables.iter().map(|(id, it)| (*id, it.rows)));
         assert!(kept.iter().all(|table| rows.contains(&(table.id, 20))), "older rows are lost: {rows:?}");
     });
 }
@@ -337,7 +338,7 @@ fn a_table_that_a_checkpoint_has_left_out_keeps_its_rows_over_a_stop() {
         world.mend_all();
         world.settle();
         let replica = world.replica(node, SHARD).unwrap();
-        assert!(replica.rows.contains(&(table.id, 1000)), "a saved row is lost");
+        assert!(replica.rows_of(table.id) == 1000, "a saved row is lost");
         assert_eq!(world.report(node).unwrap().counters.copies, 0);
     });
 }

@@ -185,7 +185,7 @@ fn a_restored_table_does_not_lose_its_name_to_what_is_left_of_the_old_one() {
         assert_eq!(named, Some(staged.id), "the name leads to a part of the old table");
         for shard in world.shards() {
             let replica = world.leader(shard).and_then(|leader| world.replica(leader, shard)).unwrap();
-            assert!(replica.rows.contains(&(staged.id, 1)), "shard {shard} has lost a restored row");
+            assert!(replica.rows_of(staged.id) == 1, "shard {shard} has lost a restored row");
         }
     });
 }

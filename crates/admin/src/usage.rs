@@ -1,0 +1,32 @@
+//! A table's rows and totals, with every push that was acknowledged before the call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{ShardId, WorkerMap};
+use embedps_table::batch::Page;
+use embedps_table::{Cursor, TableId, Usage};
+use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
+
+use crate::{Admin, Error, PARALLEL_REQUESTS};
+
+impl Admin {
+    /// Of one replica of each shard. It needs no more rights than a scan of the table.
+    pub async fn usage(
+        &self,
+        map: Arc<WorkerMap>,
+        table: TableId,
+        timeout: Duration,
+    ) -> Vec<(ShardId, Result<Usage, Error>)> {
+        let began = Instant::now();
+        let ask = async |shard| {
+            let mut scan = self.scan(map.clone(), shard, timeout.saturating_sub(began.elapsed())).await?;
+            // Every page says it, and this one has hardly ever a row.
+            let bytes = scan.page(Cursor { table, hash: u32::MAX }).await?;
+            Ok(Page::parse(&bytes).map_err(|error| Error::Invalid(error.to_string()))?.usage)
+        };
+        let asks = Vec::from_iter(map.shard_ids().map(async |shard| (shard, ask(shard).await)));
+        stream::iter(asks).buffered(PARALLEL_REQUESTS).collect().await
+    }
+}

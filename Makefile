@@ -66,6 +66,7 @@ test-sim: test-build
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --removals
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 8)) --alterations
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 8)) --upgrades
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 16)) --evictions
 
 # TESTS names some of them, as for pytest.
 test-python: test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test

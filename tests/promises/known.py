@@ -70,4 +70,5 @@ PROMISES = {
     56: "a reboot beside a cut link",
     57: "tables are altered under training",
     58: "what a clone holds",
+    60: "a table with max_rows keeps its size and its warm rows",
 }

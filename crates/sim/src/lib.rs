@@ -62,8 +62,8 @@ pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
 pub use referee::Moment;
 pub use run::{
-    Failure, Success, run, run_alterations, run_lasting, run_removals, run_rollbacks, run_turnover,
-    run_upgrades, run_writers,
+    Failure, Success, run, run_alterations, run_evictions, run_lasting, run_removals, run_rollbacks,
+    run_turnover, run_upgrades, run_writers,
 };
 pub use trace::Trace;
 pub use world::{Coverage, World};

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use embedps_sim::{
-    Coverage, Failure, Success, Trace, run, run_alterations, run_lasting, run_removals, run_rollbacks,
-    run_turnover, run_upgrades, run_writers,
+    Coverage, Failure, Success, Trace, run, run_alterations, run_evictions, run_lasting, run_removals,
+    run_rollbacks, run_turnover, run_upgrades, run_writers,
 };
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
@@ -58,6 +58,9 @@ struct Args {
     /// Restart nodes with either of two releases, and finalize the upgrade among the faults
     #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals", "alterations"])]
     upgrades: bool,
+    /// Hold tables with a capacity to an exact LRU cache
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals", "alterations", "upgrades"])]
+    evictions: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -87,6 +90,7 @@ impl Args {
             Self { writers: true, .. } => (" --writers", run_writers),
             Self { lasting: true, .. } => (" --lasting", run_lasting),
             Self { removals: true, .. } => (" --removals", run_removals),
+            Self { evictions: true, .. } => (" --evictions", run_evictions),
             Self { alterations: true, .. } => (" --alterations", run_alterations),
             Self { upgrades: true, .. } => (" --upgrades", run_upgrades),
             _ => ("", run),

@@ -76,6 +76,8 @@ pub struct Workload {
     pub lifetimes: bool,
     /// Whether the workers alter and rename tables.
     pub alterations: bool,
+    /// Whether each has a table whose rows are evicted.
+    pub evictions: bool,
     /// Whether each pull also asks shard 0 for many times its share of rows.
     pub hot_shard: bool,
 }
@@ -105,6 +107,7 @@ impl Plan {
                 scratch: false,
                 lifetimes: false,
                 alterations: false,
+                evictions: false,
                 hot_shard: false,
             },
             weather: Weather::CALM,
@@ -169,6 +172,7 @@ impl Plan {
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
                 alterations: false,
+                evictions: false,
                 hot_shard: seed.is_multiple_of(5),
             },
             weather: Weather { packet_cost, ..Weather::draw(dice) },

@@ -74,9 +74,18 @@ fn run_after(seed: u64, prepare: fn(&mut World)) -> Result<Success, Failure> {
 
 /// As [`run`] without its disasters, with tables that are altered and renamed all the time.
 pub fn run_alterations(seed: u64) -> Result<Success, Failure> {
+    run_with(seed, |plan| plan.workload.alterations = true)
+}
+
+/// As [`run`] without its disasters, with tables whose rows are evicted all the time.
+pub fn run_evictions(seed: u64) -> Result<Success, Failure> {
+    run_with(seed, |plan| plan.workload.evictions = true)
+}
+
+fn run_with(seed: u64, add_work: fn(&mut Plan)) -> Result<Success, Failure> {
     judge(|| {
         let mut plan = Plan { disaster: false, ..Plan::draw(seed) };
-        plan.workload.alterations = true;
+        add_work(&mut plan);
         let mut world = World::found(plan);
         Nemesis::torment(&mut world);
         world

@@ -81,7 +81,7 @@ impl Prefix {
         } = report;
         stray_tables.retain_mut(|(_, table)| self.shows(table));
         later_tables.iter_mut().for_each(|set| self.redact_tables(set));
-        replicas.iter_mut().for_each(|replica| replica.rows.retain(|(id, _)| self.has(*id, tables)));
+        replicas.iter_mut().for_each(|replica| replica.tables.retain(|(id, _)| self.has(*id, tables)));
         hot_ids.retain(|hot| self.has(hot.table, tables));
         // The lines of a node's log may name any table.
         events.clear();

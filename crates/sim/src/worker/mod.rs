@@ -3,6 +3,7 @@
 //! A worker never waits for a call, so its pulls and pushes overlap in every way.
 
 mod alterations;
+mod evictions;
 mod steps;
 mod trials;
 
@@ -15,6 +16,7 @@ use embedps_table::Table;
 use tracing::{info, trace};
 
 use self::alterations::Dial;
+use self::evictions::Cache;
 pub(crate) use self::steps::{ORACLE, Signatures, TABLES};
 use self::steps::{OpenPull, SCRATCH};
 pub(crate) use self::trials::MORTAL;
@@ -56,6 +58,7 @@ pub(crate) struct Worker {
     pushes_made: u64,
     trials: Trials,
     dial: Dial,
+    cache: Cache,
     /// It takes no more steps.
     pub(crate) resting: bool,
     pub(crate) closed: bool,
@@ -65,7 +68,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub(crate) fn open_pushes(&self) -> usize {
-        self.pushes.len() + self.trials.open_pushes() + self.dial.open_pushes()
+        self.pushes.len() + self.trials.open_pushes() + self.dial.open_pushes() + self.cache.open_pushes()
     }
 
     /// The shards that the ledger's push waits for, if it is this worker's. Unless it is saved, it ends only with all its parts.
@@ -111,6 +114,7 @@ impl World {
             pushes_made: 0,
             trials: Trials::default(),
             dial: Dial::default(),
+            cache: Cache::default(),
             resting: false,
             closed: false,
             warned: BTreeSet::new(),
@@ -226,6 +230,7 @@ impl World {
                     }
                     self.request(Host::Worker(number), node, request)
                 }
+                output if worker.cache.awaits(&output) => self.judge_cache(worker, output),
                 output if worker.dial.awaits(&output) => self.judge_dial(worker, output),
                 Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => {
                     self.judge_trial(worker, call, result)

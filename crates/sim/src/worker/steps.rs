@@ -73,6 +73,9 @@ impl World {
             if self.plan.workload.alterations {
                 self.step_alterations(worker);
             }
+            if self.plan.workload.evictions {
+                self.step_cache(worker);
+            }
             if self.plan.workload.lifetimes {
                 self.step_trials(worker);
                 if self.dice.chance(0.02) {

@@ -295,6 +295,8 @@ fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
         |world| {
             let mut pusher = Pusher::new(world);
             pusher.push_for(world, 2 * TROUBLE);
+            // Their pushes would show that the shard takes some.
+            world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2].map(Host::Node), true, None);
             for _ in 0..12 {
                 let Op::Push { shard, tag, .. } = pusher.push(pusher.sequence) else { unreachable!() };
                 let granted = world.ask(cast(world)[0], Op::Offer { shard, tag, bytes: 100 });
@@ -307,9 +309,11 @@ fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
     );
 }
 
-/// A worker has heard of the first table whose rows expire before the shard has. Another's push lands during its pause.
+/// A worker has heard of a table before the shard has. No push lands during its pause.
 fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World)) {
+    world.push_alone(TROUBLE);
     world.run_for(2 * TROUBLE);
+    let pusher = Pusher::new(world);
     let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 2 });
     let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
     let early = Op::Push {
@@ -323,9 +327,9 @@ fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World
     assert_eq!(world.ask(cast(world)[0], early), Some(Err(Decline::Behind)));
     let back_at = world.now() + Duration::from_secs(8);
     meanwhile(world);
-    let other = Pusher::with(world, TableSpec { expire_after_s: Some(1), ..SPEC });
     world.run_for(back_at - world.now());
-    other.assert_no_push_is_lost(world);
+    pusher.assert_no_push_is_lost(world);
+    world.add_worker();
 }
 
 #[test]

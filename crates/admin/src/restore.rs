@@ -108,13 +108,12 @@ impl Staged<'_> {
         beyond_rows.saturating_sub(self.map.tables.named(&table.name).map_or(0, bytes))
     }
 
-    /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit.
-    pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
-        let limit = if self.map.tables.is_replaced_by(self.key) || self.purpose == Purpose::Clone {
-            identity
-        } else {
-            load_limit_bytes
-        };
+    /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit,
+    /// if they are the cluster's own or no other table would suffer.
+    pub async fn check_room(&self, bytes: u64, is_own: bool) -> Result<(), Error> {
+        let may_fill = is_own || self.map.tables.visible().all(Table::has_reserved_room);
+        let gives_way = self.map.tables.is_replaced_by(self.key) || self.purpose == Purpose::Clone;
+        let limit = if may_fill && !gives_way { load_limit_bytes } else { identity };
         let each_bytes = bytes / self.map.shards.len() as u64;
         match self.admin.find_shortage(&self.map, limit, |_| each_bytes).await {
             None => Ok(()),

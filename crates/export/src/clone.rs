@@ -66,8 +66,13 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
     let cloning = Cloning { job, source, ticket, shards, rows: Cell::new(0) };
     let work = async {
         let positions = cloning.read_positions(&name).await.with_context(failed)?;
-        let staging =
-            Staging { job, purpose: Purpose::Clone, positions: &positions, rows: &|_| expected_rows };
+        let staging = Staging {
+            job,
+            purpose: Purpose::Clone,
+            is_own: true,
+            positions: &positions,
+            rows: &|_| expected_rows,
+        };
         let (mut tables, unlisted) =
             staging.run(vec![(name.clone(), spec, rate)], async |it| cloning.copy(it).await).await?;
         let warnings = positions.warnings(&Disputes::new(), &unlisted);

@@ -45,7 +45,8 @@ pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored
     let mut positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
     positions.keep_tables(&tables.iter().map(|it| &*it.table).collect());
     let mut disputes = Disputes::new();
-    if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
+    let is_own = parts[0].source.starts_with(&format!("{}/", job.client.map().cluster));
+    if !is_own {
         disputes = positions.keep_only_agreed();
     }
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
@@ -56,8 +57,10 @@ pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored
         let layout = Layout { names: ColumnNames::default(), widths: Widths::whole(&table.spec) };
         load(job, &folder, &sources, table, &layout, rows(table)).await
     };
-    let (before, staging) =
-        (job.client.map(), Staging { job, purpose: Purpose::Restore, positions: &positions, rows: &rows });
+    let (before, staging) = (
+        job.client.map(),
+        Staging { job, purpose: Purpose::Restore, is_own, positions: &positions, rows: &rows },
+    );
     let (tables, unlisted) = staging.run(tables, fill).await?;
     let (rows, mut warnings) = (tables.iter().map(rows).sum(), positions.warnings(&disputes, &unlisted));
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));

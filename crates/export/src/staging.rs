@@ -23,6 +23,8 @@ const MEASURING_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct Staging<'a> {
     pub(crate) job: &'a Job<'a>,
     pub(crate) purpose: Purpose,
+    /// Whether the rows were in this cluster before.
+    pub(crate) is_own: bool,
     pub(crate) positions: &'a ShardPositions,
     /// How many a table will get.
     pub(crate) rows: &'a dyn Fn(&Table) -> u64,
@@ -77,7 +79,7 @@ impl Staging<'_> {
         staged: &Staged<'_>,
         fill: impl AsyncFn(&Table) -> Result<()>,
     ) -> Result<Vec<String>> {
-        let Self { job, purpose, positions, rows } = *self;
+        let Self { job, purpose, is_own, positions, rows } = *self;
         let bytes = |table: &Table| rows(table).saturating_mul(table.spec.least_row_memory_bytes());
         let reserved_bytes =
             staged.tables().map(|table| staged.newly_reserved_bytes(table, rows(table))).sum();
@@ -86,12 +88,13 @@ impl Staging<'_> {
             * job.client.map().shards.len();
         // Only now, because staging has freed what an earlier restore had loaded. It refuses only what cannot fit.
         let row_bytes = staged.tables().map(bytes).fold(reserved_bytes, u64::saturating_add);
-        let has_memory = match check_room(staged, row_bytes.saturating_add(writer_bytes as u64)).await {
+        let has_memory = match check_room(staged, is_own, row_bytes.saturating_add(writer_bytes as u64)).await
+        {
             Ok(()) => true,
             Err(error)
                 if writer_bytes > 0 && matches!(error.downcast_ref(), Some(AdminError::Invalid(_))) =>
             {
-                check_room(staged, row_bytes).await?;
+                check_room(staged, is_own, row_bytes).await?;
                 false
             }
             Err(error) => return Err(error),
@@ -102,7 +105,7 @@ impl Staging<'_> {
         }
         // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
         sleep(MEASURING_TIME).await;
-        check_room(staged, reserved_bytes).await?;
+        check_room(staged, is_own, reserved_bytes).await?;
         staged.check_histories().await?;
         Ok(staged.tables().filter(|it| unlisted.contains(&it.id)).map(|it| it.name.clone()).collect())
     }
@@ -144,8 +147,8 @@ fn given_up(purpose: Purpose) -> String {
 }
 
 /// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.
-async fn check_room(staged: &Staged<'_>, bytes: u64) -> Result<()> {
-    let mut room = pin!(staged.check_room(bytes));
+async fn check_room(staged: &Staged<'_>, is_own: bool, bytes: u64) -> Result<()> {
+    let mut room = pin!(staged.check_room(bytes, is_own));
     loop {
         match select(room, pin!(sleep(SHARD_WATCH_PERIOD))).await {
             Either::Left((result, _)) => return Ok(result?),

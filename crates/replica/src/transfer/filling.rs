@@ -63,7 +63,8 @@ impl Filling {
         }
         let (map, has_ended) = (env.map.clone()?, fill.content == FillContent::End);
         let is_taken = match fill.content {
-            _ if memory.out_of_memory => Err(Refusal::OutOfMemory),
+            // The shard of a full cluster takes its node past the limit for pushes.
+            _ if memory.free_bytes(&env.limits) == 0 => Err(Refusal::OutOfMemory),
             FillContent::Rows(batch) => {
                 screening::check(&batch, machine.shard(), &map, &machine.state().tables, None)
                     .map(|()| machine.fill_rows(env, out, memory, batch))

@@ -470,6 +470,8 @@ class Client:
         - `unacknowledged_pushes`: the calls that some shard has yet to answer.
         - `slowest_nodes`: up to five, the slowest first. Each has its `address`, `pull_s`, a running mean,
           and `hedged`, the pulls that went to another node too because this one was late.
+        - `slowest_pulls`, `slowest_pushes`: up to twenty calls of the last minutes, the slowest first.
+          Each has its `seconds`, the `shard` that answered last, and the `node` that should have answered.
         """
         native, background = self._connection.native, self._connection.background
         # In this order, so that a push that changes hands meanwhile is not missed.
@@ -482,6 +484,7 @@ class Client:
             "push_wait_s": push_wait_s + background.push_wait_s,
             **counts,
             "slowest_nodes": nodes[:5],
+            **dict(zip(("slowest_pulls", "slowest_pushes"), native.slow_calls(), strict=True)),
         }
 
     def __enter__(self) -> "Client":

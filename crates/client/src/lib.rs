@@ -13,7 +13,7 @@ mod plan;
 #[allow(clippy::disallowed_methods)]
 mod socket;
 
-pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, Stats, TableCall, WriterCall};
+pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall};
 pub use embedps_net::Sources;
 pub use error::{Error, Outage, Outcome, PushReport, abridge};
 pub use limits::Limits;

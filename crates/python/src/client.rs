@@ -61,6 +61,14 @@ fn skip(partial: bool) -> Skip {
     if partial { Skip::Unavailable } else { Skip::Nothing }
 }
 
+/// It goes to Python as a dict.
+#[derive(IntoPyObject)]
+struct SlowCall {
+    seconds: f64,
+    shard: u32,
+    node: Option<String>,
+}
+
 impl Client {
     fn reader(&self) -> PyResult<&Reader> {
         let reader = self.reader.get()?;
@@ -476,6 +484,16 @@ impl Client {
     fn paces(&self) -> PyResult<Vec<(String, f64, u64)>> {
         let paces = self.client.get()?.paces().into_iter();
         Ok(paces.map(|(node, pace)| (node.to_string(), pace.pull.as_secs_f64(), pace.hedged)).collect())
+    }
+
+    /// Of pulls, and of pushes.
+    fn slow_calls(&self) -> PyResult<[Vec<SlowCall>; 2]> {
+        let plain = |it: embedps_client::SlowCall| SlowCall {
+            seconds: it.took.as_secs_f64(),
+            shard: it.shard.0,
+            node: it.node.map(|node| node.to_string()),
+        };
+        Ok(self.client.get()?.slow_calls().map(|calls| calls.into_iter().map(plain).collect()))
     }
 
     fn stats(&self) -> PyResult<BTreeMap<&'static str, u64>> {

@@ -20,6 +20,7 @@ mod push;
 mod recovered;
 mod routes;
 mod slices;
+mod slow_calls;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -37,6 +38,7 @@ use self::context::{Context, Task, Topic};
 pub use self::nodes::Pace;
 use self::pull::Pulls;
 use self::push::Pushes;
+pub use self::slow_calls::SlowCall;
 pub use self::tables::TableCall;
 use self::tables::TableCalls;
 use self::writer_calls::WriterCalls;
@@ -350,6 +352,11 @@ impl Core {
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         self.cx.stats
+    }
+
+    /// The slowest pulls of the last minutes, and the slowest pushes.
+    pub fn slow_calls(&self) -> [Vec<SlowCall>; 2] {
+        [self.pulls.slow.list(), self.pushes.slow.list()]
     }
 
     /// How each node has served the client's pulls, the slowest first.

@@ -22,6 +22,7 @@ use super::context::{Attempt, Context, Task, Topic};
 use super::entry::Message;
 use super::latency::Latency;
 use super::slices::Slices;
+use super::slow_calls::SlowCalls;
 use super::{CallId, Output, Skip, claims};
 use crate::{Error, Outage, PullPlan, Pulled};
 
@@ -42,6 +43,7 @@ pub(super) struct Pulls {
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
     latency: Latency,
+    pub(super) slow: SlowCalls,
 }
 
 struct Call {
@@ -75,6 +77,7 @@ struct Part {
     deadline: Time,
     /// Sent and not answered, oldest first.
     copies: Vec<Sent>,
+    first_asked: Option<Address>,
     attempts: Attempt,
     /// A copy has been declined since the last was sent, which pays for the next.
     is_answered: bool,
@@ -127,6 +130,7 @@ impl Pulls {
                 started: cx.now,
                 deadline,
                 copies: Vec::new(),
+                first_asked: None,
                 attempts: 0,
                 is_answered: false,
                 declined: Vec::new(),
@@ -205,6 +209,7 @@ impl Pulls {
             let at = part.started + cx.limits.outage;
             cx.route(part.shard).unavailable_at.get_or_insert(at);
             let (call, outage) = (part.call, cx.outage(part.shard));
+            self.note_if_last(cx, serial);
             self.abandon(cx, serial);
             self.record(cx, call, |pulled| pulled.outages.push(outage));
             return None;
@@ -245,6 +250,7 @@ impl Pulls {
                 }
                 cx.route(shard).unavailable_at = None;
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
+                self.note_if_last(cx, serial);
                 self.remove(cx, serial);
                 self.record(cx, call, |pulled| drop(pulled.rows.insert(shard, rows)));
             }
@@ -295,6 +301,15 @@ impl Pulls {
         part.begin_next_slice(cx.now);
         self.parts.insert(next, part);
         cx.wake(Task::Pull(next));
+    }
+
+    fn note_if_last(&mut self, cx: &Context, serial: u64) {
+        let Some(part) = self.parts.get_mut(&serial) else { return };
+        let is_last =
+            |call: &Call| call.pulled.rows.len() + call.pulled.outages.len() + 1 == call.serials.len();
+        if part.call.and_then(|call| self.calls.get(&call)).is_some_and(is_last) {
+            self.slow.note(cx.now, part.started, part.shard, part.first_asked.take());
+        }
     }
 
     /// Adds to a call's result, and ends the call if that was all it lacked.
@@ -442,6 +457,7 @@ impl Part {
 
     fn send(&mut self, cx: &mut Context, serial: u64, node: Address) {
         let hedge = !self.copies.is_empty();
+        self.first_asked.get_or_insert_with(|| node.clone());
         if let Some(late) = self.copies.last() {
             cx.nodes.pull_was_late(&late.node);
             cx.stats.hedges += 1;

@@ -7,6 +7,7 @@ use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
 use super::context::{Attempt, Context, Task};
 use super::lag::Lag;
+use super::slow_calls::SlowCalls;
 use super::window::{Ended, Part, Window};
 use super::writer::Writer;
 use super::{CallId, Output, Skip};
@@ -21,8 +22,9 @@ pub(super) struct Pushes {
     pub writer: Option<Writer>,
     windows: BTreeMap<ShardId, Window>,
     lag: Lag,
-    /// For each unanswered part, by serial number.
-    shards: BTreeMap<u64, ShardId>,
+    pub slow: SlowCalls,
+    /// For each unanswered part, by serial number: its shard, and who led that when it was made.
+    shards: BTreeMap<u64, (ShardId, Option<Address>)>,
     /// How many parts each push has, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
     /// Of each part that goes in [pieces](PushPlan::pieces), how many are unanswered, and the outcome of the others.
@@ -79,7 +81,7 @@ impl Pushes {
         let tables_version = cx.map.tables_version(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let serial = cx.serial();
-            self.shards.insert(serial, shard);
+            self.shards.insert(serial, (shard, cx.route(shard).leader.as_ref().map(|it| it.node.clone())));
             let (writer, admitted) = (writer.clone(), cx.now);
             let part = Part { serial, call, batch, writer, tables_version, entry, admitted, sent: None };
             self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
@@ -101,7 +103,7 @@ impl Pushes {
     }
 
     pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
-        self.shards.get(&serial).copied()
+        self.shards.get(&serial).map(|(shard, _)| *shard)
     }
 
     /// The shard has a new leader.
@@ -176,8 +178,8 @@ impl Pushes {
     }
 
     fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
-        for (Part { serial, call, .. }, outcome) in ended {
-            self.shards.remove(&serial);
+        for (Part { serial, call, admitted, .. }, outcome) in ended {
+            let leader = self.shards.remove(&serial).and_then(|(_, leader)| leader);
             if let Outcome::Saved { index } = outcome {
                 cx.entries.saved(shard, index);
             }
@@ -196,6 +198,7 @@ impl Pushes {
             if report.shards.len() == *parts {
                 report.shards.sort_by_key(|(shard, _)| *shard);
                 cx.outputs.push(Output::Pushed(call, std::mem::take(report)));
+                self.slow.note(cx.now, admitted, shard, leader);
                 self.calls.remove(&call);
                 self.lag.remove(call);
                 cx.stats.unacknowledged_pushes -= 1;

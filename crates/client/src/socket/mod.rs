@@ -150,6 +150,11 @@ impl Client {
         self.driver().losses.clone()
     }
 
+    /// The slowest pulls of the last minutes, and the slowest pushes.
+    pub fn slow_calls(&self) -> [Vec<crate::SlowCall>; 2] {
+        self.driver().lock().core.slow_calls()
+    }
+
     /// How each node has served the client's pulls, the slowest first.
     pub fn paces(&self) -> Vec<(Address, Pace)> {
         self.driver().lock().core.paces()

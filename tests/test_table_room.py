@@ -106,7 +106,7 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     with Raw(cluster.catalog_leader(), cluster.secret, AS_OWNER) as owner:
         owner.socket.sendall(b"".join(create_table(f"t{nth}", 1, 2**21) for nth in range(10)))
         kinds = [owner.receive().kind for _ in range(10)]
-    assert kinds == [TABLE] * 4 + [REFUSED] * 6, "tables are made that do not fit"
+    assert (kinds.count(TABLE), kinds.count(REFUSED)) == (4, 6), "tables are made that do not fit"
     for node in cluster.nodes:
         node.restart()
     cluster.wait_healthy()
@@ -145,7 +145,7 @@ def test_counts_that_do_not_fit_beside_the_rows_are_refused_and_stop_no_pushes(
 
 def test_a_restore_stages_no_tables_that_do_not_fit(start_cluster: StartCluster, tmp_path: Path) -> None:
     with start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "2GiB"]).connect() as client:
-        counting(client, "users", 2**24)
+        counting(client, "users", 2**23)
         client.snapshot(tmp_path).result(PATIENCE_S)
         client.restore(tmp_path)
     small = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])

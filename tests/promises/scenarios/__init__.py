@@ -9,6 +9,7 @@ from . import (  # noqa: F401
     alterations,
     checkpoints,
     clocks,
+    evictions,
     faults,
     full_nodes,
     lasting,

@@ -11,8 +11,8 @@ import pytest
 
 from cluster import Node, StartCluster, reserve_port
 
-# See crates/net/src/handshake.rs: the last byte of a caller's greeting says what the connection is for.
-GREETING_BYTES = 45
+# See crates/net/src/handshake.rs: the last of so many bytes from a caller says what the connection is for.
+GREETING_BYTES = 55
 CLIENTS = 0, 4, 5
 
 

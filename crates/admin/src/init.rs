@@ -71,6 +71,10 @@ impl Admin {
             let why = match self.links.call(&node, callee, Op::Init { cluster, nodes, settings }, SLOW).await
             {
                 Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) if map.cluster == cluster => return Ok(map),
+                // An earlier request has succeeded without an answer, and this node has yet to get the map.
+                Ok(Err(Decline::WrongCluster(theirs))) if theirs == cluster => {
+                    format!("the cluster exists, but {node} has not joined it; see `embedps status`")
+                }
                 Ok(Ok(Answer::Map(_)) | Err(Decline::WrongCluster(_))) => {
                     return Err(Error::AlreadyInitialized(node));
                 }

@@ -56,6 +56,7 @@ impl Disk {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Map(map) => self.map = Some(map),
+            Record::MapDeltas(deltas) => embedps_protocol::disk::follow_deltas(&mut self.map, &deltas),
             // No node restarts here before it has a cluster.
             Record::Pledge(_) | Record::Levels(_) => {}
             Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),

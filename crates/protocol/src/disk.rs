@@ -10,7 +10,8 @@ use std::sync::Arc;
 use crate::codec::Message;
 use crate::peer::Lives;
 use crate::{
-    Address, ClusterId, ClusterMap, Entry, FolderLevels, Loss, Membership, Position, ReplicaId, ShardId,
+    Address, ClusterId, ClusterMap, Entry, FolderLevels, Loss, MapDelta, Membership, Position, ReplicaId,
+    ShardId,
 };
 use bytes::Bytes;
 use embedps_table::Piece;
@@ -148,6 +149,15 @@ pub enum Record {
     Pledge(Option<Pledge>),
     /// Replaces the folder's levels. They are durable before the rest of the write, and outlast the loss of the log.
     Levels(FolderLevels),
+    /// Changes the node's map, which is that of the last such record or [`Record::Map`]. See [`follow_deltas`].
+    MapDeltas(Vec<MapDelta>),
+}
+
+/// What [`Record::MapDeltas`] does to the map of the records before it.
+pub fn follow_deltas(map: &mut Option<Arc<ClusterMap>>, deltas: &[MapDelta]) {
+    if let Some(map) = map.as_mut().map(Arc::make_mut) {
+        deltas.iter().for_each(|delta| _ = map.apply(delta));
+    }
 }
 
 /// A node's word that it founds a cluster with this bid of this host, or with none.

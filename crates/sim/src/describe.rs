@@ -56,6 +56,7 @@ pub(crate) fn output(output: &Output) {
         Output::Frame(to, _, frame) => notes(&format!("-> {to}"), frame),
         Output::Log(LogOp::Write { ticket, records }) => records.iter().for_each(|record| match record {
             Record::Levels(levels) => trace!("write {ticket:?} {levels:?}"),
+            Record::MapDeltas(deltas) => trace!("write {ticket:?} {} changes of the map", deltas.len()),
             Record::Pledge(pledge) => trace!("write {ticket:?} {pledge:?}"),
             Record::Map(map) => trace!("write {ticket:?} map {}", map.version),
             Record::Meta(shard, meta) => trace!(%shard, "write {ticket:?} {meta:?}"),

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embedps_protocol::Time;
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::DiskShortage;
+use embedps_protocol::{Command, Time};
 
 use super::{Env, Outbox};
 use crate::Output;
@@ -81,10 +81,13 @@ impl Disk {
             | Record::Meta(..)
             | Record::Clear(_)
             | Record::Parked(_)
+            | Record::MapDeltas(_)
             | Record::Pledge(_)
             | Record::Levels(_) => encoded_bytes(&record),
         };
-        self.is_batch_urgent |= !matches!(record, Record::Entry(..));
+        // A job creates its tables one after the other, and should not wait for several turns each time.
+        self.is_batch_urgent |=
+            !matches!(&record, Record::Entry(_, entry) if !matches!(entry.command, Command::AddTables(_)));
         self.log_offset += bytes as u64;
         if let Record::Entry(shard, _) = &record {
             self.log_pace.count(*shard, bytes);

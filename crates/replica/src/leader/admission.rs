@@ -118,6 +118,8 @@ impl Leader {
     pub(crate) fn follow_tables(&mut self, view: &View) -> [Option<Command>; 2] {
         let (state, map) =
             (view.machine.state(), view.env.map.as_ref().filter(|_| view.shard() != ShardId::CATALOG));
+        let is_idle = !self.has_requests();
+        let map = map.filter(|map| !self.tables.gathers(view.env.now, map, is_idle));
         [map.and_then(|map| self.tables.follow(state, map)), self.tables.forget_strays(state)]
     }
 

@@ -10,11 +10,28 @@
 //! entry, it halts. If it has it, it says so, which settles the matter for a map that has forgotten so old a claim.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use embedps_protocol::{Claim, ClusterMap, Command, Verdict, WriterOp};
+use embedps_protocol::{Claim, ClusterMap, Command, Time, Verdict, WriterOp};
 use embedps_table::TableSet;
 
 use crate::machine::State;
+
+/// So many changes in quick succession go into the log one by one. Later ones are gathered.
+const UNGATHERED_CHANGES: u32 = 16;
+/// They wait until the catalog has been still for this long,
+const STILL_TIME: Duration = Duration::from_millis(120);
+/// but no longer than this.
+const MAX_GATHERING: Duration = Duration::from_secs(1);
+
+/// A job creates its tables one after the other. An entry for each in every shard would cost tables times shards.
+#[derive(Default)]
+struct Burst {
+    tables_version: u64,
+    changes: u32,
+    last_change: Time,
+    last_let_in: Time,
+}
 
 /// The catalog's word that one map descends from another.
 #[derive(Clone, Copy)]
@@ -27,13 +44,32 @@ pub(crate) struct Tables {
     /// The last map whose tables this leader has put into the log.
     proposed_map: Option<Arc<ClusterMap>>,
     descent: Option<Descent>,
+    burst: Burst,
     /// Whether any of the [writers](crate::push::writers) may have become a stray since it last looked.
     may_have_strays: bool,
 }
 
 impl Tables {
     pub(super) fn new() -> Self {
-        Self { proposed_map: None, descent: None, may_have_strays: true }
+        Self { proposed_map: None, descent: None, burst: Burst::default(), may_have_strays: true }
+    }
+
+    /// Whether to put [`Self::follow`] off, for more changes to come. That is only while no request could need them.
+    pub(super) fn gathers(&mut self, now: Time, map: &ClusterMap, is_idle: bool) -> bool {
+        let burst = &mut self.burst;
+        if std::mem::replace(&mut burst.tables_version, map.tables.version) != map.tables.version {
+            burst.changes =
+                if now - burst.last_change < MAX_GATHERING { burst.changes.saturating_add(1) } else { 1 };
+            burst.last_change = now;
+        }
+        let gathers = is_idle
+            && burst.changes > UNGATHERED_CHANGES
+            && now - burst.last_change < STILL_TIME
+            && now - burst.last_let_in < MAX_GATHERING;
+        if !gathers {
+            burst.last_let_in = now;
+        }
+        gathers
     }
 
     /// The entry that gives the shard the tables of this map, if one is due.

@@ -30,6 +30,8 @@ pub(super) struct Maps {
     /// The writes of the last maps, oldest first, and whether there is a newer map.
     writes: [Ticket; MAX_UNSYNCED_MAPS],
     is_unwritten: bool,
+    /// The version of the last of them, if the present map was made of it by deltas.
+    written_version: Option<u64>,
     /// See [`MapBasis::last_update`]. After a start or a whole map it is not known.
     last_update: Option<(Claim, Vec<ReplicaId>)>,
 }
@@ -144,7 +146,7 @@ impl Node {
             return;
         }
         self.cx.env.map = Some(map.clone());
-        (self.cx.env.map_updates, self.maps.last_update) = Default::default();
+        (self.cx.env.map_updates, self.maps.last_update, self.maps.written_version) = Default::default();
         self.map_changed();
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");
@@ -206,7 +208,15 @@ impl Node {
             && cx.enter_level(map.level)
             && cx.disk.is_synced(maps.writes[0])
         {
-            (maps.writes[0], maps.is_unwritten) = (cx.write(Record::Map(map)), false);
+            let record = match maps
+                .written_version
+                .replace(map.version)
+                .map(|it| cx.env.map_updates.for_node(&map, it))
+            {
+                Some(MapUpdate::Deltas(deltas)) => Record::MapDeltas(deltas),
+                _ => Record::Map(map),
+            };
+            (maps.writes[0], maps.is_unwritten) = (cx.write(record), false);
             maps.writes.rotate_left(1);
         }
     }
@@ -331,6 +341,31 @@ pub(super) mod tests {
     fn the_record_of_a_former_member_stays_only_if_it_can_have_pushes() {
         assert!(!clears_record(only(1, 4), only(2, 5), Durability::Disk), "the record goes");
         assert!(clears_record(only(1, 4), only(2, 5), Durability::Memory), "the record stays");
+    }
+
+    #[test]
+    fn a_change_of_the_map_is_written_without_the_rest() {
+        use crate::Output;
+        use crate::disk::{LogOp, follow_deltas};
+
+        let mut map = map_with(Placement { members: only(1, 1), target: vec!["b".into()] });
+        map.advance_to(Position { term: 1, index: 1, ..Position::default() });
+        let (from, to) = (map.lineage.last(), Position { term: 1, index: 2, ..Position::default() });
+        let (mut node, mut on_disk) = (node_with(Found::default(), map.clone()), Some(Arc::new(map)));
+        node.apply_deltas(vec![MapDelta {
+            from,
+            to,
+            changes: vec![Change::Target(ShardId(0), vec!["c".into()])],
+        }]);
+        for output in node.poll(Time::default()) {
+            let Output::Log(LogOp::Write { records, .. }) = output else { continue };
+            for record in records {
+                if let Record::MapDeltas(deltas) = record {
+                    follow_deltas(&mut on_disk, &deltas);
+                }
+            }
+        }
+        assert_eq!((on_disk, node.cx.map_version()), (node.cx.map.clone(), 2));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use embedps_protocol::disk::follow_deltas;
 use embedps_protocol::{ClusterMap, Entry, FolderLevels, Membership, ReplicaId, ShardId};
 use embedps_replica::disk::{
     CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trace, Traces, Trust,
@@ -141,6 +142,7 @@ impl Image {
         match record {
             Record::Levels(levels) => self.levels = levels,
             Record::Map(map) => (self.map, self.pledge) = (Some(map), None),
+            Record::MapDeltas(deltas) => follow_deltas(&mut self.map, &deltas),
             Record::Pledge(pledge) => self.pledge = pledge,
             Record::Meta(shard, meta) => self.logs.entry(shard).or_default().meta = Some(meta),
             Record::Entry(shard, entry) => {

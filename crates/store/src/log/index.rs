@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use embedps_protocol::disk::{Meta, Pledge, Record};
+use embedps_protocol::disk::{Meta, Pledge, Record, follow_deltas};
 use embedps_protocol::{ClusterMap, ShardId};
 
 use super::format::Location;
@@ -55,6 +55,7 @@ impl Index {
         match record {
             Record::Map(map) => (self.map, self.pledge) = (Some(Arc::clone(map)), None),
             Record::Levels(_) => {}
+            Record::MapDeltas(deltas) => follow_deltas(&mut self.map, deltas),
             Record::Pledge(pledge) => self.pledge.clone_from(pledge),
             Record::Meta(shard, meta) => drop(self.metas.insert(*shard, meta.clone())),
             Record::Entry(shard, entry) => {

@@ -170,6 +170,7 @@ impl Queue<'_> {
                             Record::Map(_)
                             | Record::Meta(..)
                             | Record::Parked(_)
+                            | Record::MapDeltas(_)
                             | Record::Pledge(_)
                             | Record::Levels(_) => {
                                 continue;

@@ -152,6 +152,7 @@ fn replay(batches: Vec<Batch>) -> Result<Replayed, Broken> {
                 Record::Map(_)
                 | Record::Meta(..)
                 | Record::Parked(_)
+                | Record::MapDeltas(_)
                 | Record::Pledge(_)
                 | Record::Levels(_) => {}
             }

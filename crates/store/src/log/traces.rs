@@ -53,7 +53,7 @@ impl Stretch {
                     self.entries.entry(shard).or_default().put(entry.position.index, entry)
                 }
                 Record::Clear(shard) => drop((self.metas.remove(&shard), self.entries.remove(&shard))),
-                Record::Parked(_) | Record::Pledge(_) | Record::Levels(_) => {}
+                Record::Parked(_) | Record::MapDeltas(_) | Record::Pledge(_) | Record::Levels(_) => {}
             }
         }
     }

@@ -209,6 +209,7 @@ impl State {
         for record in records.iter().cloned() {
             match record {
                 Record::Map(map) => self.map = Some(map),
+                Record::MapDeltas(deltas) => embedps_protocol::disk::follow_deltas(&mut self.map, &deltas),
                 Record::Pledge(_) | Record::Levels(_) => {}
                 Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
                 Record::Entry(shard, entry) => {

@@ -169,6 +169,8 @@ pub enum Note {
     },
     /// From the catalog's leader to its members: for how long these nodes have been silent.
     Silences(Vec<(Address, Duration)>),
+    /// From the catalog's leader: by how many steps this node is spared work, because it is slower than its equals.
+    Relief(u8),
     /// The tables of the restore with this key take memory that pushes need on the sender.
     Crowded(u64),
     /// Tries whether large packets get through.
@@ -272,6 +274,10 @@ pub struct Announcement {
     pub is_seed: bool,
     /// For how much of the time it has lately had work, in hundredths.
     pub busy_percent: u8,
+    /// The groups in which its replica leads.
+    pub leading: Vec<ShardId>,
+    /// What the last [`Note::Relief`] has told it.
+    pub relief: u8,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

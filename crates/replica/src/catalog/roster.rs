@@ -96,8 +96,12 @@ impl Roster {
     pub(super) fn facts(&self, env: &Env, map: &ClusterMap, weights: Weights) -> Facts {
         let mut facts = Facts { weights, ..Facts::default() };
         for (node, said) in self.up(env, map) {
-            let usage =
-                Usage { used_bytes: said.used_bytes, sizes: said.sizes.clone(), is_seed: said.is_seed };
+            let usage = Usage {
+                used_bytes: said.used_bytes,
+                sizes: said.sizes.clone(),
+                is_seed: said.is_seed,
+                relief: said.relief,
+            };
             facts.up.insert(node.clone(), usage);
             facts.stalled.extend(said.stalled.iter().cloned());
         }

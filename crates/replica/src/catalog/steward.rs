@@ -13,7 +13,7 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSpec};
 
 use super::FormerNodes;
-use super::placement::{Facts, Heat, Planner};
+use super::placement::{Facts, Heat, Planner, Relief};
 use super::roster::Roster;
 use super::table_room::NewTables;
 use crate::context::{Env, Outbox};
@@ -28,6 +28,7 @@ pub(crate) struct Steward {
     /// What the shards' leaders have reported since they were last recorded.
     progress: BTreeMap<ShardId, Progress>,
     heat: Heat,
+    relief: Relief,
     planner: Planner,
     next_sample: Time,
     /// When the nodes that have not been heard are next called on.
@@ -47,6 +48,7 @@ impl Steward {
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),
             heat: Heat::default(),
+            relief: Relief::default(),
             planner: Planner::default(),
             next_sample: now,
             next_call: now,
@@ -160,7 +162,7 @@ impl Steward {
         unfit_restore: Option<u64>,
     ) -> Vec<Change> {
         self.call_on_the_unheard(env, out, map, former);
-        self.weigh(env, map);
+        self.weigh(env, out, map);
         let facts = self.facts(env, map);
         let mut changes = Vec::new();
         for (shard, members) in std::mem::take(&mut self.groups) {
@@ -210,8 +212,8 @@ impl Steward {
         self.roster.facts(env, map, self.heat.weights())
     }
 
-    /// Samples the shards' loads once in each period of announcements.
-    fn weigh(&mut self, env: &Env, map: &ClusterMap) {
+    /// Samples the loads of shards and nodes once in each period of announcements.
+    fn weigh(&mut self, env: &Env, out: &mut Outbox, map: &ClusterMap) {
         if env.now >= self.next_sample {
             self.next_sample = env.now + env.announce_period(map.nodes.len());
             let mut sums = vec![0; map.shards.len()];
@@ -219,6 +221,9 @@ impl Steward {
                 sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
             }
             self.heat.sample(&sums, env.limits.hot_rows_per_s);
+            for (node, steps) in self.relief.sample(map, self.roster.up(env, map), &sums) {
+                out.send(node, Note::Relief(steps));
+            }
         }
     }
 

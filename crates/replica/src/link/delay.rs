@@ -187,6 +187,10 @@ impl Delays {
         }
     }
 
+    pub(crate) fn busy_percent(&self, limits: &Limits) -> u8 {
+        self.effort.busy_percent(limits.slow_span)
+    }
+
     pub(crate) fn own(&self) -> Health {
         self.own
     }

@@ -41,6 +41,11 @@ impl Effort {
         [span, span * SPANS].into_iter().any(|window| self.rate(window, |it| it.busy) > SATURATED_SHARE)
     }
 
+    /// For how much of the time it has lately had work.
+    pub(crate) fn busy_percent(&self, span: Duration) -> u8 {
+        (self.rate(span * SPANS, |it| it.busy) * 100.0) as u8
+    }
+
     /// The thousandths of a core that it has lately used.
     pub(crate) fn millicores(&self, span: Duration) -> u32 {
         (self.rate(span * SPANS, |it| it.used) * 1e3) as u32

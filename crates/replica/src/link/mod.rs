@@ -390,6 +390,7 @@ fn waits_for_turn(note: &Note) -> bool {
         Note::Announce { .. }
         | Note::Welcome { .. }
         | Note::Silences(_)
+        | Note::Relief(_)
         | Note::Crowded(_)
         | Note::Report { .. }
         | Note::Recorded { .. } => true,

@@ -1,5 +1,6 @@
 //! How a node finds its cluster, keeps out of any other, and tells the catalog that it is alive.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub(super) struct Discovery {
     catalog_leader: Option<(Address, Time)>,
     /// See [`Announcement::working_for`].
     working_since: Option<Time>,
+    /// See [`Announcement::relief`].
+    relief: u8,
     /// See [`Announcement::silences`].
     pub(super) silences: Vec<(Address, Duration)>,
 }
@@ -57,7 +60,18 @@ impl Discovery {
             announcements: 0,
             catalog_leader: None,
             working_since: None,
+            relief: 0,
             silences: Vec::new(),
+        }
+    }
+
+    pub(super) fn set_relief(&mut self, steps: u8) {
+        match std::mem::replace(&mut self.relief, steps).cmp(&steps) {
+            Ordering::Less => {
+                tracing::warn!(steps, "this node is slower than its equals, and is given less work")
+            }
+            Ordering::Greater => tracing::info!(steps, "this node is given more work again"),
+            Ordering::Equal => {}
         }
     }
 
@@ -208,6 +222,8 @@ impl Node {
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
+            relief: self.discovery.relief,
+            busy_percent: self.cx.delays.busy_percent(&self.cx.limits),
             silences: self.discovery.silences.clone(),
             found_replicas: self.found_replicas,
             is_seed: self.discovery.seeds.lead_to(&self.cx.address),
@@ -221,6 +237,7 @@ impl Node {
             } else {
                 it.used_bytes -= bytes;
             }
+            it.leading.extend(replica.is_leader().then_some(*shard));
             it.led.extend(replica.view(&self.cx).leader_hint().map(|_| *shard));
             it.stalled.extend(replica.stalled_for(grace).map(|node| (*shard, node.clone())));
         }

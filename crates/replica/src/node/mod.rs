@@ -194,6 +194,7 @@ impl Node {
             }
             Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
             Note::Silences(silences) => self.discovery.silences = silences,
+            Note::Relief(steps) => self.discovery.set_relief(steps),
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, sender.map_version),

@@ -1,7 +1,8 @@
 //! Replicas move: to replace a dead node, to fill a new one, or to empty an old one.
 
-use embedps_protocol::{Durability, Phase, ShardId};
+use embedps_protocol::{Answer, Durability, Op, Phase, ShardId};
 use embedps_sim::{Moment, Plan, World, ms};
+use embedps_table::{Init, Optimizer, TableSpec};
 
 use crate::{SHARD, assert_no_errors, cast, short_log, tell};
 
@@ -195,5 +196,38 @@ fn others_move_away_from_a_hot_shard_and_then_all_stays_put_even_under_a_new_cat
         restart(world, world.leader(ShardId::CATALOG).unwrap());
         world.run_for(ms(20_000));
         assert_eq!(world.map().unwrap().shards, placed);
+    });
+}
+
+#[test]
+fn tables_that_are_created_in_a_row_share_their_entries_in_a_shard() {
+    tell(
+        |plan| plan.workload.step = ms(500),
+        |world| {
+            let (catalog, leader) = (world.leader(ShardId::CATALOG).unwrap(), world.leader(SHARD).unwrap());
+            let before = world.replica(leader, SHARD).unwrap().last.index;
+            for number in 0..100 {
+                let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0).into();
+                let answer = world.ask(catalog, Op::CreateTable { name: format!("t{number}"), spec });
+                assert!(matches!(answer, Some(Ok(Answer::Table { .. }))), "{answer:?}");
+            }
+            world.run_for(ms(200));
+            let entries = world.replica(leader, SHARD).unwrap().last.index - before;
+            assert!(entries < 40, "{entries} entries");
+        },
+    );
+}
+
+#[test]
+fn a_node_without_time_to_spare_is_given_less_work() {
+    let stage = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.shards, plan.workload.workers) = (6, 12, 3);
+        // Its delay is no reason here to vote it out.
+        plan.limits.slow_margin = ms(3_600_000);
+    };
+    tell(stage, |world| {
+        world.slow_down(1, 90);
+        let leads = |world: &World| world.shards().into_iter().any(|shard| world.leader(shard) == Some(1));
+        assert!(world.run_until(ms(15_000), |world| !leads(world)));
     });
 }

@@ -29,6 +29,8 @@ pub(crate) struct Usage {
     pub(crate) sizes: Vec<(ShardId, u64)>,
     /// Whether its own `--join` leads to it.
     pub(crate) is_seed: bool,
+    /// See [`super::relief`].
+    pub(crate) relief: u8,
 }
 
 impl Facts {
@@ -36,7 +38,7 @@ impl Facts {
     pub(crate) fn is_like(&self, other: &Self, map: &ClusterMap) -> bool {
         let is_like = |((node, ours), theirs): ((&Address, &Usage), &Usage)| {
             let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
-            ours.is_seed == theirs.is_seed
+            (ours.is_seed, ours.relief) == (theirs.is_seed, theirs.relief)
                 && ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
         };
         (&self.stalled, &self.leaderless, &self.weights)

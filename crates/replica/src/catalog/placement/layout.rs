@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState, ShardId, Tenure};
 
+use super::relief::relieved_size;
 use super::room::{self, FULL_SIZE, Room};
 use super::{Facts, Weights, Zones};
 
@@ -14,6 +15,7 @@ pub(super) struct Node<'a> {
     /// See [`embedps_protocol::NodeInfo::stalled`].
     pub(super) stalled: bool,
     pub(super) is_seed: bool,
+    pub(super) relief: u8,
     /// Nodes that are alike in this go into one set.
     pub(super) memory_size: usize,
     /// Its share of the replicas follows this.
@@ -86,14 +88,16 @@ impl<'a> Layout<'a> {
         let weights = Weights { leaders, replicas };
         let node = |address: &'a Address, size| {
             let (info, usage) = (map.nodes.get(address), facts.up.get(address));
+            let relief = usage.map_or(0, |usage| usage.relief);
             Node {
                 address,
+                relief,
                 state: info.map_or(NodeState::Dead, |info| info.state),
                 up: usage.is_some(),
                 stalled: info.is_some_and(|info| info.stalled),
                 is_seed: usage.is_some_and(|usage| usage.is_seed),
                 memory_size: size,
-                size,
+                size: relieved_size(size, relief),
                 room: Room {
                     limit_bytes: info.map_or(0, |info| info.limit_bytes),
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),

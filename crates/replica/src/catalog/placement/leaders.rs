@@ -1,4 +1,4 @@
-//! Evens out how many shards each node leads, as far as their replica sets allow.
+//! Chooses each shard's leader among its fittest nodes, and so that those lead as evenly as their replica sets allow.
 //!
 //! A busy node often shares no shard with an idle one, because nodes have few partners. So leadership is
 //! passed along a chain, in which only the two ends see their count change. Each chain narrows a gap of two
@@ -8,7 +8,36 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use embedps_protocol::NodeState;
+
 use super::heat::Scale;
+use super::layout::Layout;
+
+/// A node that is merely down keeps its leads, and a shard that is moving is not evened out.
+pub(super) fn choose(layout: &mut Layout) {
+    let is_settled = |shard: usize| layout.groups[shard].has_majority && !layout.is_moving(shard);
+    let settled = Vec::from_iter((0..layout.catalog()).map(is_settled));
+    let Layout { nodes, groups, targets, weights, .. } = layout;
+    let burden = |node: usize| (nodes[node].state != NodeState::Active, nodes[node].relief);
+    let mut least_burdens = Vec::new();
+    for (group, target) in groups.iter().zip(targets.iter_mut()) {
+        let unfitness = |&node: &usize| {
+            let (is_leaving, relief) = burden(node);
+            (is_leaving, !nodes[node].is_usable(), !group.voters.contains(&node), relief)
+        };
+        if let Some(fittest) = target.iter().copied().min_by_key(unfitness)
+            && (burden(fittest) < burden(target[0]) || nodes[target[0]].state != NodeState::Active)
+        {
+            put_first(target, fittest);
+        }
+        least_burdens.push(target.first().map(|leader| burden(*leader)));
+    }
+    if !weights.leaders.is_rising {
+        balance(&mut targets[..settled.len()], nodes.len(), &weights.leaders, |shard, node| {
+            settled[shard] && nodes[node].is_usable() && Some(burden(node)) == least_burdens[shard]
+        });
+    }
+}
 
 /// Reorders targets, whose first node leads. A shard passes only between nodes for which
 /// `may_lead(shard, node)` holds.
@@ -88,6 +117,6 @@ fn part_hot_shards(
     hot
 }
 
-pub(super) fn put_first(target: &mut [usize], leader: usize) {
+fn put_first(target: &mut [usize], leader: usize) {
     target.sort_by_key(|node| *node != leader);
 }

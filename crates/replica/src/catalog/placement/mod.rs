@@ -15,6 +15,7 @@ mod leaders;
 mod plan;
 mod planner;
 mod quarantine;
+mod relief;
 mod room;
 mod search;
 mod sets;
@@ -29,6 +30,7 @@ pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
 pub(crate) use planner::Planner;
 pub(crate) use quarantine::Quarantine;
+pub(crate) use relief::Relief;
 use zones::Zones;
 
 /// How many replicas the catalog should have: an odd number, and as many as a shard or more.

@@ -45,7 +45,7 @@ pub(super) fn plan(layout: &mut Layout, search: &mut Search, is_paused: bool) {
         }
         balance::leave_seeds(layout);
     }
-    choose_leaders(layout);
+    leaders::choose(layout);
 }
 
 /// Carries out all repairs and drains as far as they fit, and returns what is left.
@@ -214,29 +214,5 @@ fn spread_over_zones(layout: &mut Layout, search: &mut Search, group: usize) {
         && Some(layout.neighbours(group, leaving, joining)) < leaving.map(neighbours)
     {
         layout.replace(group, leaving, joining);
-    }
-}
-
-/// Takes the lead from nodes that are leaving, and then evens it out among the shards that are not moving.
-fn choose_leaders(layout: &mut Layout) {
-    let settled: Vec<bool> = (0..layout.catalog())
-        .map(|shard| layout.groups[shard].has_majority && !layout.is_moving(shard))
-        .collect();
-    let Layout { nodes, groups, targets, weights, .. } = layout;
-    for (group, target) in groups.iter().zip(targets.iter_mut()) {
-        if target.first().is_some_and(|first| nodes[*first].state != NodeState::Active) {
-            let unfitness = |node: &usize| {
-                let state = nodes[*node].state;
-                (state != NodeState::Active, !nodes[*node].up, !group.voters.contains(node))
-            };
-            if let Some(fittest) = target.iter().copied().min_by_key(unfitness) {
-                leaders::put_first(target, fittest);
-            }
-        }
-    }
-    if !weights.leaders.is_rising {
-        leaders::balance(&mut targets[..settled.len()], nodes.len(), &weights.leaders, |shard, node| {
-            settled[shard] && nodes[node].is_usable()
-        });
     }
 }

@@ -1,4 +1,5 @@
 mod fleet;
+mod slow_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +41,7 @@ struct Cluster {
     shard_bytes: u64,
     planner: Planner,
     seeds: BTreeSet<Address>,
+    reliefs: BTreeMap<Address, u8>,
 }
 
 impl Cluster {
@@ -79,6 +81,7 @@ impl Cluster {
             shard_bytes: 0,
             planner: Planner::default(),
             seeds: BTreeSet::new(),
+            reliefs: BTreeMap::new(),
         }
     }
 
@@ -92,7 +95,10 @@ impl Cluster {
                 }
             }
         }
-        up.iter_mut().for_each(|(node, usage)| usage.is_seed = self.seeds.contains(node));
+        for (node, usage) in &mut up {
+            usage.is_seed = self.seeds.contains(node);
+            usage.relief = self.reliefs.get(node).copied().unwrap_or(0);
+        }
         Facts { up, weights: self.weights.clone(), ..Facts::default() }
     }
 

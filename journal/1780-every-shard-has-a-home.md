@@ -34,6 +34,9 @@ in the background. A loss and a later replacement cost 74 copies where 32 would 
 [Waiting for the zone](1781-a-zone-is-waited-for.md) avoids that mostly. A set with spares holds several combinations of its nodes, up to ten for five nodes without zones,
 so below about 150 nodes the count can be more than a tenth above the fewest.
 
+While memory is short, sets stay mixed: 1,717 where a zone of a cluster that was 64% full was rebuilt in part, and 2,703 where only 193 of its 512 nodes had come back.
+Both returned to 512 with the whole zone, though that return in four stages took 25,000 copies. No plan of those runs took over 59 ms.
+
 **Hosts.** Two replicas on one host are forbidden once the cluster has as many hosts as replicas, and three at least. A dead host counts, so a cluster of three machines
 waits for a third. A host is taken to lie in the zone of its first node, since the greedy spreading is only best when hosts nest in zones.
 

@@ -1,6 +1,6 @@
 //! Says what is wrong and what to do, once for each cause however many shards it strikes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
 
@@ -33,8 +33,12 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         .collect();
     problems.extend(causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))));
     let settings = &map.settings;
+    let down = BTreeSet::from_iter(nodes.iter().filter(|node| !node.up).map(|node| &node.address));
     let otherwise = match map.repairs_paused {
         true => "resume repairs to have its replicas rebuilt elsewhere".into(),
+        false if !map.absent_zones(|node| down.contains(node)).is_empty() => {
+            "its replicas are rebuilt elsewhere later".into()
+        }
         false => format!("after {:?} of silence its replicas are rebuilt elsewhere", settings.grace),
     };
     problems.extend(

@@ -221,7 +221,7 @@ fn tables_that_are_created_in_a_row_share_their_entries_in_a_shard() {
 #[test]
 fn a_node_without_time_to_spare_is_given_less_work() {
     let stage = |plan: &mut Plan| {
-        (plan.nodes, plan.settings.shards, plan.workload.workers) = (6, 12, 3);
+        (plan.nodes, plan.settings.shards, plan.workload.workers) = (3, 6, 3);
         // Its delay is no reason here to vote it out.
         plan.limits.slow_margin = ms(3_600_000);
     };

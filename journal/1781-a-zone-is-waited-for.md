@@ -24,3 +24,6 @@ A repair may pass 80% only as far as the shard's other nodes are full, since the
   Only a node that returned from the dead was excused, and now any is that returns from a silence that long.
 
 **Reboots by zones** need no new rule. With repairs paused, the story `a_reboot_by_zones_fails_no_call_and_moves_no_replica` passes in both durabilities.
+
+**The simulator's bound on healing** was one grace period and 60 s, which seed 1858 then exceeded: it destroys most of a zone. The bound now has the ten grace periods
+in that case alone. Nodes that are merely down or cut off do not lengthen it.

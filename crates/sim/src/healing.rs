@@ -27,7 +27,7 @@ const DIGEST_ATTEMPTS: usize = 10;
 impl World {
     /// Runs until `check` passes. If it never does, fails with what it last said.
     pub fn eventually(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
-        let deadline = self.now + self.plan.settings.grace + PATIENCE;
+        let deadline = self.now + self.wait_for_the_destroyed() + PATIENCE;
         while let Err(complaint) = check(self) {
             if self.now > deadline {
                 // A broken promise is the graver news, and often the cause.
@@ -36,6 +36,13 @@ impl World {
             }
             self.run_for(LOOK_PERIOD);
         }
+    }
+
+    /// One grace period, unless most of a zone has been destroyed and is yet to be given up.
+    fn wait_for_the_destroyed(&self) -> Duration {
+        let is_destroyed = |node: &Address| self.machines[self.numbers[node]].destroyed;
+        let is_zone_gone = self.map().is_some_and(|map| !map.absent_zones(is_destroyed).is_empty());
+        self.plan.settings.grace * if is_zone_gone { embedps_protocol::Settings::ZONE_GRACES } else { 1 }
     }
 
     /// Runs until the cluster is healthy, and every group is where it should be and nowhere else.

@@ -83,11 +83,9 @@ def server_command(case: Case, threads: int) -> list[str]:
 
 def cpu_s(pid: int) -> float:
     """Of a process and its children."""
-    children = [
-        it for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()
-    ]
+    children = subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True).stdout.split()
     # This is how Linux numbers the clock of another process.
-    return time.clock_gettime(~pid << 3 | 2) + sum(cpu_s(int(child)) for child in children)
+    return sum(time.clock_gettime(~int(each) << 3 | 2) for each in [pid, *children])
 
 
 def take_turn(worker: subprocess.Popen, server: subprocess.Popen, steps: int) -> list[float]:

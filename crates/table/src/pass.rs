@@ -204,7 +204,8 @@ mod tests {
                 }
                 assert_eq!(frozen, ids.len(), "the cut has changed");
                 assert_eq!(rows.row_counts(), [(TABLE, 10_000)]);
-                (rows.scan(start, usize::MAX), copy.row_counts())
+                let page = rows.scan(start, usize::MAX);
+                (format!("{:?}", crate::batch::Page::parse(&page).unwrap().rows), copy.row_counts())
             });
             assert!(large == small, "{stripes} stripes");
         }

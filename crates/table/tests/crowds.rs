@@ -114,6 +114,6 @@ fn no_order_of_hashes_fills_the_index_with_empty_segments() {
 
     hashes.sort_unstable();
     let page = rows.scan(Cursor { table: TABLE, hash: 0 }, usize::MAX);
-    let ids = batch::sections(&page[8..]).flatten().flat_map(|it| it.ids).map(|id| u64::from_le_bytes(*id));
+    let ids = batch::Page::parse(&page).unwrap().rows.ids.iter().map(|id| u64::from_le_bytes(*id));
     assert!(ids.eq(hashes.into_iter().map(unhash)));
 }

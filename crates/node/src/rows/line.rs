@@ -319,6 +319,18 @@ mod tests {
         assert_eq!(seen, [(false, 0), (false, 0), (true, 80), (false, 0)]);
     }
 
+    /// All but the memory that a page reports, which does depend on the stripes.
+    fn describe((ticket, result): &(Ticket, RowResult)) -> String {
+        let page =
+            if let RowResult::Gathered(bytes) = result { batch::Page::parse(bytes).ok() } else { None };
+        match page {
+            Some(page) => {
+                format!("{ticket:?} {:?}", batch::Page { usage: Usage { bytes: 0, ..page.usage }, ..page })
+            }
+            None => format!("{ticket:?} {result:?}"),
+        }
+    }
+
     #[test]
     fn the_results_are_those_of_one_thread_without_stripes() {
         let mut most_at_once = 0;
@@ -336,7 +348,10 @@ mod tests {
                 line.handle_done(running.swap_remove(dice as usize % running.len()).run());
                 results.extend(std::iter::from_fn(|| line.poll_result()));
             }
-            assert!(format!("{results:?}") == format!("{expected:?}"), "seed {seed}: the results differ");
+            assert!(
+                results.iter().map(describe).eq(expected.iter().map(describe)),
+                "seed {seed}: the results differ"
+            );
         }
         assert!(most_at_once >= 6, "{most_at_once}");
     }

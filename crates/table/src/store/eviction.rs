@@ -7,6 +7,7 @@ use super::{Moment, Store};
 use crate::admission::Counts;
 use crate::crowds::Crowds;
 use crate::cut::Unread;
+use crate::index::Slot;
 use crate::{TableSpec, Tally, mix};
 
 impl Store {
@@ -39,14 +40,10 @@ impl Store {
             && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(makes_room))
         {
             let slots = self.index.within(excess.cursor_hashes);
-            let rank = |record| rank(marks.heat(record, excess.clock), capacity.evict);
-            let mut rows = Vec::from_iter(slots.iter().map(|it| (rank(it.row()), it.id)));
-            if excess.rows < rows.len() {
-                rows.select_nth_unstable_by(excess.rows, |one, other| {
-                    one.0.cmp(&other.0).then_with(|| mix(one.1).cmp(&mix(other.1)))
-                });
-            }
-            let ids = rows.iter().take(excess.rows).map(|(_, id)| *id);
+            // In a loop this short, the misses overlap.
+            let mut ranks = Vec::from_iter(slots.iter().map(|slot| marks.heat(slot.row(), excess.clock)));
+            ranks.iter_mut().for_each(|heat| *heat = rank(*heat, capacity.evict));
+            let ids = coldest(&slots, &ranks, excess.rows).into_iter();
             self.preserve(ids.clone(), cuts);
             self.evicted.iter_mut().for_each(|evicted| evicted.extend(ids.clone().map(|id| (at.index, id))));
             self.count(at, Tally { evicted: excess.rows as u64, ..Tally::default() });
@@ -88,4 +85,14 @@ impl Store {
         self.marks = marks;
         self.evict(at, cuts, false);
     }
+}
+
+/// The IDs of so many rows of the lowest ranks. A hash breaks ties, since the slots' order varies with the node.
+fn coldest(slots: &[Slot], ranks: &[i64], count: usize) -> Vec<u64> {
+    let Some(last) = count.checked_sub(1) else { return Vec::new() };
+    let limit = *ranks.to_vec().select_nth_unstable(last).1;
+    let cold = std::iter::zip(ranks, slots).filter(|(rank, _)| **rank <= limit);
+    let mut cold = Vec::from_iter(cold.map(|(rank, slot)| (*rank == limit, mix(slot.id), slot.id)));
+    cold.select_nth_unstable(last);
+    cold[..count].iter().map(|(.., id)| *id).collect()
 }

@@ -27,6 +27,7 @@ pub(crate) use self::pools::Division;
 pub(crate) use self::ranges::{Listing, Span, Whole, check_encoded, encoded_row_bytes};
 pub(crate) use self::window::{Run, Window};
 use crate::admission::Counts;
+use crate::cpu::{Spot, prefetch};
 use crate::crowds::Crowds;
 use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
@@ -36,6 +37,8 @@ use crate::{TableSpec, Tally};
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
 const AHEAD_ROWS: usize = 12;
+/// Likewise for the holes that new rows fill, whose rows were evicted for being cold.
+const AHEAD_HOLES: usize = 1;
 /// What gathers and updates of existing rows read of a store, with its lock. It need not start on a line.
 const HOT_BYTES: usize = crate::cpu::CACHE_LINE_BYTES + std::mem::offset_of!(Store, holes);
 
@@ -189,6 +192,9 @@ impl Store {
         let place = self.index.find_or_insert(id, || {
             self.crowds.add(self.order, id);
             let hole = self.holes.pop_first().inspect(|hole| self.records.get_mut(*hole).fill(0.0));
+            if let Some(later) = self.holes.iter().nth(AHEAD_HOLES).map(|hole| self.records.get(*hole)) {
+                prefetch(&[Spot::of(later, 0)], size_of_val(later));
+            }
             let record = hole.unwrap_or_else(|| {
                 self.marks.iter_mut().for_each(|marks| marks.push());
                 self.records.push()

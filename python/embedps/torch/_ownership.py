@@ -137,10 +137,7 @@ def _trained_by(modules: Iterable[Any]) -> list[Table]:
 
 
 def _has_rows(table: Table, timeout: float) -> bool:
-    page = table.changes(timeout=timeout)
-    while page.more and not len(page.ids):
-        page = table.changes(page.cursor, timeout=timeout)
-    return len(page.ids) > 0
+    return table.stats(timeout)["rows"] > 0
 
 
 def _stand_ins(state: Any) -> Iterator[Tensor]:

@@ -139,7 +139,7 @@ def test_a_restore_that_does_not_fit_has_no_push_refused(
     cluster = start_cluster(1, shards=shards, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
     with cluster.connect() as client:
         if table == "admission":
-            fill(client.table("t", 4, lifetime=embedps.Lifetime(admit_after=2)), 3000)
+            fill(client.table("t", 4, lifetime=embedps.Lifetime(admit_after=2, candidates=2**19)), 3000)
             fill(client.table("t"), 3000)
         else:
             fill(client.table("t", 64), 205_000)

@@ -39,7 +39,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         }
     };
     start_logging();
-    embedps_node::raise_descriptor_limit();
+    embedps_net::raise_descriptor_limit();
     let outcome = match cli.command {
         Command::Up(args) => block_on(up::run(this, args)),
         Command::Serve(args) => serve::run(args),

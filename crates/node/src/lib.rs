@@ -54,7 +54,6 @@ pub use crate::http::serve_metrics;
 use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
-pub use crate::machine::raise_descriptor_limit;
 pub use crate::memory::Frugality;
 use crate::memory::Gauge;
 use crate::outlets::Clients;
@@ -128,7 +127,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
         report_panic(panic);
         std::process::abort();
     }));
-    raise_descriptor_limit();
+    embedps_net::raise_descriptor_limit();
     let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
     let memory = Gauge::new(&budget, options.set_frugal);
 

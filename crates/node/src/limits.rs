@@ -4,10 +4,11 @@
 //! pushes that were already under way when the limit was reached, for the allocator and for the kernel's
 //! socket buffers: a node must refuse pushes before the kernel would kill it.
 
+use embedps_net::descriptor_limit;
 use embedps_protocol::codec::MAX_MESSAGE_BYTES;
 use embedps_replica::Limits;
 
-use crate::machine::{Disk, descriptor_limit};
+use crate::machine::Disk;
 use crate::quota::{Overflow, Pool, Quota, Quotas};
 
 /// What a stranger's connection can hold at worst, under TLS.

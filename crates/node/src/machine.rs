@@ -4,8 +4,6 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-pub(crate) use embedps_net::descriptor_limit;
-pub use embedps_net::raise_descriptor_limit;
 use embedps_protocol::Counters;
 use embedps_replica::CpuTimes;
 use rustix::time::{ClockId, clock_gettime};

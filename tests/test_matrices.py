@@ -8,7 +8,7 @@ import pytest
 from numpy.typing import NDArray
 
 import embedps
-from cluster import Cluster, eventually
+from cluster import Cluster, StartCluster, eventually
 from embedps import _native
 
 
@@ -88,3 +88,25 @@ def test_a_late_answer_leaves_the_matrix_alone(cluster: Cluster, client: embedps
         cluster.wait_healthy()
         assert np.array_equal(table.pull(ids), expected)
         assert not out.any()
+
+
+def test_lent_gradients_count_once_while_nodes_are_killed(start_cluster: StartCluster) -> None:
+    cluster, random, steps = start_cluster(), np.random.default_rng(0), 4
+    with cluster.connect() as client:
+        tables, native = [client.table(f"t{nth}", 16) for nth in range(12)], client._connection.native
+        natives, expected = [it._native for it in tables], np.zeros((len(tables), 2000, 16), np.float32)
+        for node in cluster.nodes:
+            for _ in range(steps):
+                layout, _ = lay_out(client, *random.integers(2000, size=(len(tables), 1500)))
+                (ids, owners), gradients = layout.keys(), random.integers(9, size=(layout.rows, 16))
+                native.push_from(
+                    [(natives, layout, gradients.astype(np.float32).ravel(), [], 8.0)], None, 120
+                )
+                expected[owners, ids] -= gradients
+            node.kill()
+            client.flush(120)
+            rows = np.empty((layout.rows, 16), np.float32)
+            native.pull_into([(natives, layout, rows.ravel().view(np.uint8))], 120)
+            assert np.array_equal(rows, expected[owners, ids])
+            node.start()
+            cluster.wait_healthy()

@@ -49,6 +49,20 @@ The first two rows include [reading ahead](1601-one-write-and-one-read-for-a-nod
 **A wrong guess.** The first version went shard by shard, and fetched ahead across sections. But each section of five rows then touched
 another table's arrays, and NumPy gives small arrays small pages, so it missed both the cache and the TLB.
 
+## Real nodes, and small steps
+
+These are single runs in turns on a busy machine too. On three real nodes with 512 shards, PyTorch's step cost the worker 88 ms with one table and 125 with 200,
+against 135 and 339 in 656121a. The servers set the pace there: they spent a second or more on a step.
+
+On 8 stub shards, with 26 tables, a step costs so many ms of CPU:
+
+| IDs | bare sockets | NumPy | `EmbeddingBagCollection` | the same with a `KeyedJaggedTensor` | `EmbeddingCollection` | 26 separate modules |
+|--:|--:|--:|--:|--:|--:|--:|
+| 500 | 0.5 | 0.8 | 4.5 | 3.7 | 4.9 | 31 |
+| 16,384 | 2.0 | 3.7 | 7.8 | 6.0 | 8.3 | 32 |
+
+The worst gap is Python's work for each module. It took 20 ms in 656121a.
+
 ## Decisions
 
 - **Gradients are gathered by `writev`.** A prototype had the GPU leave gaps for headers and IDs, and reached 0.27 with 200 tables on another machine.

@@ -26,6 +26,11 @@ The handshake's HMAC now covers both greetings whole, and the levels are judged 
 Stories replace nodes under load, roll them back, finalize twice, cut the power at each step, and recover the catalog from before the upgrade. `embedps-sim --upgrades` does it among random faults.
 The simulated disk fails a run if anything of a level reaches it below that floor.
 
-There is only one real level. The simulated releases differ in what they speak, but not in a single message, and `finalize` has not yet raised a level between two builds.
+Of its first 1,000 seeds, 999 passed. Seed 238 never raised the level: two nodes of a zone were destroyed, and the catalog waited for that zone beyond the simulator's patience.
+My first version of that mode waited for a settled cluster while a tenth of the packets were lost, which two seeds never reached. Its opening restarts now have a calm network.
+
+`tests/two_builds.py` did the same with real processes under load, once, against a build that also spoke level 2. The old build's workers went on, and their record passed the checker.
+
+There is only one real level. The two releases differed in what they speak, but not in a single message, and no step's wait was measured.
 A piece of a checkpoint that does not parse still counts as damage, because its checksum depends on where its fields end. The floor and the level in the checkpoint's head keep
 an old program from getting that far.

@@ -290,7 +290,7 @@ def test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal(
     cluster = start_cluster(1, replicas=1, token=SECRET)
     forged = "2030-01-01T00:00:00.000000Z  INFO 10.0.0.7:4242, with the cluster's secret, asks to drain b:1"
     with Raw(cluster.nodes[0], token(cluster, "read"), AS_READER) as reader:
-        reader.ask(frame(var(9) + text(f"a:1\n{forged}\n\x1b[2J") + var(1)))
+        reader.ask(frame(var(9, 1) + text(f"a:1\n{forged}\n\x1b[2J") + var(1)))
     is_forged = forged in cluster.nodes[0].log.read_text().splitlines()
     is_escaped = "\x1b" in cluster.run("status").stdout
     assert (is_forged, is_escaped) == (False, False)

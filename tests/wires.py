@@ -16,7 +16,7 @@ from cluster import Cluster, Node, StartCluster, reserve_port
 BOUND_S = 50
 
 # The last byte of a caller's greeting says what the connection is for: see `crates/net/src/handshake.rs`.
-GREETING_BYTES = 45
+GREETING_BYTES = 55
 CLIENTS, NODES, CONTROL_LANE, LOG_LANE = (0, 4, 5), (1, 2, 3), (1,), (2,)
 
 

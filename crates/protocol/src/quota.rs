@@ -36,7 +36,7 @@ impl Prefix {
 
 fn reserved_by(spec: &TableSpec, shards: u64) -> Reserved {
     let row_bytes = spec.capacity.map_or(0, |it| it.max_rows.saturating_mul(spec.row_memory_bytes()));
-    let count_bytes = spec.admission.map_or(0, |rule| 8 * u64::from(rule.candidates)) * shards;
+    let count_bytes = spec.count_bytes() * shards;
     Reserved {
         unbounded_tables: spec.capacity.is_none().into(),
         bytes: row_bytes.saturating_add(count_bytes),

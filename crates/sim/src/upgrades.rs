@@ -5,7 +5,7 @@
 
 use embedps_admin::Upgrade;
 use embedps_protocol::disk::Record;
-use embedps_protocol::{Answer, Command, Level, Levels, Op, ShardId};
+use embedps_protocol::{Answer, Change, Command, Level, Levels, Op, ShardId};
 
 use crate::{Weather, World, ms};
 
@@ -88,6 +88,11 @@ impl World {
 pub(crate) fn level_of(record: &Record) -> Level {
     match record {
         Record::Map(map) => map.level,
+        Record::MapDeltas(deltas) => {
+            let named =
+                |change: &Change| if let Change::Level(level) = change { *level } else { Level::FIRST };
+            deltas.iter().flat_map(|delta| &delta.changes).map(named).max().unwrap_or_default()
+        }
         Record::Levels(levels) => levels.active,
         Record::Entry(_, entry) => {
             if let Command::Level(level) = entry.command {

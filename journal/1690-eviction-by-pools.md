@@ -33,3 +33,22 @@ goes to a new ID after so many steps. Exact LFU counts uses while a row is held,
 
 Half-lives are in turnovers of the table. My first guess, 2, lost 4.7 points on a still stream. With 8, new hot IDs were evicted before they had gathered
 any uses. So rows used within the last quarter of a turnover now go last; an eighth gave 38.2 for 40.9. The constants were chosen on these very streams.
+
+## Cost
+
+`benchmarks/eviction.py --rows 1000000 --workers 4 --seconds 2`, with a tenth of each step's IDs new. These runs were on a busy AMD EPYC, without LTO and with overflow checks,
+so they are only a first look, to be repeated on a quiet machine.
+
+| table | million rows a second | server CPU a row, ns | p99 wait when paced, ms |
+|---|---|---|---|
+| without `max_rows` | 4.43, 3.99, 4.53 | 1,232, 1,403, 1,438 | 24.0, 8.8, 17.2 |
+| with room | 3.98, 3.94, 3.85 | 1,561, 1,455, 1,747 | 9.8, 9.1, 9.7 |
+| full, LRU | 3.94, 4.04, 4.12 | 1,559, 1,566, 1,596 | 8.6, 12.2, 11.0 |
+| full, LFU | 3.60, 4.01, 4.07 | 1,674, 1,598, 1,615 | 9.4, 9.1, 10.9 |
+
+One run before holes were prefetched and the coldest rows chosen among plain integers gave 5.97, 5.99, 5.84 and 4.71. Keeping heats seems to cost more than evicting does.
+
+## Memory
+
+`tests/endless_ids.py` deals a fault every minute. The node that is never restarted held 62 MiB after one minute, 65 to 66.5 from minute 7 to 36, and 68 to 69 from minute 38 to 43.
+What it has beyond a restarted node lies in the system allocator's arenas, while its threads and descriptors are the same. Whether that is fragmentation or a slow leak is not known.

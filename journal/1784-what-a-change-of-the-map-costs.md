@@ -6,7 +6,8 @@
 
 - A node logs the deltas since the map that it last wrote. It writes a whole one after a start, or when it was sent one, and each file of the log still begins with one.
 - After 16 changes in quick succession, an idle shard's leader gathers further ones until the catalog has been still for a moment. Any request to it ends the wait.
-- An entry that adds tables does not wait for its turn.
+- An entry that adds tables did not wait for its turn. That was taken back after the runs below. It gained at most 7 ms of 50 for a table,
+  and it shifts the start of every story, five of which then failed. Why they depend on that timing was not studied.
 
 **Observed,** creating 300 tables one after the other on six nodes with 512 shards. These are single runs on a busy machine, so only the bytes are to be trusted.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::DiskShortage;
-use embedps_protocol::{Command, Time};
+use embedps_protocol::Time;
 
 use super::{Env, Outbox};
 use crate::Output;
@@ -85,9 +85,7 @@ impl Disk {
             | Record::Pledge(_)
             | Record::Levels(_) => encoded_bytes(&record),
         };
-        // A job creates its tables one after the other, and should not wait for several turns each time.
-        self.is_batch_urgent |=
-            !matches!(&record, Record::Entry(_, entry) if !matches!(entry.command, Command::AddTables(_)));
+        self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;
         if let Record::Entry(shard, _) = &record {
             self.log_pace.count(*shard, bytes);

@@ -55,9 +55,8 @@ fn the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once() {
     });
 }
 
-/// Open bug: A leader with a slow CPU or uplink can keep its shards if its peers were once as slow.
+/// They do not vote it out, but the catalog relieves it.
 #[test]
-#[should_panic(expected = "the slow leader keeps its shard")]
 fn a_shard_leaves_a_slowed_leader_though_its_followers_were_once_slower() {
     tell(
         |plan| (plan.settings.shards, plan.workload.step) = (1, ms(20)),

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use embedps_protocol::Time;
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::DiskShortage;
-use embedps_protocol::Time;
 
 use super::{Env, Outbox};
 use crate::Output;

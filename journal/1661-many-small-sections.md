@@ -27,6 +27,9 @@ With one table they are 45 to 65 and 50 to 70. Compare only within a line.
 |---|---|---|---|
 | server ns a row | 2,562, 2,166, 2,679 | 3,392, 2,884, 3,217 | 1.32, 1.33, 1.20 |
 
+With the change to expiry too, ten cores of a busy Zen 5 ran `--rows 4000000 --threads 2 --period 400ms`. One table cost 1,826, 1,569 and 1,538 ns, and 200 cost
+2,396, 2,100 and 2,314. That is 1.31, 1.34 and 1.50 times as much. Those windows held only 12 to 15 steps.
+
 **That misses the target of 1.2.** The last three seconds of a run and its comparison of the replicas together took under 10 s with 200 tables.
 
 **Guessed wrong.** That tables' IDs are consecutive, so that an ID gives its place in the array. They have gaps, and the profile still showed a binary search. The first loop had consecutive IDs, and hid that.

@@ -61,7 +61,7 @@ On 8 stub shards, with 26 tables, a step costs so many ms of CPU:
 | 500 | 0.5 | 0.8 | 4.5 | 3.7 | 4.9 | 31 |
 | 16,384 | 2.0 | 3.7 | 7.8 | 6.0 | 8.3 | 32 |
 
-The worst gap is Python's work for each module. It took 20 ms in 656121a.
+The worst gap is Python's work for each module. It took 20 ms in 656121a. On a real CPU in place of the simulated GPU, it takes 23 ms and took 22.
 
 ## Decisions
 

@@ -5,11 +5,14 @@
 | rule | what now raises |
 |---|---|
 | The stand-in's value is not the rows'. So any write to it outside a step raises, and so does scaling the gradient after that value was read. | clamps, adaptive clipping, Lookahead around an inner step |
-| A custom optimizer takes one plain step. It runs no pass after it has moved the parameters, and scales gradients only for an inner optimizer or with `torch.nn.utils`. | SAM, NovoGrad, SWATS |
+| A custom optimizer takes one plain step. It runs no pass after it has moved the parameters, and scales gradients only for an inner optimizer or with `torch.nn.utils`. | SAM, NovoGrad |
 | Where a program can be read in two ways, it must say which. | a second optimizer of one class with another rate; a cycle whose peak is not the optimizer's rate; `load` of a table that was only read |
 
 The first rule replaced 127 rotating marks with one. That also fixed a false refusal: after a `Join` with uneven batches the workers had different marks, and the broadcast looked like a write.
 Its price is that saving a parameter and putting it back now raises. The second refuses optimizers that clip by hand inside their own algorithm.
+
+Of 113 optimizers from `pytorch-optimizer` that could run one simple loop, 104 now move the rows as the table's optimizer says, and eight raise.
+`ASGD` changes its own `lr`, and the rows follow that as they would a scheduler.
 
 ## Rejected
 

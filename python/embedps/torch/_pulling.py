@@ -4,6 +4,7 @@ Sockets are read straight into the buffer that goes to the device. Rows stay in 
 the network until they are there.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -69,8 +70,8 @@ def pull(
     connection: Connection, lookups: Sequence[Lookup], ids: Sequence[SignedIds], timeout: float
 ) -> list[Found]:
     """`ids` are those of the lookups, joined."""
-    wanted, plans, found = [], [], []
-    for lookup, own in zip(lookups, ids, strict=True):
+    wanted, plans, found = [], defaultdict(list), {}
+    for nth, (lookup, own) in enumerate(zip(lookups, ids, strict=True)):
         (layout, places), natives = plan(lookup, own), lookup.tables.natives
         present = connection.native.with_present_wires(natives)
         # Another client may have altered their wires, but a matrix has only one.
@@ -81,10 +82,11 @@ def pull(
         array, end = packed.numpy(), layout.rows * shape[1]
         array[end:] = 0
         wanted.append((natives, layout.native, array[:end]))
-        plans.append((lookup.device, layout, places, packed.view(shape), natives[0].wire))
+        plans[lookup.device].append((nth, layout, places, packed.view(shape), natives[0].wire))
     connection.native.pull_into(wanted, timeout, lookup=any(it.is_serving for it in lookups))
-    for device, layout, places, packed, wire in plans:
+    for device, some in plans.items():
         with uploading(device):
-            rows = _wires.unpack(upload(packed, device), layout.tables.dim, wire)
-            found.append(Found(layout, rows, upload(places, device)))
-    return found
+            for nth, layout, places, packed, wire in some:
+                rows = _wires.unpack(upload(packed, device), layout.tables.dim, wire)
+                found[nth] = Found(layout, rows, upload(places, device))
+    return [found[nth] for nth in range(len(lookups))]

@@ -196,8 +196,7 @@ def _download(
     """
     gradients = [it.settled() if has_streams(it.values.device) else it for it in gradients]
     if have_distinct_tables(gradients) and all(has_streams(it.values.device) for it in gradients):
-        waits = [_download_packed(it, natives[next(iter(it.tables.positions))]) for it in gradients]
-        return lambda: [wait() for wait in waits]
+        return _download_packed(gradients, natives)
     download = Download([gradient.values for gradient in gradients])
     factors = [float(gradient.factor) for gradient in gradients]
 
@@ -215,20 +214,23 @@ def _download(
     return gather
 
 
-def _download_packed(gradient: Gradient, native: _native.Table) -> Callable[[], _Matrix]:
-    layout, values = gradient.layout, gradient.values
-    if len(values) == 0:
-        return lambda: _Matrix(layout, np.zeros(values.shape, np.float32))
-    download = Download(_wires.pack(values, native.wire))
+def _download_packed(
+    gradients: Sequence[Gradient], natives: Mapping[int, _native.Table]
+) -> Callable[[], list[_Matrix]]:
+    packed = (_wires.pack(it.values, natives[next(iter(it.tables.positions))].wire) for it in gradients)
+    download = Download([tensor for both in packed for tensor in both])
 
-    def wait() -> _Matrix:
-        packed, largest = download.wait()
-        if largest < HUGE_GRADIENT:
-            return _Matrix(layout, packed, float(largest))
-        # The error or the warning names the rows.
-        return _Matrix(layout, values.cpu().numpy())
+    def gather() -> list[_Matrix]:
+        arrays = download.wait()
+        return [
+            _Matrix(it.layout, values, float(largest))
+            if largest < HUGE_GRADIENT
+            # The error or the warning names the rows.
+            else _Matrix(it.layout, it.values.cpu().numpy())
+            for it, values, largest in zip(gradients, arrays[::2], arrays[1::2], strict=True)
+        ]
 
-    return wait
+    return gather
 
 
 def _insist(send: Callable[[], None]) -> None:

@@ -21,6 +21,8 @@ def unpack(packed: Tensor, dim: int, wire: Wire) -> Tensor:
 
 def pack(values: Tensor, wire: Wire) -> tuple[Tensor, Tensor]:
     """Returns the bytes, and the largest magnitude. They are right only if that is far from infinite."""
+    if len(values) == 0:
+        return values.new_empty(0, dtype=torch.uint8), values.new_zeros(())
     dim, largest = values.shape[1], torch.stack(values.aminmax()).abs().max()
     if wire == "int8":
         step = (values.abs().amax(1, keepdim=True) / 127).clamp_min(torch.finfo(torch.float32).tiny)

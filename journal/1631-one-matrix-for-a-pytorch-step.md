@@ -43,6 +43,7 @@ CPU in ms for a step with `prefetch` on eight stub shards, with real kernels on 
 | 26 separate `EmbeddingBag`s | 24.2 to 27.3 | 24.5 to 28.2 | 31.4 to 35.6 | 32.6 to 36.2 |
 
 Separate modules gained nothing. Each costs about a millisecond, spread over dozens of small calls into PyTorch.
+Beside a simulated GPU they at first took 1.5 times the CPU of 656121a, while each waited for its own copies. With one wait for all they take 1.07 to 1.22 times, in three runs of a build without LTO on a busy machine.
 
 ## What overlapping the pull with the push costs a model
 

@@ -41,6 +41,8 @@ pub struct Limits {
     pub in_flight_bytes: usize,
     /// A shard's window is full for a table's gradients once it holds so many pushes of them.
     pub max_unacknowledged: usize,
+    /// While a shard stays overloaded, its window keeps only the pushes that it can save within this time.
+    pub push_target: Duration,
     /// A shard's window is also full at this size.
     pub window_bytes: usize,
     /// When all windows together hold this, only empty ones admit a push.
@@ -67,6 +69,7 @@ impl Default for Limits {
             relay_patience: Duration::from_millis(500),
             in_flight_bytes: 16 << 20,
             max_unacknowledged: 16,
+            push_target: Duration::from_secs(2),
             window_bytes: 256 << 20,
             total_window_bytes: 2 << 30,
         }

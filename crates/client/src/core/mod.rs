@@ -15,6 +15,7 @@ mod lag;
 mod latency;
 mod map;
 mod nodes;
+mod pace;
 mod pull;
 mod push;
 mod recovered;
@@ -165,11 +166,23 @@ impl Core {
 
     /// Takes a push, which ends in [`Output::Pushed`] however long that takes, and names the shards left out.
     ///
-    /// After an error nothing has been taken. [`Error::Unavailable`] means that windows are full.
+    /// After an error nothing has been taken. [`Error::Unavailable`] means that windows are full, or that a shard is
+    /// overloaded and has enough to do.
     pub fn push(&mut self, now: Time, plan: &PushPlan, skip: Skip) -> Result<(CallId, Vec<Outage>), Error> {
+        self.push_by(now, plan, skip, false)
+    }
+
+    /// As [`Self::push`]. A call that `is_late` can wait no longer, and fails only if windows are full.
+    pub(crate) fn push_by(
+        &mut self,
+        now: Time,
+        plan: &PushPlan,
+        skip: Skip,
+        is_late: bool,
+    ) -> Result<(CallId, Vec<Outage>), Error> {
         let call = self.begin(now);
         self.check(&plan.tables)?;
-        Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip)?))
+        Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip, is_late)?))
     }
 
     /// Stands for a push that could not be made. If that was a batch, no later one overtakes it.

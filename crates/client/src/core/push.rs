@@ -39,6 +39,7 @@ impl Pushes {
         call: CallId,
         plan: &PushPlan,
         skip: Skip,
+        is_late: bool,
     ) -> Result<Vec<Outage>, Error> {
         let writer = match &self.writer {
             None if plan.number.is_some() => return Err(Error::no_writer()),
@@ -51,7 +52,9 @@ impl Pushes {
             let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
             if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
                 skipped.push(cx.outage(*shard));
-            } else if window.is_full(cx, (!plan.trained.is_empty()).then_some(&earlier)) {
+            } else if window.is_full(cx, (!plan.trained.is_empty()).then_some(&earlier))
+                || (!is_late && !plan.trained.is_empty() && window.is_ahead_of_shard())
+            {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
@@ -83,7 +86,8 @@ impl Pushes {
             let serial = cx.serial();
             self.shards.insert(serial, (shard, cx.route(shard).leader.as_ref().map(|it| it.node.clone())));
             let (writer, admitted) = (writer.clone(), cx.now);
-            let part = Part { serial, call, batch, writer, tables_version, entry, admitted, sent: None };
+            let part =
+                Part { serial, call, batch, writer, tables_version, entry, admitted, depth: 0, sent: None };
             self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
             cx.stats.pushes += 1;
         }

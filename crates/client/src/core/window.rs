@@ -22,6 +22,7 @@ use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Calls;
 use super::nodes::LastProbe;
+use super::pace::Pace;
 use super::recovered::Recovered;
 use super::routes::Way;
 use crate::Outcome;
@@ -47,6 +48,8 @@ pub(super) struct Part {
     /// The node that should pass it on: see [`super::entry`].
     pub entry: Option<Address>,
     pub admitted: Time,
+    /// How many parts its window had with it.
+    pub depth: usize,
     pub sent: Option<Sent>,
 }
 
@@ -103,6 +106,7 @@ pub(super) struct Window {
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
+    pace: Pace,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
@@ -188,6 +192,7 @@ impl Window {
             session: Session::None,
             parts: VecDeque::new(),
             bytes: 0,
+            pace: Pace::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
             is_slow: false,
@@ -224,6 +229,11 @@ impl Window {
                 || cx.stats.window_bytes >= limits.total_window_bytes as u64)
     }
 
+    /// See [`super::pace`].
+    pub(super) fn is_ahead_of_shard(&self) -> bool {
+        self.pace.holds_back(self.parts.len())
+    }
+
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
         !self.parts.is_empty() && cx.now - self.waiting_since >= cx.limits.outage
     }
@@ -238,12 +248,13 @@ impl Window {
         }
         self.bytes += part.cost_bytes();
         cx.stats.window_bytes += part.cost_bytes() as u64;
-        self.parts.push_back(part);
+        self.parts.push_back(Part { depth: self.parts.len() + 1, ..part });
         cx.wake(Task::Window(self.shard));
     }
 
     pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
+        self.pace.note_queue(cx.queue_time(self.shard), cx.limits.push_target);
         let Some(way) = cx.way_to_leader(self.shard) else {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };
@@ -547,6 +558,7 @@ impl Window {
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
+        self.pace.note_answer(cx.now, cx.now - part.admitted, part.depth, cx.limits.push_target);
         self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;

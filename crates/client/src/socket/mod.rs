@@ -334,10 +334,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
         let plan = PushPlan { writer: self.writer.clone(), ..plan };
-        let admit = |state: &mut State, now, is_late| match state.core.push(
+        let admit = |state: &mut State, now, is_late| match state.core.push_by(
             now,
             &plan,
             if is_late { skip_when_late } else { skip },
+            is_late,
         ) {
             Ok((call, skipped)) => {
                 let ack = Ack::new(plan.largest);

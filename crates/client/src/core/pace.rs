@@ -1,0 +1,88 @@
+//! Slows a worker to the pace of a shard that stays overloaded, so that its pushes do not queue for ever longer.
+//!
+//! A push waits behind all the worker's earlier ones. On a full link, a window of sixteen saves no more of them than a window
+//! of two. It only makes each take eight times as long, and the worker's rows as much staler. So once pushes have been late
+//! for some time, or the leader says that they queue, the window keeps only as many as the shard answers within the target.
+//!
+//! An outage does not count, since its backlog is answered at once when it ends. A worker rides it out with its whole window.
+
+use std::time::Duration;
+
+use embedps_protocol::Time;
+
+/// So the next is ready when one is answered.
+const MIN_PARTS: usize = 2;
+/// A push is late after so many times the target. A worker stands still while its window shrinks, which a lesser gain is not worth.
+const LATE_FACTOR: u32 = 2;
+/// The limit ends with an answer that is so many times quicker than the target.
+const PROMPT_DIVISOR: u32 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Pace {
+    #[default]
+    Free,
+    /// Every answer has been late since then.
+    Late(Time),
+    /// To so many parts.
+    Limited(usize),
+}
+
+impl Pace {
+    /// The leader has said that pushes have queued there for so long. It has been serving all that time.
+    pub(super) fn note_queue(&mut self, queue_time: Duration, target: Duration) {
+        if queue_time > target && !matches!(self, Self::Limited(_)) {
+            *self = Self::Limited(MIN_PARTS);
+        }
+    }
+
+    /// A part is answered after this `wait`. With it, the window had `depth` parts.
+    pub(super) fn note_answer(&mut self, now: Time, wait: Duration, depth: usize, target: Duration) {
+        *self = match *self {
+            _ if wait * PROMPT_DIVISOR <= target => Self::Free,
+            Self::Free | Self::Late(_) if wait <= target * LATE_FACTOR => Self::Free,
+            Self::Free => Self::Late(now),
+            Self::Late(since) if now - since < target => return,
+            _ => Self::Limited(MIN_PARTS.max((depth as f64 * target.div_duration_f64(wait)) as usize)),
+        };
+    }
+
+    pub(super) fn holds_back(self, parts: usize) -> bool {
+        matches!(self, Self::Limited(most) if parts >= most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const TARGET: Duration = Duration::from_secs(2);
+
+    /// A worker keeps its window of 16 full, and the shard takes these times for one push after another. Returns their waits.
+    fn waits(times_ms: impl Iterator<Item = u64>) -> Vec<(Duration, Pace)> {
+        let (mut pace, mut now, mut window) = (Pace::Free, Time::default(), VecDeque::new());
+        Vec::from_iter(times_ms.map(|ms| {
+            while window.len() < 16 && !pace.holds_back(window.len()) {
+                window.push_back((now, window.len() + 1));
+            }
+            let (admitted, depth) = window.pop_front().expect("the shard is left idle");
+            now = now + Duration::from_millis(ms);
+            pace.note_answer(now, now - admitted, depth, TARGET);
+            (now - admitted, pace)
+        }))
+    }
+
+    #[test]
+    fn pushes_to_a_slow_shard_come_to_take_the_target_and_the_window_returns_with_its_speed() {
+        let waits = waits([400; 60].into_iter().chain([5; 10]));
+        assert!(waits[40..60].iter().all(|(wait, _)| *wait <= TARGET), "{waits:?}");
+        assert_eq!(waits[69].1, Pace::Free);
+    }
+
+    #[test]
+    fn an_outage_leaves_the_window_whole() {
+        let waits = waits([5, 30_000].into_iter().chain([5; 40]));
+        assert!(waits.iter().all(|(_, pace)| !pace.holds_back(16)), "{waits:?}");
+    }
+}

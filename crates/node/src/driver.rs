@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embedps_net::{Credentials, now};
 use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, Time};
-use embedps_replica::{ConnectionId, Node, Output, RowJob, Screened};
+use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
@@ -99,6 +99,9 @@ impl Driver {
                     self.node.begin_stop(now());
                 }
                 Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,
+                Some((shard, ticket)) = inputs.applied.recv(), if self.node.awaits_applied() => {
+                    self.node.handle_rows(now(), shard, ticket, RowResult::Applied);
+                }
                 Some(bulk) = inputs.bulk.recv() => self.handle_frame(bulk),
                 Some(input) = inputs.clients.recv() => self.handle_client(input),
                 () = &mut timer => timer_is_for = None,
@@ -111,7 +114,11 @@ impl Driver {
         for input in std::iter::from_fn(|| inputs.urgent.try_recv().ok()).take(BATCH_INPUTS) {
             self.handle_urgent(input)?;
         }
-        let enough = now() + BATCH_TIME;
+        let began = now();
+        while let Ok((shard, ticket)) = inputs.applied.try_recv() {
+            self.node.handle_rows(began, shard, ticket, RowResult::Applied);
+        }
+        let enough = began + BATCH_TIME;
         for _ in 0..BATCH_INPUTS {
             let frame = inputs.bulk.try_recv().map(|bulk| self.handle_frame(bulk));
             let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
@@ -137,9 +144,7 @@ impl Driver {
                 self.node.handle_disk(now, event);
             }
             Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
-            Urgent::Rows(shard, results) => results
-                .into_iter()
-                .for_each(|(ticket, result)| self.node.handle_rows(now, shard, ticket, result)),
+            Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now, shard, ticket, result),
             Urgent::Seed(seed, nodes, are_most) => self.node.handle_seed(now, &seed, nodes, are_most),
             Urgent::View(reply) => drop(reply.send(self.view(now))),
         }

@@ -1,4 +1,4 @@
-//! Everything that the driver is told, in three queues: urgent inputs, other nodes' bulk, and requests.
+//! Everything that the driver is told, in four queues: urgent inputs, other nodes' bulk, requests, and applied entries.
 //!
 //! A frame pays for its place in bytes, and requests with their [`Permit`]. A connection that must wait is not read
 //! meanwhile, so TCP pushes back on the sender. Disk events and row results need no bound here: each answers work that
@@ -28,7 +28,7 @@ const OVERHEAD_BYTES: usize = 512;
 pub(crate) enum Urgent {
     Frame(Frame, Room),
     Store(StoreEvent),
-    Rows(ShardId, Vec<(Ticket, RowResult)>),
+    Rows(ShardId, Ticket, RowResult),
     Seed(Address, Vec<Identity>, bool),
     View(oneshot::Sender<View>),
 }
@@ -51,6 +51,7 @@ pub(crate) type Bulk = (Frame, Vec<Option<Screened>>, Room);
 #[derive(Clone)]
 pub(crate) struct Inbox {
     urgent: UnboundedSender<Urgent>,
+    applied: UnboundedSender<(ShardId, Ticket)>,
     bulk: UnboundedSender<Bulk>,
     clients: UnboundedSender<FromClient>,
     urgent_room: Arc<Semaphore>,
@@ -68,6 +69,8 @@ pub(crate) struct Inbox {
 /// The driver's side.
 pub(crate) struct Inputs {
     pub(crate) urgent: UnboundedReceiver<Urgent>,
+    /// Waking a thread costs more than a small push does, so these wake the driver only if it needs them.
+    pub(crate) applied: UnboundedReceiver<(ShardId, Ticket)>,
     pub(crate) bulk: UnboundedReceiver<Bulk>,
     pub(crate) clients: UnboundedReceiver<FromClient>,
     map: watch::Sender<Option<Arc<ClusterMap>>>,
@@ -87,9 +90,10 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
     let bound_bytes = budget.inbox_bytes();
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
-    let map = watch::channel(None);
+    let (map, applied) = (watch::channel(None), unbounded_channel());
     let inbox = Inbox {
         urgent: urgent.0,
+        applied: applied.0,
         bulk: bulk.0,
         clients: clients.0,
         urgent_room: room(),
@@ -103,12 +107,19 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
         gate,
         map: map.1,
     };
-    (inbox, Inputs { urgent: urgent.1, bulk: bulk.1, clients: clients.1, map: map.0 })
+    (inbox, Inputs { urgent: urgent.1, applied: applied.1, bulk: bulk.1, clients: clients.1, map: map.0 })
 }
 
 impl Inbox {
     pub(crate) fn post(&self, input: Urgent) {
         let _ = self.urgent.send(input);
+    }
+
+    pub(crate) fn rows(&self, shard: ShardId, ticket: Ticket, result: RowResult) {
+        match result {
+            RowResult::Applied => drop(self.applied.send((shard, ticket))),
+            result => self.post(Urgent::Rows(shard, ticket, result)),
+        }
     }
 
     pub(crate) async fn frame(&self, lane: Lane, frame: Frame, bytes: usize) {
@@ -156,7 +167,7 @@ impl Inbox {
         view.await.ok()
     }
 
-    /// In all three queues.
+    /// In all queues.
     pub(crate) fn queued_bytes(&self) -> usize {
         let rooms = [&self.urgent_room, &self.bulk_room];
         let taken = rooms.iter().map(|room| self.bound_bytes as usize - room.available_permits());

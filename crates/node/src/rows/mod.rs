@@ -29,7 +29,7 @@ use tokio::task;
 use self::line::{Done, Line, Step};
 use self::pulls::Pulls;
 pub(crate) use self::pulls::Tally;
-use crate::inbox::{Inbox, Urgent};
+use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, READERS_SMALL_BYTES};
 use crate::outlets::Outlet;
 
@@ -147,15 +147,11 @@ impl Shard {
     }
 
     fn deliver(&self, pulls: &mut Pulls, results: impl Iterator<Item = (Ticket, RowResult)>) {
-        let mut for_node = Vec::new();
         for (ticket, result) in results {
             match pulls.finish(ticket) {
                 Some(asked) => asked.answer(result),
-                None => for_node.push((ticket, result)),
+                None => self.inbox.rows(self.id, ticket, result),
             }
-        }
-        if !for_node.is_empty() {
-            self.inbox.post(Urgent::Rows(self.id, for_node));
         }
     }
 

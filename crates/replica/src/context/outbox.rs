@@ -20,6 +20,8 @@ pub(crate) struct Outbox {
     pub(crate) bundles: Bundles,
     pub(crate) counters: Counters,
     pub(crate) coverage: BTreeMap<&'static str, u64>,
+    /// The last tick in which a committed entry had to wait for the rows to finish earlier ones.
+    pub(crate) rows_lagged_in: Option<u64>,
     last_ticket: u64,
 }
 
@@ -33,6 +35,7 @@ impl Outbox {
             bundles: Bundles::new(limits.turn, limits.bundle_patience),
             counters: Counters::default(),
             coverage: BTreeMap::new(),
+            rows_lagged_in: None,
             last_ticket: 0,
         }
     }

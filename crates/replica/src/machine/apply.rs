@@ -70,9 +70,11 @@ impl Machine {
         log: &mut Log,
         host: &Host,
     ) -> Option<Applied> {
-        if self.applied >= host.commit
-            || self.rows.applying_bytes() >= env.limits.apply_bytes * env.threads_per_shard()
-        {
+        if self.applied >= host.commit {
+            return None;
+        }
+        if self.rows.applying_bytes() >= env.limits.apply_bytes * env.threads_per_shard() {
+            out.rows_lagged_in = Some(env.ticks);
             return None;
         }
         let entry = log.get(self.applied + 1)?.clone();

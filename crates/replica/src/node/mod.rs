@@ -359,6 +359,12 @@ impl Node {
         }
     }
 
+    /// Whether entries wait for a [`RowResult::Applied`]. If none does, those results can wait for the next poll, and
+    /// other results may overtake them.
+    pub fn awaits_applied(&self) -> bool {
+        self.cx.out.rows_lagged_in == Some(self.cx.ticks)
+    }
+
     /// Sets the keys with which it signs and checks clients' claims. They follow the cluster's secrets.
     pub fn set_claim_keys(&mut self, keys: ClaimKeys) {
         self.cx.env.claim_keys = keys;

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
+from test_hostile_tokens import peak_mib
 from wires import give_up
 
 # An acknowledgement takes 63 to 65.
@@ -45,7 +46,17 @@ def test_a_burst_of_parts_that_need_no_offers_stays_in_the_sockets(start_cluster
         pushes = [table.push(*step_of(rows), timeout=WAIT_S) for table in tables * 2]
         node.resume()
         for push in pushes:
-            push.result(WAIT_S)
+            await_saved(push, node)
+        assert peak_mib(node) <= 256, "the node has passed its memory limit"
+
+
+def await_saved(push: embedps.Handle[None], node: Node) -> None:
+    deadline = time.monotonic() + WAIT_S
+    while not push.done() and time.monotonic() < deadline:
+        assert node.is_running(), f"{node} has ended: {node.process}"
+        with contextlib.suppress(TimeoutError):
+            push.result(1)
+    push.result(0)
 
 
 def small_node(start_cluster: StartCluster, shards: int, threads: int, durability: str) -> Node:
@@ -118,7 +129,7 @@ def assert_gains_on_a_burst(start_cluster: StartCluster, workers: int, shards: i
         for is_replaced in itertools.cycle([True, True, False]):
             if not backlog:
                 break
-            backlog.popleft().result(WAIT_S)
+            await_saved(backlog.popleft(), node)
             backlog.extend(itertools.islice(steps, int(is_replaced)))
         parts, copies = total("pushes") - sent_before, total("push_resends") - copies_before
         after = counters_after(node, sent_before + parts)

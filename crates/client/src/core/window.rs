@@ -34,6 +34,9 @@ const PART_OVERHEAD_BYTES: usize = 256;
 const FIRST_CREDIT_BYTES: usize = 16 << 10;
 /// Parts join an offer while it stays within this.
 const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
+/// An offer is one turn at the leader. If that is too short of room to grant even one part unasked, turns of a whole
+/// window would serve each worker in rare bursts.
+const SHORT_TURN_PARTS: usize = 4;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// A copy of each of a node's shards' parts costs it more than one probe does.
@@ -140,9 +143,9 @@ impl Part {
 }
 
 /// How many of the first parts to offer, and their size. The shard adds the overhead of one by itself.
-fn joint_offer(parts: &VecDeque<Part>, claims_bytes: usize, room_bytes: usize) -> (usize, u32) {
+fn joint_offer(parts: &VecDeque<Part>, most: usize, claims_bytes: usize, room_bytes: usize) -> (usize, u32) {
     let (mut count, mut bytes) = (0, 0);
-    for part_bytes in parts.iter().map(|part| part.bytes() + claims_bytes + PART_OVERHEAD_BYTES) {
+    for part_bytes in parts.iter().take(most).map(|part| part.bytes() + claims_bytes + PART_OVERHEAD_BYTES) {
         if count > 0 && bytes + part_bytes > room_bytes {
             break;
         }
@@ -356,7 +359,10 @@ impl Window {
                             let tag = PushTag { session: *id, sequence: answered_below, answered_below };
                             let serial = part.serial;
                             let room_bytes = MAX_JOINT_OFFER_BYTES.min(cx.limits.in_flight_bytes);
-                            let (parts, bytes) = joint_offer(&self.parts, size_of_val(&*claims), room_bytes);
+                            let is_short = self.credit_bytes < part.cost_bytes();
+                            let most = if is_short { SHORT_TURN_PARTS } else { usize::MAX };
+                            let (parts, bytes) =
+                                joint_offer(&self.parts, most, size_of_val(&*claims), room_bytes);
                             self.offer = Offer::Made(parts);
                             cx.send_to_leader(
                                 &way,

@@ -1,5 +1,7 @@
 # 1042: Open: under overload a push waits behind its worker's backlog
 
+Since shortened, but still open: see [1753](../1753-overload-slows-the-workers.md).
+
 **How it showed.** As [840](840-memory-pressure-on-a-starved-machine.md), which had no test that fails. A story now has eight workers, a log that is nearly always full, and slow rows. The shard goes on saving, and pushes wait for over 40 s.
 
 **Cause.** A worker's pushes are saved in order, and the client bounds its backlog in pushes and bytes, not in time. So the wait is all the workers' backlogs divided by the shard's pace. At one push a second, eight workers and 16 pushes each, that is two minutes.

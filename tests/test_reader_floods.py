@@ -1,5 +1,6 @@
 """A read token that asks for more rows than a shard can give."""
 
+import select
 import time
 from contextlib import ExitStack
 
@@ -54,6 +55,9 @@ def test_a_push_does_not_wait_for_a_read_tokens_backlog_of_pulls(
             batch = section(table, np.arange(1000), 4, ASSIGN)[: -len(marks)] + marks
             for reader in readers:
                 reader.socket.sendall(request[:-1])
+                # The last byte must fit while the node reads nothing.
+                (room := select.poll()).register(reader.socket, select.POLLOUT)
+                assert room.poll(1000 * PATIENCE_S)
             node.pause()
             for reader in readers:
                 reader.socket.sendall(request[-1:])

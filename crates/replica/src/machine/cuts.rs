@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use embedps_protocol::{CutFate, Position, Time, WriterPage, WriterState};
-use embedps_table::Cursor;
+use embedps_table::{Cursor, TableId, mix};
 
-/// Each adds to the work of a push. Beyond them, the oldest gives way.
-const MAX_CUTS: usize = 4;
+/// Each adds to the work of a push to its tables. Beyond so many of the same tables, the oldest of those gives way, and so
+/// not another job's.
+const MAX_LIKE_CUTS: usize = 4;
+/// Beyond them, the oldest of all gives way.
+const MAX_CUTS: usize = 64;
 /// A page ends with the writer that takes it beyond this.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -21,6 +24,7 @@ pub(crate) struct Cuts(Vec<Cut>);
 struct Cut {
     key: u64,
     position: Position,
+    tables_hash: u64,
     /// The rows before this have been let go.
     from: Cursor,
     heard: Time,
@@ -42,13 +46,22 @@ impl Cuts {
         now: Time,
         key: u64,
         position: Position,
+        tables: &[TableId],
         writers: Vec<WriterState>,
     ) -> Option<u64> {
-        let ended = (self.0.len() >= MAX_CUTS).then(|| self.0.remove(0).position.index);
+        let tables_hash = tables.iter().fold(0, |hash, table| mix(hash ^ table.0));
+        let mut alike = (0..self.0.len()).filter(|at| self.0[*at].tables_hash == tables_hash);
+        let ousted = if alike.clone().count() >= MAX_LIKE_CUTS {
+            alike.next()
+        } else {
+            (self.0.len() >= MAX_CUTS).then_some(0)
+        };
+        let ended = ousted.map(|at| self.0.remove(at).position.index);
         let writer_bytes = writers.iter().map(bytes_of).sum::<usize>() as u64;
         self.0.push(Cut {
             key,
             position,
+            tables_hash,
             from: Cursor::START,
             heard: now,
             writers,
@@ -122,4 +135,22 @@ impl Cuts {
 
 fn bytes_of(writer: &WriterState) -> usize {
     size_of::<WriterState>() + writer.name.len() + size_of_val(&*writer.positions)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cut_gives_way_only_to_those_of_its_tables_until_there_are_too_many_in_all() {
+        let mut cuts = Cuts::default();
+        let mut take = |index, table| {
+            let position = Position { index, ..Position::default() };
+            cuts.take(Time::default(), index, position, &[TableId(table)], Vec::new())
+        };
+        take(1, 1);
+        assert_eq!(Vec::from_iter((2..8).filter_map(|index| take(index, 2))), [2, 3]);
+        let others = (100..).take(MAX_CUTS - MAX_LIKE_CUTS);
+        assert_eq!(Vec::from_iter(others.filter_map(|index| take(index, index))), [1]);
+    }
 }

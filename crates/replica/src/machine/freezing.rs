@@ -23,7 +23,7 @@ impl Machine {
                     writer.positions.iter().any(|(id, _)| tables.binary_search(id).is_ok())
                 };
                 let writers = self.state.writers.after("").filter(has_batches).collect();
-                if let Some(ended) = self.cuts.take(step.env.now, key, position, writers) {
+                if let Some(ended) = self.cuts.take(step.env.now, key, position, tables, writers) {
                     self.thaw(step.out, ended, Cursor::END);
                 }
                 let room = step.memory.cut_room.clone();

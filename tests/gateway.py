@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import socket
+import struct
 import subprocess
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -17,6 +18,7 @@ from numpy.typing import ArrayLike
 
 from cluster import PATIENCE_S, PROGRAM, ROOT, eventually
 from embedps._arguments import Mask, Rows, as_ids
+from raw import text, var
 from web import free_address, get, needs
 
 GENERATORS = [
@@ -100,6 +102,24 @@ class Gateway:
 
     def metrics(self) -> str:
         return get(f"http://{self.http}/metrics")[1]
+
+    @contextmanager
+    def unread_lookup(self, table: str, ids: int) -> Iterator[None]:
+        """A call in bare HTTP/2, whose caller takes no more of the answer than the first 64 KiB."""
+
+        def frame(kind: int, flags: int, stream: int, body: bytes) -> bytes:
+            return len(body).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + body
+
+        fields = {":method": "POST", ":scheme": "http", ":path": "/embedps.v1.Embeddings/Lookup"}
+        headers = b"".join(var(0) + text(field) + text(value) for field, value in fields.items())
+        keys = b"\x0a" + text(table) + b"\x12" + var(8 * ids) + bytes(8 * ids)
+        message = b"\x0a" + var(len(keys)) + keys
+        with socket.create_connection(("127.0.0.1", int(self.address.rpartition(":")[2]))) as caller:
+            caller.sendall(
+                b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + frame(1, 4, 1, headers)
+            )
+            caller.sendall(frame(0, 1, 1, struct.pack(">xI", len(message)) + message))
+            yield
 
     @contextmanager
     def ranker(self, *arguments: str, user: int | None = None) -> Iterator[Ranker]:

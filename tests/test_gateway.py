@@ -5,6 +5,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -220,3 +221,19 @@ def test_a_caller_reads_only_what_its_own_token_allows(
         ranker.lookup({"feed.users": [7]})
     ranker.token = cluster.run("token", "--role=read", "--expires=2s").stdout.strip()
     eventually(lambda: code_of(ranker, "feed.users") == "Unauthenticated", "the token to expire")
+
+
+def test_answers_count_towards_its_memory_until_they_are_read(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    client.table(name, dim=256)
+    with start_gateway(cluster.environment, "--max-response=1MiB") as gateway, gateway.ranker() as ranker:
+        with ExitStack() as calls:
+            for _ in range(8):
+                calls.enter_context(gateway.unread_lookup(name, 1024))
+            eventually(lambda: 'calls_total{code="Ok"} 8' in gateway.metrics(), "the answers")
+            with pytest.raises(Failure, match="overloaded"):
+                ranker.lookup({name: [7]})
+        eventually(lambda: code_of(ranker, name) == "OK", "their room to be free")
+        for _ in range(80):
+            ranker.call("Lookup", {"keys": [{"table": name, "ids": [7] * 128}]}, quiet=True)

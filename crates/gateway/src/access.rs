@@ -19,6 +19,8 @@ use crate::clients::Clients;
 
 const SEND_A_TOKEN: &str =
     "send a token from `embedps token --role read` as the metadata `authorization: Bearer TOKEN`";
+/// The kernel's list of sockets can skip one if others close while it is read.
+const LIST_READS: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -103,11 +105,16 @@ impl Caller {
     /// The kernel lists this machine's sockets with their users. A socket for IPv6 can call an address of IPv4.
     async fn is_own_user(&self) -> bool {
         let find = async || {
-            let mut sockets = String::new();
-            for list in ["/proc/net/tcp", "/proc/net/tcp6"] {
-                sockets += &tokio::fs::read_to_string(list).await.unwrap_or_default();
+            for _ in 0..LIST_READS {
+                let mut sockets = String::new();
+                for list in ["/proc/net/tcp", "/proc/net/tcp6"] {
+                    sockets += &tokio::fs::read_to_string(list).await.unwrap_or_default();
+                }
+                if let Some(user) = self.user_in(&sockets) {
+                    return user == rustix::process::geteuid().as_raw();
+                }
             }
-            self.user_in(&sockets) == Some(rustix::process::geteuid().as_raw())
+            false
         };
         self.theirs.ip().to_canonical().is_loopback() && *self.is_own_user.get_or_init(find).await
     }

@@ -8,6 +8,7 @@ mod clients;
 mod connections;
 mod lookups;
 mod metrics;
+mod room;
 mod tls;
 
 #[allow(unreachable_pub)]
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response};
 use embedps_client::Config;
 use embedps_protocol::Address;
 use tokio::net::TcpListener;
@@ -115,6 +116,7 @@ fn routes(access: Access, limits: Limits, metrics: Arc<Metrics>) -> (HealthRepor
     };
     let guarded = Routes::new(Lookups::service(limits, metrics.clone()))
         .into_axum_router()
+        .route_layer(map_response(room::hold_until_sent))
         .route_layer(from_fn_with_state(access, access::admit))
         .route_layer(from_fn_with_state(metrics, metrics::observe));
     let all = Routes::from(guarded)

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use embedps_client::{Client, Error, Keys, Skip};
 use embedps_protocol::Refusal;
 use embedps_table::Table;
-use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
 use crate::proto::embeddings_server::{Embeddings, EmbeddingsServer};
 use crate::proto::{self, ListTablesRequest, ListTablesResponse, LookupRequest, LookupResponse};
+use crate::room::Room;
 use crate::{Limits, Metrics};
 
 const MAX_KEYS: usize = 1024;
@@ -19,12 +19,10 @@ const MAX_KEYS: usize = 1024;
 const KEYS_HEAD_BYTES: usize = 280;
 /// With the tag that it has if it is not packed.
 const ID_BYTES: usize = 9;
-/// The rows that all calls together wait for may take as much as so many of the largest responses.
-const LARGEST_AT_ONCE: usize = 8;
 
 pub(crate) struct Lookups {
     limits: Limits,
-    room_bytes: Semaphore,
+    room: Room,
     metrics: Arc<Metrics>,
 }
 
@@ -44,7 +42,7 @@ impl Embeddings for Lookups {
         let ids = request.keys.iter().map(|keys| keys.ids.len()).sum();
         within(request.keys.len(), MAX_KEYS, "tables; split it")?;
         within(ids, self.limits.ids, "IDs; split it, or raise --max-ids")?;
-        let rows = loop {
+        let (rows, share) = loop {
             let tables = open(client, request, deadline).await.map_err(status)?;
             let floats = tables
                 .iter()
@@ -56,21 +54,19 @@ impl Embeddings for Lookups {
                 self.limits.row_bytes as usize,
                 "bytes of rows; split it, or raise --max-response",
             )?;
-            // To queue would let calls that wait for a shard that is down make all others late.
-            let _room = self
-                .room_bytes
-                .try_acquire_many(bytes as u32)
-                .map_err(|_| Status::unavailable("the gateway is overloaded; try again, or add gateways"))?;
+            let share = self.room.take(bytes as u32)?;
             match look_up(client, &tables, request, left(deadline)).await {
                 // Another table may have its name by now.
                 Err(Error::TableDropped(_)) if !left(deadline).is_zero() => {
                     client.tables(left(deadline)).await.map_err(status)?;
                 }
-                other => break other.map_err(status)?,
+                other => break (other.map_err(status)?, share),
             }
         };
         rows.iter().for_each(|rows| self.metrics.count_ids(rows));
-        Ok(Response::new(LookupResponse { rows }))
+        let mut response = Response::new(LookupResponse { rows });
+        response.extensions_mut().insert(share);
+        Ok(response)
     }
 
     async fn list_tables(
@@ -85,8 +81,7 @@ impl Embeddings for Lookups {
 
 impl Lookups {
     pub(crate) fn service(limits: Limits, metrics: Arc<Metrics>) -> EmbeddingsServer<Self> {
-        let room_bytes = Semaphore::new(limits.row_bytes as usize * LARGEST_AT_ONCE);
-        EmbeddingsServer::new(Self { limits, room_bytes, metrics })
+        EmbeddingsServer::new(Self { limits, room: Room::new(limits.row_bytes), metrics })
             .max_decoding_message_size(limits.ids * ID_BYTES + MAX_KEYS * KEYS_HEAD_BYTES)
     }
 

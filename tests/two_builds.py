@@ -11,6 +11,7 @@ import subprocess
 import pytest
 
 import cluster as harness
+import embedps
 from cluster import PATIENCE_S, StartCluster
 from load import StartLoad
 
@@ -35,6 +36,9 @@ def test_an_upgrade_can_be_rolled_back_until_it_is_finalized(
     load.advance()
     with cluster.connect() as old_worker:
         old_worker.table("later", dim=1).delete([1]).result(PATIENCE_S)
+        # No wait would help, so the error must not take the day.
+        with pytest.raises(embedps.Error, match="use the release that the nodes run"):
+            old_worker.clone_table("later", "clone", timeout=86400)
 
     assert node.stop() == 0
     monkeypatch.setattr(harness, "PROGRAM", old)

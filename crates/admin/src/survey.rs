@@ -135,6 +135,7 @@ impl Admin {
         for few in nodes.chunks(MAPS_AT_ONCE).cycle() {
             match select_ok(few.iter().map(|node| Box::pin(self.map_of(node, callee)))).await {
                 Ok((map, _)) => return Ok(map),
+                Err(error @ Error::Refused(_)) => return Err(error),
                 Err(error) => failure = error,
             }
             if began.elapsed() >= patience {

@@ -103,6 +103,10 @@ impl fmt::Display for Upgrade {
         }
         let is_begun = self.nodes.iter().any(|node| node.floor > Some(self.level));
         match (self.obstacle(), self.ready_for) {
+            (Some(obstacle), _) if is_begun => writeln!(
+                f,
+                "`embedps upgrade finalize` has begun, so there is no way back. It cannot end yet: {obstacle}."
+            ),
             (Some(obstacle), _) => writeln!(f, "The level cannot be raised yet: {obstacle}."),
             (None, Some(_)) if is_begun => {
                 writeln!(f, "`embedps upgrade finalize` was interrupted; run it again.")

@@ -302,7 +302,7 @@ def test_a_running_follower_makes_room_in_a_full_copy_and_goes_on(
 def test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source(
     start_cluster: StartCluster, follow: Follow
 ) -> None:
-    """The destination stays full, so the follower cannot save that it has seen the deletion."""
+    """The destination stays full, so the deletion arrives though no bookmark has moved past it."""
     network = Network()
     source = start_cluster(shards=1, prepare=network.attach)
     destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
@@ -339,7 +339,7 @@ def test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source(
 def test_rows_that_were_deleted_for_room_return_with_the_follower_of_their_source(
     start_cluster: StartCluster, follow: Follow
 ) -> None:
-    """A standby's follower takes over a full copy, so it cannot save that the copy is now its own.
+    """A standby's follower takes over a full copy, and deletes rows of it to make room.
     The first source has had no change since its bookmark."""
     source, standby = start_cluster(1, replicas=1), start_cluster(1, shards=2, replicas=1)
     destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
@@ -402,6 +402,8 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
     eventually(lambda: is_full(destination) and "memory limit" in follower.log.read_text(), "a full copy")
     records = contents(destination, "_follow")
     network.cut([survivor])
+    # Or a client could show it a claim of what is to be rolled back, and it would halt the source later.
+    network.hide([survivor])
     disks = [node.save_disk() for node in lost]
     for node in lost:
         node.start()
@@ -409,6 +411,9 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         trainer.table("t").delete(np.arange(100)).result(PATIENCE_S)
     eventually(lambda: len(contents(destination)) == len(expected) - 101, "the deletion to arrive")
     follower.kill()
+    # That fences any push of the follower's that is still under way.
+    for writer in server.writers():
+        server.forget_writer(writer)
     # Meanwhile the follower may have saved a record, which would show the rollback or drop the bookmark.
     # Put back the one that it leaves if it dies before that. Then only the missing seal shows the deletion.
     (record,) = contents(destination, "_follow")

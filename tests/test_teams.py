@@ -154,6 +154,38 @@ def test_a_snapshot_does_not_forget_the_batches_of_a_writer_outside(
     assert not any(b"secret" in file.read_bytes() for file in tmp_path.rglob("*.json"))
 
 
+def test_a_team_restores_and_trains_what_a_writer_outside_has_trained(
+    team: Team, cluster: Cluster, tmp_path: Path
+) -> None:
+    """Such are all snapshots from before the team had its token."""
+    neighbour, teams = Team(cluster), []
+    with embedps.connect(cluster.address, writer="secret.earlier", timeout=PATIENCE_S) as earlier:
+        for each in team, neighbour:
+            teams.append((each, trained(earlier, each.prefix + "t", batch=0).name))
+        earlier.snapshot(tmp_path / "s").result(PATIENCE_S)
+    for each, name in teams:
+        with each.connect() as member:
+            member.restore(tmp_path / "s", tables=[name])
+    with team.connect(team.prefix + "w") as member:
+        table = member.table(team.prefix + "t")
+        with pytest.raises(embedps.Error, match="unlisted"):
+            member.resume(table)
+        member.forget_writer("(unlisted)")
+        table.push(IDS, ONES, batch=member.resume(table)).result(PATIENCE_S)
+        assert (table.pull(IDS) == -2).all()
+    with neighbour.connect(neighbour.prefix + "w") as member, pytest.raises(embedps.Error, match="unlisted"):
+        member.resume(member.table(neighbour.prefix + "t"))
+
+
+def test_a_teams_snapshots_do_not_end_anothers(team: Team, client: embedps.Client, tmp_path: Path) -> None:
+    with team.connect() as member:
+        trained(member, team.prefix + "t")
+        ticket = client.cut(tables=["secret.table"])
+        for _ in range(5):
+            member.cut()
+    client.snapshot(tmp_path / "s", ticket=ticket).result(PATIENCE_S)
+
+
 def test_a_quota_bounds_the_capacities_under_its_prefix(team: Team, cluster: Cluster, tmp_path: Path) -> None:
     small, large = (embedps.Lifetime(max_rows=rows) for rows in (10_000, 1_000_000))
     with team.connect() as client:

@@ -447,7 +447,7 @@ class Client:
 
         Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
         tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. It needs the
-        cluster's secret, and memory for the old tables and the restored ones together.
+        cluster's secret or a token for their prefix, and memory for the old and the restored tables together.
 
         If the snapshot is of another cluster, and its shards disagree on a writer's position, a warning names
         that writer. Its `resume` and its batches then fail until it is forgotten.

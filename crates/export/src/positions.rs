@@ -91,8 +91,9 @@ impl ShardPositions {
             let tables = embedps_client::abridge(&Vec::from_iter(tables));
             if writer == WriterState::UNLISTED {
                 return format!(
-                    "there was no room for the positions of some writers ({tables}). Every writer that has none there \
-                     is stopped: its resume() and its batches fail. Make room and restore again, or call \
+                    "there was no room for the positions of some writers ({tables}), or they are outside a token's \
+                     prefix. Every writer that has none there is stopped: its resume() and its batches fail. \
+                     Make room and restore again, or call \
                      forget_writer({writer:?}); batches that they push again after that may count twice"
                 );
             }

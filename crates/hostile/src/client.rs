@@ -155,6 +155,7 @@ impl Client {
             3 => WriterOp::Raise {
                 writers: vec![WriterState { name, holder: None, positions: vec![(self.table, 3)] }],
             },
+            4 if self.tag.sequence % 2 == 1 => WriterOp::ForgetUnlisted { tables: vec![self.table] },
             _ => WriterOp::Take { name, holder: KEY, seen },
         }
     }

@@ -64,8 +64,8 @@ pub enum Refusal {
     #[error(
         "the table has rows of a snapshot whose shards disagreed on this writer's position, or since which the \
          writer has gone back, so some of its batches could count twice or be skipped; \
-         call forget_writer(), connect anew, and choose the batch to go on from. If writers() lists \
-         {unlisted:?}, the restore had no room for the position instead, and that name must be forgotten too",
+         call forget_writer(), connect anew, and choose the batch to go on from. If that does not help, the \
+         restore left writers out, for lack of room or because they are outside its token's prefix; forget {unlisted:?} too",
         unlisted = WriterState::UNLISTED
     )]
     UnknownPosition,

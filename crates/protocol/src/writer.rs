@@ -74,7 +74,7 @@ impl WriterState {
     pub const BYTES: usize = 192;
     /// Likewise.
     pub const POSITION_BYTES: usize = 36;
-    /// This name stands for the writers that a restore had no room for. Where its position is
+    /// This name stands for the writers that a restore had no room for, or that its token may not name. Where its position is
     /// [unknown](Batch::UNKNOWN_POSITION), so is that of every writer that has none of its own.
     pub const UNLISTED: &str = "(unlisted)";
 
@@ -124,6 +124,10 @@ pub enum WriterOp {
     Raise {
         writers: Vec<WriterState>,
     },
+    /// Forgets the [unlisted](WriterState::UNLISTED) writers of these tables alone, since all teams share that name.
+    ForgetUnlisted {
+        tables: Vec<TableId>,
+    },
 }
 
 impl WriterOp {
@@ -134,6 +138,7 @@ impl WriterOp {
             | Self::List { after: name }
             | Self::Take { name, .. }
             | Self::Forget { name, .. } => name.len(),
+            Self::ForgetUnlisted { tables } => list_bytes(tables),
             Self::Raise { writers } => {
                 list_bytes(writers)
                     + writers.iter().map(|writer| size_of_val(&*writer.positions)).sum::<usize>()

@@ -99,6 +99,7 @@ fn a_token_cannot_end_a_restore_that_has_others_tables() {
     ] {
         assert!(matches!(admit(&mut Op::Restore(step)), Break(Ok(Answer::Refused(_)))));
     }
+    assert!(matches!(admit(&mut Op::DropTable { id: TableId(3) }), Break(Ok(Answer::Refused(_)))));
     assert_eq!(admit(&mut Op::Restore(begin(8, "ads.u"))), Continue(()));
 }
 

@@ -110,8 +110,8 @@ def load(
 ) -> Any:
     """Loads `state_dict` in place and restores the rows. Returns the metadata. Every rank must call it.
 
-    Rank 0 restores, and needs the cluster's secret. If either half is damaged, or does not fit, both
-    `state_dict` and the tables stay as they were. Inside `keep_rows` it loads only the dense half.
+    Rank 0 restores, and needs the cluster's secret or a team's token. If either half is damaged, or does not
+    fit, `state_dict` and the tables stay as they were. Inside `keep_rows` it loads only the dense half.
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.

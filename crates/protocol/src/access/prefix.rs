@@ -38,6 +38,13 @@ impl Prefix {
         tables.get(id).is_some_and(|table| self.covers(&table.name))
     }
 
+    /// Takes the names of writers outside away. It must stay known that tables have their batches, or those could count twice.
+    pub(super) fn unlist_strangers(&self, writers: &mut [WriterState]) {
+        for stranger in writers.iter_mut().filter(|writer| !self.covers(&writer.name)) {
+            *stranger = WriterState::unlisted(&stranger.positions.iter().map(|(id, _)| *id).collect());
+        }
+    }
+
     pub(super) fn confine(&self, op: &mut Op, tables: &TableSet) -> Admission {
         let within = Within { prefix: self, tables };
         match op {
@@ -48,7 +55,11 @@ impl Prefix {
             Op::Writers { op, .. } => within.writers(op),
             Op::Restore(step) => within.restore(step),
             Op::CreateTable { name, .. } => within.name(name),
-            Op::DropTable { id } | Op::SetRate { id, .. } => within.table(*id),
+            Op::SetRate { id, .. } => within.table(*id),
+            Op::DropTable { id } => {
+                within.table(*id)?;
+                tables.get(*id).and_then(|it| it.staged).into_iter().try_for_each(|key| within.load(key))
+            }
             Op::EditTable { id, edit, .. } => {
                 within.table(*id)?;
                 edit.other_name().into_iter().try_for_each(|name| within.name(name))
@@ -148,6 +159,13 @@ impl Within<'_> {
 
     fn writers(&self, op: &mut WriterOp) -> Admission {
         match op {
+            WriterOp::Look { name } if **name == *WriterState::UNLISTED => Continue(()),
+            WriterOp::Forget { name, .. } if **name == *WriterState::UNLISTED => {
+                let own = self.tables.visible().filter(|table| self.prefix.covers(&table.name));
+                *op = WriterOp::ForgetUnlisted { tables: own.map(|table| table.id).collect() };
+                Continue(())
+            }
+            WriterOp::ForgetUnlisted { tables } => tables.iter().try_for_each(|id| self.table(*id)),
             WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
                 self.name(name)
             }
@@ -157,21 +175,21 @@ impl Within<'_> {
                 }
                 Continue(())
             }
+            // A snapshot that was taken under another token may name any writer.
             WriterOp::Raise { writers } => {
-                writers.iter().try_for_each(|WriterState { name, positions, .. }| {
-                    positions.iter().try_for_each(|(id, _)| self.table(*id))?;
-                    if **name == *WriterState::UNLISTED { Continue(()) } else { self.name(name) }
-                })
+                self.prefix.unlist_strangers(writers);
+                writers.iter().flat_map(|it| &it.positions).try_for_each(|(id, _)| self.table(*id))
             }
         }
     }
 
     /// A restore ends as a whole, so one that also loads others' tables must be left alone.
+    fn load(&self, key: u64) -> Admission {
+        let is_own = self.tables.staged_by(key).all(|table| self.prefix.covers(&table.name));
+        self.require(is_own, "a restore that is under way")
+    }
+
     fn restore(&self, step: &RestoreStep) -> Admission {
-        let own = |key| {
-            let is_own = self.tables.staged_by(key).all(|table| self.prefix.covers(&table.name));
-            self.require(is_own, "a restore that is under way")
-        };
         match step {
             RestoreStep::Begin { key, tables_version, tables }
             | RestoreStep::BeginAlone { key, tables_version, tables } => {
@@ -184,12 +202,12 @@ impl Within<'_> {
                     .iter()
                     .filter(|it| names.contains(&it.name))
                     .filter_map(|it| it.staged);
-                BTreeSet::from_iter(rivals.chain([*key])).into_iter().try_for_each(own)
+                BTreeSet::from_iter(rivals.chain([*key])).into_iter().try_for_each(|key| self.load(key))
             }
             RestoreStep::Finish { key }
             | RestoreStep::FinishAsNew { key }
             | RestoreStep::Abandon { key }
-            | RestoreStep::Renew { key } => own(*key),
+            | RestoreStep::Renew { key } => self.load(*key),
         }
     }
 }

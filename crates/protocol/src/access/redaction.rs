@@ -5,7 +5,7 @@ use std::sync::Arc;
 use embedps_table::{Table, TableSet};
 
 use super::Prefix;
-use crate::{Activity, Answer, ClusterMap, MapUpdate, NodeReport, WriterPage, WriterState};
+use crate::{Activity, Answer, ClusterMap, MapUpdate, NodeReport, WriterPage};
 
 impl Prefix {
     /// `map` is the node's.
@@ -32,11 +32,7 @@ impl Prefix {
             }
             Answer::CutWriters(page) => {
                 self.redact_positions(page, &map.tables);
-                // The snapshot must still say that its tables have their batches, or those could count twice after a restore.
-                for stranger in page.writers.iter_mut().filter(|writer| !self.covers(&writer.name)) {
-                    *stranger =
-                        WriterState::unlisted(&stranger.positions.iter().map(|(id, _)| *id).collect());
-                }
+                self.unlist_strangers(&mut page.writers);
             }
             // These are about what the request named, or about no table.
             Answer::Done

@@ -98,7 +98,9 @@ impl Tables {
     pub(super) fn handle_applied(&mut self, command: &Command) {
         self.may_have_strays |= match command {
             Command::TablesOf(_, changes) => !changes.dropped.is_empty(),
-            Command::Writers { op, .. } => matches!(**op, WriterOp::Raise { .. }),
+            Command::Writers { op, .. } => {
+                matches!(**op, WriterOp::Raise { .. } | WriterOp::ForgetUnlisted { .. })
+            }
             _ => false,
         };
     }

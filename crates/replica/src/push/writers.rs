@@ -10,7 +10,7 @@
 //! Even a restore's room ends. The writers that find none are stopped all together, by the [name](WriterState::UNLISTED)
 //! that stands for them and always has room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -120,7 +120,7 @@ impl Writers {
                 (own + self.unlisted_tables().count()) * size_of::<(TableId, u64)>()
             }
             WriterOp::List { .. } => PAGE_BYTES,
-            WriterOp::Raise { .. } => 0,
+            WriterOp::Raise { .. } | WriterOp::ForgetUnlisted { .. } => 0,
         }
     }
 
@@ -143,6 +143,15 @@ impl Writers {
                     (self.bytes, self.forgotten) = (self.bytes.saturating_sub(freed_bytes), index);
                 }
                 name
+            }
+            WriterOp::ForgetUnlisted { tables } => {
+                if let Some(Writer { positions, .. }) = self.by_name.get_mut(WriterState::UNLISTED) {
+                    let tables = BTreeSet::from_iter(tables);
+                    let forgotten = positions.extract_if(.., |(table, _)| tables.contains(&*table)).count();
+                    positions.shrink_to_fit();
+                    self.bytes = self.bytes.saturating_sub(forgotten * POSITION_BYTES);
+                }
+                return Ok(page);
             }
             WriterOp::List { after } => {
                 let (mut rest, mut bytes) = (self.after(after), 0);

@@ -59,6 +59,16 @@ def test_another_optimizer_starts_anew_and_another_storage_rounds(client: embedp
     assert clone.pull([7]).tolist() == [[2049, 1e6 - 0.5]]
 
 
+def test_another_optimizer_keeps_the_ranks_for_eviction(client: embedps.Client, name: str) -> None:
+    source = client.table(name, dim=1, lifetime=embedps.Lifetime(max_rows=4000))
+    for ids in IDS, IDS[:1000]:
+        source.push(ids, np.ones((len(ids), 1), np.float32)).result(PATIENCE_S)
+    clone = client.clone_table(name, f"{name}-b", optimizer=embedps.Adam(lr=0.5))
+    clone.push(10_000 + IDS[:2000], np.ones((2000, 1), np.float32)).result(PATIENCE_S)
+    found = clone.lookup(IDS)[1]
+    assert found[:1000].all() and not found.all()
+
+
 def test_clones_under_training_hold_just_the_batches_that_they_say(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:

@@ -149,11 +149,8 @@ impl Cloning<'_> {
             let uses = uses.copied().map(f32::from_le_bytes).collect();
             let (rows, mut buffer) =
                 (Columns { ids, vectors: values, uses, ..Columns::default() }, Vec::new());
-            let edit = match conversion.keeps_state() {
-                false => Edit::Weights(&rows.vectors),
-                true if rows.uses.is_empty() => Edit::WholeRows(&rows.vectors),
-                true => rows.edit(&mut buffer),
-            };
+            let edit =
+                if rows.uses.is_empty() { Edit::WholeRows(&rows.vectors) } else { rows.edit(&mut buffer) };
             self.save(clone, &rows.ids, edit).await?;
             self.rows.update(|count| count + rows.ids.len() as u64);
         }

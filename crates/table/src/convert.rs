@@ -18,18 +18,12 @@ pub struct Conversion<'a> {
 }
 
 impl Conversion<'_> {
-    /// Whether it yields [whole rows](TableSpec::whole_row_floats), and not weights alone.
-    pub fn keeps_state(&self) -> bool {
-        discriminant(&self.from.optimizer) == discriminant(&self.to.optimizer)
-    }
-
-    /// The IDs at these positions among whole rows, and the values to assign to them.
+    /// The IDs at these positions among [whole rows](TableSpec::whole_row_floats), and the whole rows to assign to them.
     pub fn apply(&self, rows: &Section, positions: Range<usize>) -> (Vec<u64>, Vec<f32>) {
         let (old_dim, dim) = (self.from.dim as usize, self.to.dim as usize);
-        let (width, runs) = match self.keeps_state() {
-            true => (self.to.whole_row_floats() as usize, 1 + self.to.optimizer.state_per_weight()),
-            false => (dim, 1),
-        };
+        let keeps_state = discriminant(&self.from.optimizer) == discriminant(&self.to.optimizer);
+        let runs = if keeps_state { 1 + self.to.optimizer.state_per_weight() } else { 1 };
+        let width = self.to.whole_row_floats() as usize;
         let copy = |old: &[[u8; 4]], new: &mut [f32]| {
             new.iter_mut().zip(old).for_each(|(new, old)| *new = f32::from_le_bytes(*old));
         };
@@ -42,7 +36,9 @@ impl Conversion<'_> {
             let (old_runs, old_rest) = rows.row(position as u32).split_at(runs * old_dim);
             let (new_runs, new_rest) = new.split_at_mut(runs * dim);
             old_runs.chunks(old_dim).zip(new_runs.chunks_mut(dim)).for_each(|(old, new)| copy(old, new));
-            copy(old_rest, new_rest);
+            if keeps_state {
+                copy(old_rest, new_rest);
+            }
         }
         (ids, values)
     }

@@ -35,6 +35,7 @@ impl Store {
         }
     }
 
+    /// Leaves holes, which new rows are usually about to fill.
     fn evict(&mut self, at: Moment, cuts: &[Unread], makes_room: bool) {
         while let (Some(marks), Some(capacity)) = (&mut self.marks, self.spec.capacity)
             && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(makes_room))
@@ -47,12 +48,7 @@ impl Store {
             self.preserve(ids.clone(), cuts);
             self.evicted.iter_mut().for_each(|evicted| evicted.extend(ids.clone().map(|id| (at.index, id))));
             self.count(at, Tally { evicted: excess.rows as u64, ..Tally::default() });
-            if makes_room {
-                // New rows are about to fill the holes, so nothing is tidied.
-                ids.for_each(|id| self.remove(id));
-            } else {
-                self.delete(ids);
-            }
+            ids.for_each(|id| self.remove(id));
         }
     }
 
@@ -83,7 +79,9 @@ impl Store {
             }
         }
         self.marks = marks;
+        let before = self.len();
         self.evict(at, cuts, false);
+        self.tidy_after(before - self.len());
     }
 }
 

@@ -50,10 +50,14 @@ impl Store {
             self.forget_count(id);
             self.remove(id);
         }
-        if self.len() < before {
+        self.tidy_after(before - self.len());
+    }
+
+    pub(super) fn tidy_after(&mut self, removed_rows: usize) {
+        if removed_rows > 0 {
             self.crowds.lower_bound();
         }
-        let segments = (before - self.len()).div_ceil(DELETIONS_PER_TIDIED_SEGMENT);
+        let segments = removed_rows.div_ceil(DELETIONS_PER_TIDIED_SEGMENT);
         self.tidy(segments.min(self.index.segment_count()));
     }
 

@@ -309,6 +309,34 @@ fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
     );
 }
 
+/// Beside others' pushes, the same worker's row gets its whole lifetime, and the worker keeps no row from expiring.
+#[test]
+fn a_row_expires_on_time_though_one_client_only_offers_and_is_declined() {
+    tell(
+        |_| (),
+        |world| {
+            let pusher = Pusher::with(world, TableSpec { expire_after_s: Some(16), ..SPEC });
+            let pushed_at = world.now() - PAUSE;
+            let try_until = |world: &mut World, ms| {
+                let end = pushed_at + Duration::from_millis(ms);
+                while world.now() + 2 * PAUSE < end {
+                    let Op::Push { shard, tag, .. } = pusher.push(pusher.sequence) else { unreachable!() };
+                    let granted = world.ask(cast(world)[0], Op::Offer { shard, tag, bytes: 100 });
+                    assert!(matches!(granted, Some(Ok(Answer::Granted { .. }))), "{granted:?}");
+                    let later = pusher.push(pusher.sequence + 1);
+                    assert_eq!(world.ask(cast(world)[0], later), Some(Err(Decline::Gap)));
+                    world.run_for(PAUSE);
+                }
+                world.run_for(end - world.now());
+            };
+            try_until(world, 15_900);
+            pusher.assert_no_push_is_lost(world);
+            try_until(world, 16_000 + 2000 + 2000);
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
+        },
+    );
+}
+
 /// A worker has heard of a table before the shard has. No push lands during its pause.
 fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World)) {
     world.push_alone(TROUBLE);

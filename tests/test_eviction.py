@@ -8,6 +8,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from small_disks import mount
 from snapshots import count
 from test_follow import Follower
 from test_full_cluster import fill
@@ -75,7 +76,24 @@ def test_no_other_table_takes_the_room_of_one_with_max_rows(start_cluster: Start
         assert (table.pull(HOT) == 40).all()
         assert 260_000 < table.stats(PATIENCE_S)["rows"] <= 280_000
         assert (client.table("stream").pull(np.arange(100_000)) == 1).all()
+        # Each part is far larger than a full node takes for other tables.
+        for step in range(3):
+            both = {table: 10**9 * (1 + step) + np.arange(240_000), client.table("stream"): HOT}
+            gradients = {it: (ids, np.ones((len(ids), 64), np.float32)) for it, ids in both.items()}
+            client.push_many(gradients, timeout=PATIENCE_S).result(PATIENCE_S)
     assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+@pytest.mark.isolated
+def test_max_rows_must_fit_the_disks(start_cluster: StartCluster, mounts: list[Path]) -> None:
+    with start_cluster(1, replicas=1, prepare=lambda node: mount(node, 200, mounts)).connect() as client:
+        with pytest.raises(embedps.Error, match="whose disk has room for"):
+            client.table("t", 64, lifetime=embedps.Lifetime(max_rows=1_000_000))
+        table = client.table("t", 64, lifetime=embedps.Lifetime(max_rows=100_000))
+        with pytest.raises(embedps.Error, match="whose disk has room for"):
+            client.table("second", 64, lifetime=table.lifetime)
+        train(table, range(100), new=10_000)
+        assert (table.pull(HOT) == 100).all()
 
 
 def test_stats_status_and_metrics_agree(start_cluster: StartCluster) -> None:
@@ -101,14 +119,24 @@ def test_stats_status_and_metrics_agree(start_cluster: StartCluster) -> None:
     eventually(lambda: metrics() == stats, "the metrics to agree")
 
 
-def test_an_import_of_more_than_max_rows_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_load_that_would_evict_its_own_rows_is_refused(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.connect() as client:
         count(client.table("large", 4), np.arange(3000)).result(PATIENCE_S)
-        small = client.table("small", 4, lifetime=embedps.Lifetime(max_rows=1000))
+        small = client.table("small", 4, lifetime=embedps.Lifetime(max_rows=3000))
         cluster.run("export", "large", str(tmp_path / "export"))
         refused = cluster.run("import", "--table", "small", str(tmp_path / "export"), check=False)
-        assert "3000 rows do not fit into a table whose max_rows is 1000" in refused.stderr
+        assert "3000 rows do not fit into a table whose max_rows is 3000" in refused.stderr
+        with pytest.raises(ValueError, match="3000 rows do not fit"):
+            small.load(np.ones((3000, 4)))
         assert not small.pull(np.arange(3000)).any()
+
+        train(small, range(5))
+        rows = small.stats(PATIENCE_S)["rows"]
+        cluster.run("export", "small", str(tmp_path / "own"))
+        assert "evicted" not in cluster.run("import", "--table", "same", str(tmp_path / "own")).stdout
+        assert client.table("same").stats(PATIENCE_S)["rows"] == rows > 2700
+        train(small, range(5, 10))
+        assert "rows evicted" in cluster.run("import", str(tmp_path / "own")).stdout
 
 
 def test_a_lifetime_that_cannot_be_meant_is_refused() -> None:

@@ -284,6 +284,10 @@ class Table:
         ids = np.arange(len(weight), dtype=np.uint64) if ids is None else as_ids(ids)
         if tuple(weight.shape) != (len(ids), self.dim):
             raise ValueError(f"weight must have the shape {(len(ids), self.dim)}, not {tuple(weight.shape)}")
+        if (max_rows := self.lifetime.max_rows) and len(ids) > 0.9 * max_rows:
+            raise ValueError(
+                f"{len(ids)} rows do not fit, since eviction begins at 90% of max_rows={max_rows}; raise it"
+            )
         step = LOAD_CHUNK_BYTES // (8 + 4 * self.dim)
         for at in range(0, len(ids), step):
             rows = weight[at : at + step]

@@ -39,7 +39,7 @@ pub fn flight_rows(map: &WorkerMap, spec: &TableSpec) -> usize {
 }
 
 impl Admin {
-    /// Fails if a table cannot have so many rows. Those that it has, if it exists, may be among them.
+    /// Fails if the nodes cannot hold so many rows of a table. Those that it has, if it exists, may be among them.
     pub async fn check_room_for_import(
         &self,
         map: &WorkerMap,
@@ -47,10 +47,9 @@ impl Admin {
         spec: &TableSpec,
         rows: u64,
     ) -> Result<(), Error> {
-        if let Some(capacity) = spec.capacity {
+        if spec.capacity.is_some() {
             // The catalog has found room for all of that, or will be asked to.
-            let why = format!("{rows} rows do not fit into a table whose max_rows is {}", capacity.max_rows);
-            return if rows > capacity.max_rows { Err(Error::Invalid(why)) } else { Ok(()) };
+            return Ok(());
         }
         let needed_bytes = |replica: &ReplicaReport| {
             let held = existing.map_or(0, |table| replica.rows_of(table));

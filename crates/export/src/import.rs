@@ -71,6 +71,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     // Of plain files, only this part's rows have been counted.
     let listed_rows = sources.iter().try_fold(0, |sum, source| Some(source.rows?.saturating_add(sum)));
     let (map, least_rows) = (job.client.map(), listed_rows.unwrap_or(rows.saturating_sub(superseded)));
+    check_capacity(&spec, exported, least_rows).context("nothing was imported")?;
     let room = job.admin.check_room_for_import(&map, existing.as_ref().map(|it| it.id), &spec, least_rows);
     room.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
@@ -86,6 +87,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
 
     let loading = async {
         let histories = job.admin.histories(job.client.map(), job.patience).await?;
+        let evicted_before = count_evictions(job, &table).await?;
         load(job, &folder, &own, &table, &layout, rows).await?;
         histories.check(job.admin, job.patience).await?;
         let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
@@ -93,9 +95,9 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
             is_there,
             "table {name:?} has meanwhile been dropped, restored, or lost in an `embedps recover`"
         );
-        Ok(())
+        Ok(count_evictions(job, &table).await?.saturating_sub(evicted_before))
     };
-    loading.await.context("the import is incomplete, and can be run again")?;
+    let evicted = loading.await.context("the import is incomplete, and can be run again")?;
     // Only then does every other client's pull show the last rows.
     sleep(MAX_STALENESS).await;
     let state = if keeps_state { "" } else { ", without optimizer state" };
@@ -108,8 +110,28 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let repeats = (superseded > 0).then(|| {
         format!(" In all files, {superseded} rows gave way to a later one of their file with the same ID.")
     });
-    let remarks = String::from_iter(rate.into_iter().chain(repeats));
+    let evictions = (evicted > 0).then(|| format!(" Meanwhile its max_rows had {evicted} rows evicted."));
+    let remarks = String::from_iter(rate.into_iter().chain(repeats).chain(evictions));
     Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{remarks}", job.part))
+}
+
+/// Eviction begins before a table is full. But what a table held fits into its like.
+fn check_capacity(spec: &TableSpec, exported: Option<TableSpec>, rows: u64) -> Result<()> {
+    let Some(max_rows) = spec.capacity.map(|it| it.max_rows) else { return Ok(()) };
+    let has_fitted = exported.and_then(|it| it.capacity).is_some_and(|it| it.max_rows <= max_rows);
+    ensure!(
+        has_fitted || rows <= max_rows * 9 / 10,
+        "{rows} rows do not fit into a table whose max_rows is {max_rows}, since eviction begins at 90% of that; raise it"
+    );
+    Ok(())
+}
+
+async fn count_evictions(job: &Job<'_>, table: &Table) -> Result<u64> {
+    if table.spec.capacity.is_none() {
+        return Ok(0);
+    }
+    let shards = job.admin.usage(job.client.map(), table.id, job.patience).await;
+    shards.into_iter().map(|(_, usage)| Ok(usage?.tally.evicted)).sum()
 }
 
 async fn find_sources(folder: &mut Folder) -> Result<(Option<Described>, Vec<Source>)> {

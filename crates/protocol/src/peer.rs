@@ -278,6 +278,8 @@ pub struct Announcement {
     pub leading: Vec<ShardId>,
     /// What the last [`Note::Relief`] has told it.
     pub relief: u8,
+    /// How many more bytes of rows its disk has room for. `None` if that is not checked.
+    pub disk_free_bytes: Option<u64>,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

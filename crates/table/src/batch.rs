@@ -92,7 +92,7 @@ pub fn is_rate_factor(factor: f32) -> bool {
 
 impl<'a> Section<'a> {
     /// What it takes in its batch.
-    pub(crate) fn byte_len(&self) -> usize {
+    pub fn byte_len(&self) -> usize {
         let factor_bytes = self.rate_factor.map_or(0, |factor| size_of_val(&factor));
         HEADER_BYTES + size_of_val(self.ids) + size_of_val(self.values) + factor_bytes
     }

@@ -103,8 +103,8 @@ impl Steward {
         map: &ClusterMap,
         table: (&str, &TableSpec, u64),
     ) -> Result<Result<(), String>, Decline> {
-        let used_bytes = |node: &Address| Some(self.roster.said(node)?.used_bytes);
-        self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, used_bytes)
+        let said = |node: &Address| self.roster.said(node);
+        self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, said)
     }
 
     pub(crate) fn shortfall(&self) -> Option<Shortfall> {

@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embedps_protocol::{Address, Change, ClusterMap, Decline, NodeState, RestoreStep, Time};
+use embedps_protocol::peer::Announcement;
+use embedps_protocol::{Address, Change, ClusterMap, Decline, Durability, NodeState, RestoreStep, Time};
 use embedps_table::{Portion, Rate, Table, TableSpec};
 
 /// Every map and every copy carries them all.
@@ -173,6 +174,28 @@ fn check_nodes(
     Ok(())
 }
 
+/// No push to a table with a capacity is refused, so it must fit the disks whole. As with pushes, a minority's disks refuse nothing.
+fn check_disks<'a>(
+    map: &ClusterMap,
+    bytes: impl Fn(Portion) -> u64,
+    said: impl Fn(&Address) -> Option<&'a Announcement>,
+) -> Result<(), String> {
+    let short = BTreeMap::from_iter(nodes(map, bytes).filter_map(|(node, _, (_, needed_bytes))| {
+        let free_bytes = said(node)?.disk_free_bytes.filter(|it| *it < needed_bytes)?;
+        Some((node, (needed_bytes.div_ceil(1 << 20), free_bytes >> 20)))
+    }));
+    for placement in &map.shards {
+        let mut own = placement.target.iter().filter_map(|node| short.get_key_value(node));
+        if let Some((node, (needed_mib, free_mib))) = own.nth(placement.target.len() / 2) {
+            return Err(format!(
+                "its `max_rows` would take {needed_mib} MiB on {node}, whose disk has room for {free_mib} MiB of rows; \
+                use a lower max_rows, free some space or add nodes"
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// The counts and capacities that the catalog's leader has let in, and that the nodes' announcements may not show yet.
 #[derive(Default)]
 pub(crate) struct NewTables {
@@ -199,12 +222,12 @@ impl NewTables {
 
     /// Lets the table of this name have this definition, or says why that does not fit beside what the nodes use.
     /// Declines until it can tell.
-    pub(crate) fn admit(
+    pub(crate) fn admit<'a>(
         &mut self,
         (now, lag): (Time, Duration),
         map: &ClusterMap,
         (name, spec, held_bytes): (&str, &TableSpec, u64),
-        used_bytes: impl Fn(&Address) -> Option<u64>,
+        said: impl Fn(&Address) -> Option<&'a Announcement>,
     ) -> Result<Result<(), String>, Decline> {
         let (own, is_shown) = (
             (map.tables.named(name).map(|table| Former { spec: table.spec, held_bytes }), *spec),
@@ -227,7 +250,7 @@ impl NewTables {
         let others = || self.pending.iter().filter(|(other, _)| *other != name).map(|(_, change)| change);
         let bytes = |portion| others().chain([&own]).map(|change| added_bytes(change, portion)).sum();
         for (node, limit_bytes, (count, needed_bytes)) in nodes(map, bytes) {
-            let free_bytes = limit_bytes.saturating_sub(used_bytes(node).unwrap_or(0));
+            let free_bytes = limit_bytes.saturating_sub(said(node).map_or(0, |it| it.used_bytes));
             if needed_bytes > free_bytes.max(MIN_ROOM_BYTES) {
                 if !is_shown {
                     return Err(Decline::Busy);
@@ -239,6 +262,12 @@ impl NewTables {
                     free_bytes >> 20
                 )));
             }
+        }
+        if spec.capacity.is_some()
+            && map.settings.durability == Durability::Disk
+            && let Err(why) = check_disks(map, bytes, said)
+        {
+            return if is_shown { Ok(Err(why)) } else { Err(Decline::Busy) };
         }
         self.pending.insert(name.into(), own);
         self.shown_at = now + lag;

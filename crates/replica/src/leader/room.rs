@@ -100,7 +100,8 @@ impl Account {
     ) -> Option<Fit> {
         let Proposal::Push { batch, screened, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let is_reserved = |table| tables.get(table).is_some_and(Table::has_reserved_room);
-        if batch::sections(batch).flatten().all(|section| is_reserved(section.table)) {
+        let unreserved = || batch::sections(batch).flatten().filter(|section| !is_reserved(section.table));
+        if unreserved().next().is_none() {
             return Some(Fit::Fits(0));
         }
         let most_bytes = batch::most_growth_bytes(batch, tables);
@@ -120,9 +121,9 @@ impl Account {
             return Some(Fit::TooMuch);
         }
         // A full node has little left for buffers, so there a large push needs room for itself.
-        let is_large = |map: &ClusterMap| batch.len() as u64 > map.small_part_bytes(view.members());
-        let own_bytes =
-            if is_full && view.env.map.as_deref().is_some_and(is_large) { batch.len() as u64 } else { 0 };
+        let size = || unreserved().map(|section| section.byte_len() as u64).sum::<u64>();
+        let is_large = |map: &ClusterMap| size() > map.small_part_bytes(view.members());
+        let own_bytes = if is_full && view.env.map.as_deref().is_some_and(is_large) { size() } else { 0 };
         let bytes =
             own_bytes + if let Weight::Known(growth) = next.weight { growth.bytes } else { most_bytes };
         if bytes == 0 {

@@ -221,6 +221,7 @@ impl Node {
             zone: self.zone.clone(),
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
+            disk_free_bytes: self.disk_capacity.free_row_bytes,
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),

@@ -18,6 +18,8 @@ const DISK_SLACK_BYTES: u64 = 256 << 20;
 /// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
 const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
+/// About what that comes to, with the checkpoints and their drafts.
+const DISK_PER_ROW_BYTE: u64 = 4;
 /// Within half as many ticks, the store has usually removed the files that the node no longer counts.
 const MAX_LOOKS: usize = 160;
 
@@ -54,7 +56,7 @@ impl RowSizes {
 #[derive(Default)]
 pub(super) struct Usage {
     pub(super) all: RowSizes,
-    /// Without what a restore has staged.
+    /// Without what a restore has staged, and with what tables have reserved, since their pushes are not refused.
     pub(super) in_use: RowSizes,
     /// On the disk.
     pub(super) checkpoint_bytes: u64,
@@ -75,6 +77,8 @@ impl Usage {
 #[derive(Default)]
 pub(super) struct Capacity {
     looks: VecDeque<u64>,
+    /// The rows that may come before pushes are refused.
+    pub(super) free_row_bytes: Option<u64>,
 }
 
 impl Capacity {
@@ -92,6 +96,8 @@ impl Capacity {
             rows.bytes * LEAST_LOG_PER_ROW_BYTE > MIN_LOG_BOUND_BYTES
                 && bytes < rows.bytes + rows.draft_room_bytes() + log_bytes
         };
+        let most_row_bytes = (bytes / DISK_PER_ROW_BYTE).max(MIN_LOG_BOUND_BYTES / LEAST_LOG_PER_ROW_BYTE);
+        self.free_row_bytes = Some(most_row_bytes.saturating_sub(usage.in_use.bytes));
         DiskShortage {
             for_pushes: lacks(usage.in_use, usage.in_use.bytes * LEAST_LOG_PER_ROW_BYTE),
             for_loads: lacks(usage.all, usage.all.loading_log_bytes()),

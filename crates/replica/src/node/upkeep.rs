@@ -163,7 +163,8 @@ impl Node {
         for replica in self.replicas.values().filter(|replica| replica.is_durable()) {
             let (bytes, draft_bytes) = (replica.row_bytes(), replica.checkpoints().cut_bytes());
             usage.all.add(bytes);
-            usage.in_use.add(bytes.saturating_sub(replica.machine().rows().staged_bytes()));
+            let rows = replica.machine().rows();
+            usage.in_use.add(bytes.saturating_sub(rows.staged_bytes()) + rows.reserved_bytes());
             usage.draft_bytes += draft_bytes.min(bytes);
             // A draft may hold a table that has since been dropped, for which no room is set aside.
             usage.checkpoint_bytes += replica.checkpoint_bytes() + draft_bytes.saturating_sub(bytes);

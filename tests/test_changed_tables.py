@@ -33,6 +33,26 @@ def test_a_full_cluster_refuses_a_clone_and_is_relieved_by_max_rows(start_cluste
     close_quietly(client)
 
 
+def test_a_catalog_without_rows_of_its_own_lets_max_rows_relieve_a_full_node(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(3, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    fill(cluster)
+    held, full = rows(cluster), cluster.leader(0)
+    if cluster.catalog_leader() is full:
+        full.pause()
+        eventually(
+            lambda: cluster.status().get("catalog", {}).get("leader") not in (None, full.address),
+            "an election",
+        )
+        full.resume()
+    with cluster.connect() as client:
+        table = client.table("stream")
+        table.alter(lifetime=embedps.Lifetime(max_rows=held // 2))
+        count(table, IDS + UNSEEN).result(PATIENCE_S)
+        assert held // 3 < table.stats(PATIENCE_S)["rows"] <= held // 2
+
+
 def test_an_expiry_comes_and_goes(client: embedps.Client, name: str) -> None:
     kept, aging = (client.table(f"{name}-{nth}", dim=1) for nth in range(2))
     kept.alter(lifetime=embedps.Lifetime(expire_after=1))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_table::{Cursor, Piece};
+use embedps_table::{Cursor, Piece, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
@@ -278,8 +278,10 @@ pub struct Announcement {
     pub leading: Vec<ShardId>,
     /// What the last [`Note::Relief`] has told it.
     pub relief: u8,
-    /// How many more bytes of rows its disk has room for. `None` if that is not checked.
+    /// How many more bytes of rows its disk has room for. `None` until it has been measured.
     pub disk_free_bytes: Option<u64>,
+    /// What the larger tables take in one replica of each shard, to judge by one of this node's.
+    pub table_bytes: Vec<(TableId, u64)>,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

@@ -23,8 +23,8 @@ pub(crate) struct Requests<'a> {
     pub(crate) map: &'a ClusterMap,
     pub(crate) memory: &'a mut Memory,
     pub(crate) steward: Option<&'a mut Steward>,
-    /// About what one replica of each shard holds of a table, in all.
-    pub(crate) table_bytes: &'a dyn Fn(TableId) -> u64,
+    /// About what one replica of each shard holds of a table, in all, by each of this node's replicas.
+    pub(crate) table_bytes: &'a dyn Fn(TableId) -> Vec<u64>,
     pub(crate) leads: bool,
     /// The leader's map, unless a change is still in the log or waits to get there.
     pub(crate) settled_map: Option<&'a ClusterMap>,
@@ -63,7 +63,12 @@ impl Requests<'_> {
             && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
             && let Ok(spec) = alteration.apply(&table.spec)
         {
-            let held_bytes = (self.table_bytes)(id);
+            let mut estimates = (self.table_bytes)(id);
+            if let (true, Some(steward)) = (estimates.is_empty(), &self.steward) {
+                estimates = steward.table_bytes(self.map, id);
+            }
+            estimates.sort_unstable();
+            let held_bytes = estimates.get(estimates.len() / 2).copied().unwrap_or(0);
             self.admit("alter", &table.name, &spec, held_bytes)?;
         }
         add(Change::EditTable { id, version, edit })

@@ -104,7 +104,21 @@ impl Steward {
         table: (&str, &TableSpec, u64),
     ) -> Result<Result<(), String>, Decline> {
         let said = |node: &Address| self.roster.said(node);
+        // A new leader would take a node that it has yet to hear for an empty one, and a reservation cannot be refused later.
+        let is_unknown = |node| said(node).is_none_or(|it| it.disk_free_bytes.is_none());
+        if table.1.capacity.is_some()
+            && !self.roster.knows_who_is_up(env, map)
+            && map.nodes.keys().any(is_unknown)
+        {
+            return Err(Decline::Busy);
+        }
         self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, said)
+    }
+
+    /// The nodes' [estimates](Announcement::table_bytes) of a table's size.
+    pub(super) fn table_bytes(&self, map: &ClusterMap, id: TableId) -> Vec<u64> {
+        let all = map.nodes.keys().filter_map(|node| self.roster.said(node)).flat_map(|it| &it.table_bytes);
+        all.filter(|(table, _)| *table == id).map(|(_, bytes)| *bytes).collect()
     }
 
     pub(crate) fn shortfall(&self) -> Option<Shortfall> {

@@ -8,7 +8,7 @@ use embedps_protocol::{
     Address, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, LeaderHint, Membership, Phase, Progress,
     ReplicaReport, ShardId, SignedClaim, Time,
 };
-use embedps_table::Cursor;
+use embedps_table::{Cursor, Portion, TableId};
 
 use super::Replica;
 use crate::asker::Asker;
@@ -370,6 +370,14 @@ impl Replica {
 
     pub(crate) fn row_bytes(&self) -> u64 {
         self.machine.rows().bytes()
+    }
+
+    /// What each table takes in one replica of every shard. IDs are hashed evenly, so one that has all its rows tells of all.
+    pub(crate) fn table_bytes(&self, portion: Portion) -> impl Iterator<Item = (TableId, u64)> {
+        let usage = if self.has_all_rows() { self.machine.rows().usage() } else { &[] };
+        usage.iter().filter_map(move |(table, usage)| {
+            Some((*table, (u128::from(usage.bytes) << 32).checked_div(portion.of(1 << 32).into())? as u64))
+        })
     }
 
     /// The map, in a replica of the catalog.

@@ -51,15 +51,9 @@ impl Node {
         check: impl FnOnce(Requests) -> Checked,
     ) -> Option<Result<Answer, Decline>> {
         let leader = self.replicas.get(&ShardId::CATALOG).filter(|it| it.is_leader());
-        // IDs are hashed evenly, so this node's replicas tell of all.
         let table_bytes = |id| {
-            let estimates = self.replicas.iter().filter_map(|(shard, replica)| {
-                let (_, usage) = replica.machine().rows().usage().iter().find(|(table, _)| *table == id)?;
-                (u128::from(usage.bytes) << 32).checked_div(map.portion(*shard).of(1 << 32).into())
-            });
-            let mut estimates = Vec::from_iter(estimates);
-            estimates.sort_unstable();
-            estimates.get(estimates.len() / 2).map_or(0, |median| *median as u64)
+            let own = self.replicas.iter().flat_map(|(shard, it)| it.table_bytes(map.portion(*shard)));
+            own.filter(|(table, _)| *table == id).map(|(_, bytes)| bytes).collect()
         };
         let checked = check(Requests {
             table_bytes: &table_bytes,

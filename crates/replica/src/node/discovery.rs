@@ -1,11 +1,12 @@
 //! How a node finds its cluster, keeps out of any other, and tells the catalog that it is alive.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
 use embedps_protocol::{Address, ClusterMap, Identity, Membership, Time};
+use embedps_table::TableId;
 
 use super::Node;
 use super::lobby::Lobby;
@@ -207,12 +208,26 @@ impl Node {
         let seeds: BTreeSet<_> = discovery.seeds.names(Some(map.cluster)).cloned().collect();
         recipients.extend(seeds.iter().filter(is_due).cloned());
         let grace = cx.grace(map);
-        let said = Announcement { groups, loads, ..self.condition(grace) };
+        let said = Announcement { groups, loads, table_bytes: self.larger_tables(), ..self.condition(grace) };
         for node in &recipients {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));
         }
         true
+    }
+
+    /// The catalog's leader may have no rows of its own to judge by.
+    fn larger_tables(&self) -> Vec<(TableId, u64)> {
+        const MAX_TABLES: usize = 64;
+        let Some(map) = &self.cx.map else { return Vec::new() };
+        let sizes =
+            self.replicas.iter().map(|(shard, it)| Vec::from_iter(it.table_bytes(map.portion(*shard))));
+        let mut sizes = sizes.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
+        // One with a capacity counts as its reservation, and leaves its place to the next.
+        sizes.retain(|(id, _)| map.tables.get(*id).is_some_and(|it| it.spec.capacity.is_none()));
+        sizes.sort_unstable_by_key(|(id, bytes)| (Reverse(*bytes), *id));
+        sizes.truncate(MAX_TABLES);
+        sizes
     }
 
     /// The part of an announcement that says how things are, and not what has happened since the last.

@@ -85,6 +85,7 @@ impl Capacity {
     /// At each tick.
     pub(super) fn judge(&mut self, limits: &Limits, disk: DiskRoom, usage: &Usage) -> DiskShortage {
         if !limits.log_grows_with_rows || disk.free_bytes == u64::MAX {
+            self.free_row_bytes = (!limits.log_grows_with_rows).then_some(u64::MAX);
             return DiskShortage::default();
         }
         self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));

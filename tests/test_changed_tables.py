@@ -49,8 +49,8 @@ def test_a_catalog_without_rows_of_its_own_lets_max_rows_relieve_a_full_node(
     with cluster.connect() as client:
         table = client.table("stream")
         table.alter(lifetime=embedps.Lifetime(max_rows=held // 2))
-        count(table, IDS + UNSEEN).result(PATIENCE_S)
         assert held // 3 < table.stats(PATIENCE_S)["rows"] <= held // 2
+        count(table, IDS + UNSEEN).result(PATIENCE_S)
 
 
 def test_an_expiry_comes_and_goes(client: embedps.Client, name: str) -> None:

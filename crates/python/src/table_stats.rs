@@ -6,7 +6,10 @@ use std::time::Duration;
 use embedps_admin::Admin;
 use embedps_client::{Client, Error, Outage};
 use embedps_protocol::Refusal;
-use embedps_table::Usage;
+use embedps_table::{Table, Usage};
+use tokio::time::{Instant, sleep};
+
+const PAUSE: Duration = Duration::from_millis(25);
 
 pub(crate) type TableStats = BTreeMap<&'static str, u64>;
 
@@ -16,7 +19,21 @@ pub(crate) async fn table_stats(
     name: &str,
     timeout: Duration,
 ) -> Result<TableStats, Error> {
-    let (table, mut parts, mut outages) = (client.open_table(name, timeout).await?, Vec::new(), Vec::new());
+    let began = Instant::now();
+    loop {
+        let table = client.open_table(name, timeout).await?;
+        let max_rows = table.spec.capacity.map_or(u64::MAX, |it| it.max_rows);
+        let usage = usage(client, admin, table, timeout).await?;
+        // Otherwise some shard has yet to hear of a lower `max_rows`.
+        if usage.rows <= max_rows || began.elapsed() >= timeout {
+            return Ok(usage.named().into());
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn usage(client: &Client, admin: &Admin, table: Table, timeout: Duration) -> Result<Usage, Error> {
+    let (mut parts, mut outages) = (Vec::new(), Vec::new());
     for (shard, answer) in admin.usage(client.map(), table.id, timeout).await {
         match answer {
             Ok(part) => parts.push(part),
@@ -30,5 +47,5 @@ pub(crate) async fn table_stats(
     if !outages.is_empty() {
         return Err(Error::Unavailable(outages));
     }
-    Ok(parts.into_iter().sum::<Usage>().named().into())
+    Ok(parts.into_iter().sum())
 }

@@ -27,7 +27,7 @@ use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Qu
 const RECHECK: Duration = Duration::from_millis(50);
 /// More connections than this are woken by a task of the runtime.
 const MAX_DIRECT_WAKES: usize = 16;
-/// How long a pull of a table that is gone waits for the catalog to say whether a restore has replaced it.
+/// How long a pull that may skip shards waits for the catalog to say whether a restore has replaced a table that is gone.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
@@ -142,17 +142,27 @@ impl Driver {
     }
 
     /// Passes a pull's error on, unless restores are its cause and the plan can follow them.
+    /// While only the catalog could tell, and does not, the plan's shards count as unavailable.
     pub(super) async fn follow_restores(
         self: &Arc<Self>,
         plan: &mut PullPlan,
         error: Error,
+        skip: Skip,
         timeout: Duration,
     ) -> Result<(), Error> {
         if !matches!(error, Error::TableDropped(_) | Error::TableRestored(_)) {
             return Err(error);
         }
-        if !plan.tables.iter().any(|table| self.map().tables.has_dropped(table.id)) {
-            let _ = self.ask_catalog(TableCall::List, timeout.min(SUCCESSOR_PATIENCE)).await;
+        let is_explained = || plan.tables.iter().any(|table| self.map().tables.has_dropped(table.id));
+        let patience = if skip == Skip::Nothing { timeout } else { timeout.min(SUCCESSOR_PATIENCE) };
+        if !is_explained()
+            && let Err(Error::Unavailable(_)) = self.ask_catalog(TableCall::List, patience).await
+            && !is_explained()
+        {
+            let reason = "a table has been restored or dropped, and the catalog has not yet said which";
+            let outages =
+                plan.parts.iter().map(|(shard, ..)| Outage { shard: *shard, reason: reason.into() });
+            return Err(Error::Unavailable(outages.collect()));
         }
         if plan.follow_restores(&self.map().tables) { Ok(()) } else { Err(error) }
     }

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use super::driver::Driver;
 use super::failures::Seen;
 use super::matrices::Rooms;
-use crate::{Error, PullPlan, PushReport, Rows, Skip};
+use crate::{Error, PullPlan, Pulled, PushReport, Rows, Skip};
 
 /// A pull under way. It goes on whether or not it is polled, until it is dropped.
 pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
@@ -27,7 +27,10 @@ impl Prefetch {
             let pulled = loop {
                 match pulling.await {
                     Ok(pulled) => break pulled,
-                    Err(error) => driver.follow_restores(&mut plan, error, left()).await?,
+                    Err(error) => match driver.follow_restores(&mut plan, error, skip, left()).await {
+                        Err(Error::Unavailable(outages)) => break Pulled { outages, ..Pulled::default() },
+                        followed => followed?,
+                    },
                 }
                 pulling = driver.pull(&plan, Rooms::new(), skip, left());
             };

@@ -118,7 +118,7 @@ impl Client {
             let open = Open(pieces.iter_mut().map(|(shard, pieces)| (*shard, room(pieces))).collect());
             match driver.pull(&plan, open.0.clone(), Skip::Nothing, left()).await {
                 Ok(pulled) => break pulled,
-                Err(error) => driver.follow_restores(&mut plan, error, left()).await?,
+                Err(error) => driver.follow_restores(&mut plan, error, Skip::Nothing, left()).await?,
             }
         };
         if !pulled.outages.is_empty() {

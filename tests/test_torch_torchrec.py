@@ -334,3 +334,24 @@ def test_one_collection_takes_a_name_once(client: embedps.Client, name: str) -> 
     configs = [EmbeddingBagConfig(ROWS, DIM, name, feature_names=[it]) for it in ("user", "item")]
     with pytest.raises(ValueError, match="several configs"):
         EmbeddingBagCollection.from_configs(client, configs)
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("steps", [2, 3])
+def test_the_pipeline_takes_a_new_iterator_before_the_old_one_has_stopped_it(
+    twins: Twins, depth: int, steps: int
+) -> None:
+    """As in a loop that counts an epoch's steps."""
+    bags, _ = twins(["user"])
+    pipeline = TrainPipeline(
+        bags,
+        torch.optim.SGD(bags.parameters(), LR),
+        CPU,
+        depth=depth,
+        custom_model_fwd=lambda it: (bags(it.sparse_features).values().sum(), it.labels.item()),
+    )
+    batches = [Batch(torch.zeros(1), jagged(BAGS), torch.tensor(it)) for it in range(6)]
+    first, second = iter(batches[:3]), iter(batches[3:])
+    assert [pipeline.progress(first if it < steps else second) for it in range(6)] == list(range(6))
+    with pytest.raises(StopIteration):
+        pipeline.progress(second)

@@ -51,7 +51,7 @@ class TrainPipeline:
         """
         self._source = dataloader_iter
         if self._batches is None:
-            self._batches = prefetch(self._read(), self._ids, depth=self._depth)
+            self._batches = self._prefetch()
         try:
             batch = next(self._batches)
         except BaseException:
@@ -70,9 +70,18 @@ class TrainPipeline:
         """Drops the batches that it has read ahead. Otherwise they come before those of a new iterator."""
         self._batches = None
 
-    def _read(self) -> Iterator[Any]:
-        while (batch := next(self._source, None)) is not None:
-            yield batch
+    def _prefetch(self) -> Iterator[Any]:
+        """An iterator ends some steps before its last batch, and the loop may have given another by then."""
+        ended = None
+
+        def read() -> Iterator[Any]:
+            nonlocal ended
+            while (batch := next(self._source, None)) is not None:
+                yield batch
+            ended = self._source
+
+        while self._source is not ended:
+            yield from prefetch(read(), self._ids, depth=self._depth)
 
     def _find_ids(self, batch: Any) -> dict[Any, Any]:
         ids, candidates = {}, [(it, set(it.keys())) for it in _jagged(batch)]

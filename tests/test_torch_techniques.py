@@ -12,7 +12,8 @@ from cluster import Cluster, eventually
 pytest.importorskip("torch")
 
 import torch
-from torch import nn
+from torch import distributed, nn
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.optim import SGD, lr_scheduler
 
 from embedps.torch import Embedding
@@ -131,16 +132,28 @@ def test_a_scheduler_that_ignores_the_optimizers_rate_needs_its_peak(counter: Em
 def _train_unevenly(rank: int, address: str, name: str) -> None:
     with embedps.connect(address) as client:
         module = Embedding(client.table(name))
+
+        def clamp() -> None:
+            module.stand_in.data.clamp_(-0.5, 0.5)
+            with pytest.raises(RuntimeError, match="clamp"):
+                module(IDS)
+
+        clamp()
+        distributed.broadcast(module.stand_in.data, 0)
         parallel, optimizer = nn.parallel.DistributedDataParallel(module), SGD(module.parameters(), 1.0)
+        module(IDS)
+        clamp()
         step(optimizer, parallel)
-        module.stand_in.data.clamp_(-0.5, 0.5)
-        with pytest.raises(RuntimeError, match="clamp"):
-            module(IDS)
+        clamp()
         for _ in range(2):
             with parallel.join():
                 for _ in range(1 + rank):
                     step(optimizer, parallel)
+                    clamp()
         module(IDS)
+        ZeroRedundancyOptimizer(module.parameters(), SGD, lr=1.0, parameters_as_bucket_view=True)
+        module(IDS)
+        clamp()
 
 
 def test_the_broadcasts_of_ddp_are_not_taken_for_writes(

@@ -18,7 +18,6 @@ from embedps._connection import Connection
 from embedps._table import Table
 from embedps.torch._gradient import Gradient, merge
 from embedps.torch._mark import Mark
-from embedps.torch._ranks import has_other_workers
 from embedps.torch._watch import Watch
 
 PLAIN_STEP = "give that optimizer the dense layers, and the parameters named stand_in to a torch.optim.SGD"
@@ -145,9 +144,7 @@ class Held:
 
     def refuse_overwritten(self) -> None:
         stand_in = None if self.stand_in is None else self.stand_in()
-        # Workers broadcast their parameters before they train, and at the end of a Join.
-        may_be_broadcast = (not self.mark.is_after_step and has_other_workers()) or self.is_joined
-        if stand_in is not None and self.mark.is_overwritten(stand_in, may_be_broadcast=may_be_broadcast):
+        if stand_in is not None and self.mark.is_overwritten(stand_in):
             self.mark.put(stand_in)
             raise RuntimeError(
                 f"the stand_in of {self.names} was written to outside an optimizer's step, as by nn.init, a "

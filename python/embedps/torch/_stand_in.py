@@ -54,8 +54,11 @@ class StandIn(nn.Parameter):
 
     @data.setter
     def data(self, new: Tensor) -> None:
+        # ZeRO moves the parameters into one flat buffer.
+        is_moved = new._is_view() and new.tolist() == self.tolist()
         Tensor.data.__set__(self, new)
-        torch.autograd.graph.increment_version(self)
+        if not is_moved:
+            torch.autograd.graph.increment_version(self)
 
 
 class _Unstepped(StandIn):

@@ -24,6 +24,6 @@ Of 113 optimizers from `pytorch-optimizer` that could run one simple loop, 104 n
 ## What remains
 
 - Code that picks parameters by `ndim` (1510 says why the stand-in stays a vector). It has an expected failure.
-- In a process group, a write that changes nothing passes for a broadcast before the first step, and once the model has been in a `Join`. A clamp goes unnoticed there.
+- In a process group, a write that changes nothing passes for a broadcast before the first step, and once the model has been in a `Join`. A clamp goes unnoticed there. [Entry 1930](1930-checking-the-rebuilt-step.md) has since fixed that.
 - With `push_on_backward`, clipping raises only after the first push. That push is not wrong: with PyTorch's own optimizer in backward, a later clip has no effect either.
 - A clamp and Lookahead raise when they first act, so the plain steps before that have been pushed.

@@ -1,6 +1,7 @@
 """A prefetch that cannot deliver holds up no lookup, and its rows serve only the batch that they are for."""
 
 import time
+from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
@@ -229,3 +230,16 @@ def test_windows_may_overlap_while_the_loader_writes_beyond_them(pusher: Embeddi
         return stream[step : step + 3]
 
     assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {pusher: batch})] == [*range(5)]
+
+
+@pytest.mark.open_bug("`prefetch` may miss a loader's first overwrite of a batch")
+def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(pusher: Embedding) -> None:
+    def batches() -> Iterator[torch.Tensor]:
+        buffer = np.zeros(5000, np.int64)
+        for nth in range(6):
+            buffer[-1] = nth
+            yield torch.from_numpy(buffer.copy() if nth < 4 else buffer)
+
+    with pytest.raises(ValueError, match="overwritten"):
+        for _ in prefetch(batches(), lambda it: {pusher: it}):
+            pass

@@ -40,6 +40,7 @@ pub(crate) fn warnings(map: &ClusterMap, is_down: impl Fn(&Address) -> bool) -> 
             listed(&stalled)
         ));
     }
+    warnings.extend(map.lacks_hosts());
     warnings.extend(majorities(map));
     warnings
 }

@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Address, ClusterMap, NodeState, Settings};
 
+/// A zone with at most one of so many parts of the memory is cheap to rebuild. It may be just a machine with several nodes.
+const SMALL_ZONE_PARTS: u128 = 8;
+
 impl Settings {
     /// For how many grace periods the nodes of an [absent zone](ClusterMap::absent_zones) may be silent.
     pub const ZONE_GRACES: u32 = 10;
@@ -25,8 +28,7 @@ impl ClusterMap {
         } else {
             ("each shard", replicas)
         };
-        let has_hosts = BTreeSet::from_iter(self.nodes.keys().map(Address::host)).len() >= needed;
-        let (what, left) = match has_hosts && left.len() >= needed {
+        let (what, left) = match self.hosts().min(left.len()) >= needed {
             true => ("hosts", BTreeSet::from_iter(left.into_iter().map(Address::host)).len()),
             false => ("nodes", left.len()),
         };
@@ -38,7 +40,24 @@ impl ClusterMap {
         })
     }
 
-    /// The zones in which several active nodes are down, and those have most of its memory.
+    /// Why no repair can be made on the hosts that are left, however much memory they have.
+    pub fn lacks_hosts(&self) -> Option<String> {
+        let active = self.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        let active = Vec::from_iter(active.map(|(node, _)| node.host()));
+        let (left, needed) = (BTreeSet::from_iter(&active).len(), self.settings.replicas as usize);
+        (left < needed && self.hosts().min(active.len()) >= needed).then(|| {
+            format!(
+                "Only {left} hosts have active nodes, and a shard's {needed} replicas need one each. Add a node on \
+                 another host"
+            )
+        })
+    }
+
+    fn hosts(&self) -> usize {
+        BTreeSet::from_iter(self.nodes.keys().map(Address::host)).len()
+    }
+
+    /// The large zones in which several active nodes are down, and those have most of its memory.
     pub fn absent_zones(&self, is_down: impl Fn(&Address) -> bool) -> Vec<&str> {
         #[derive(Default)]
         struct Zone {
@@ -54,6 +73,8 @@ impl ClusterMap {
                 (zone.down, zone.down_bytes) = (zone.down + 1, zone.down_bytes + bytes);
             }
         }
+        let all_bytes: u128 = zones.values().map(|zone| zone.bytes).sum();
+        zones.retain(|_, zone| zone.bytes * SMALL_ZONE_PARTS > all_bytes);
         zones.retain(|name, zone| !name.is_empty() && zone.down > 1 && zone.down_bytes * 2 > zone.bytes);
         zones.into_keys().collect()
     }

@@ -26,8 +26,17 @@ const DIGEST_ATTEMPTS: usize = 10;
 
 impl World {
     /// Runs until `check` passes. If it never does, fails with what it last said.
-    pub fn eventually(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
-        let deadline = self.now + self.wait_for_the_destroyed() + PATIENCE;
+    pub fn eventually(&mut self, check: impl FnMut(&mut Self) -> Result<(), String>) {
+        self.eventually_after(self.plan.settings.grace, check);
+    }
+
+    /// For a check that needs repairs, which may wait for a zone.
+    pub(crate) fn once_repaired(&mut self, check: impl FnMut(&mut Self) -> Result<(), String>) {
+        self.eventually_after(self.wait_for_the_destroyed(), check);
+    }
+
+    fn eventually_after(&mut self, wait: Duration, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
+        let deadline = self.now + wait + PATIENCE;
         while let Err(complaint) = check(self) {
             if self.now > deadline {
                 // A broken promise is the graver news, and often the cause.
@@ -47,7 +56,7 @@ impl World {
 
     /// Runs until the cluster is healthy, and every group is where it should be and nowhere else.
     pub fn settle(&mut self) {
-        self.eventually(|world| world.check_settled());
+        self.once_repaired(|world| world.check_settled());
     }
 
     /// Runs until each of these shards has served a pull and saved a push that were begun after now.

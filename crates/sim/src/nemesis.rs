@@ -115,7 +115,7 @@ impl<'a> Nemesis<'a> {
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
         let mut next_purchase = nemesis.world.now;
-        nemesis.world.eventually(|world| {
+        nemesis.world.once_repaired(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
             limited.retain(|node| !lift_memory_limit_in_order(world, *node));

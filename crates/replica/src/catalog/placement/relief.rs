@@ -2,7 +2,7 @@
 //!
 //! A node's *relief* is a number of steps. At the first it leads no shard that a node with less relief could lead. Each
 //! further one shrinks its share of the replicas. One damper governs both: a step is taken, or taken back, only after a
-//! long run of samples that all call for it. The node itself keeps the number, so it outlasts the catalog's leader.
+//! long run of samples that call for it. The node itself keeps the number, so it outlasts the catalog's leader.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,15 +20,24 @@ const LEADER_WORK: u64 = 4;
 const RISE_SAMPLES: u32 = 10;
 /// Leadership returns for nothing, but a replica by a copy.
 const FALL_SAMPLES: [u32; 2] = [120, 1200];
+/// Every node is busy now and then, as with a checkpoint. Such a sample undoes only so many of those.
+const SETBACK_SAMPLES: u32 = 10;
 
 /// What is left of a node's size.
 pub(super) fn relieved_size(size: usize, steps: u8) -> usize {
     (1..steps.min(MAX_STEPS)).fold(size, |size, _| (size * 3).div_ceil(4))
 }
 
-/// For each node, the relief that the last samples have called for, and how many in a row.
 #[derive(Default)]
-pub(crate) struct Relief(BTreeMap<Address, (u8, u32)>);
+pub(crate) struct Relief(BTreeMap<Address, Samples>);
+
+/// How many have called for more relief and for less, since the node has had these steps.
+#[derive(Clone, Copy, Default)]
+struct Samples {
+    steps: u8,
+    slow: u32,
+    calm: u32,
+}
 
 impl Relief {
     /// Takes what the nodes that are up have said, and each shard's load. Returns those whose relief is to change.
@@ -57,17 +66,19 @@ impl Relief {
             let is_slow = busy >= SATURATED_PERCENT.max(usual_busy * TOLERANCE)
                 && work > 0.0
                 && busy >= work * usual_cost * TOLERANCE;
-            let (wanted, patience) = match steps {
-                ..MAX_STEPS if is_slow && !moving.contains(node) => {
-                    (steps + 1, RISE_SAMPLES * (1 + u32::from(steps)))
-                }
-                1.. if busy <= usual_busy || work == 0.0 => (steps - 1, FALL_SAMPLES[usize::from(steps > 1)]),
-                _ => continue,
+            let before = earlier.get(node).copied().filter(|it| it.steps == steps).unwrap_or_default();
+            let rises = steps < MAX_STEPS && is_slow && !moving.contains(node);
+            let slow = if rises { before.slow.saturating_add(1) } else { 0 };
+            let calm = match busy <= usual_busy || work == 0.0 {
+                true => before.calm.saturating_add(1),
+                false => before.calm.saturating_sub(SETBACK_SAMPLES),
             };
-            let samples =
-                earlier.get(node).filter(|(it, _)| *it == wanted).map_or(1, |(_, samples)| samples + 1);
-            self.0.insert(node.clone(), (wanted, samples.min(patience)));
-            changes.extend((samples >= patience).then_some((node, wanted)));
+            self.0.insert(node.clone(), Samples { steps, slow, calm });
+            if slow >= RISE_SAMPLES * (1 + u32::from(steps)) {
+                changes.push((node, steps + 1));
+            } else if steps > 0 && calm >= FALL_SAMPLES[usize::from(steps > 1)] {
+                changes.push((node, steps - 1));
+            }
         }
         changes
     }

@@ -125,6 +125,7 @@ fn no_host_gets_two_replicas_of_a_shard_whatever_the_zones_say() {
             cluster.settle_on_distinct_hosts();
             let waits = hosts == 3 && state == NodeState::Dead;
             assert_eq!(cluster.replicas().iter().sum::<usize>(), if waits { 96 } else { 144 });
+            assert_eq!(cluster.map.lacks_hosts().is_some(), waits);
         }
     }
 }
@@ -154,4 +155,33 @@ fn nodes_get_equal_shares_of_the_hashes_though_the_ranges_are_unequal() {
         let held = cluster.places().into_iter().filter(|(_, holder)| holder == node);
         assert_eq!(held.map(|(shard, _)| if shard < 8 { 2 } else { 1 }).sum::<usize>(), 8);
     }
+}
+
+#[test]
+fn neither_one_node_nor_one_of_many_machines_is_waited_for_as_a_zone() {
+    let is_awaited = |zones: &[&str], down: &[usize]| {
+        let is_down = |node: &Address| down.iter().any(|it| address(*it) == *node);
+        !Cluster::new(zones, 12, 3).map.absent_zones(is_down).is_empty()
+    };
+    assert!(is_awaited(&ZONES.repeat(3), &[0, 3]));
+    assert!(!is_awaited(&ZONES, &[0]) && !is_awaited(&ZONES.repeat(4), &[0, 3]));
+    assert!(!is_awaited(&["a", "b", "c", "d", "e", "f", "g", "h"].repeat(2), &[0, 8]));
+}
+
+/// Open bug: among nodes of unequal memory, the sets that are derived from a placement can differ from those that made it.
+#[test]
+#[should_panic = "every new leader moves replicas"]
+fn new_leaders_come_to_agree_on_the_sets_of_unequal_nodes() {
+    let hosts = [3, 2, 2, 3, 0, 4, 2, 0, 3, 4, 3, 4];
+    let node = |(number, host)| {
+        let limit_bytes = if host == 2 || number == 11 { 2000 } else { 1000 };
+        (format!("h{host}:{number}").as_str().into(), NodeInfo::new(String::new(), limit_bytes))
+    };
+    let mut cluster = Cluster::of(hosts.into_iter().enumerate().map(node).collect(), 24, 3);
+    let moves_nothing = |_| {
+        (cluster.planner, cluster.copies) = Default::default();
+        cluster.settle();
+        cluster.copies == 0
+    };
+    assert!((0..10).any(moves_nothing), "every new leader moves replicas");
 }

@@ -162,7 +162,7 @@ impl Cluster {
     fn plan(&mut self) -> bool {
         let facts = self.facts();
         let (changes, inbound) = (self.planner.plan(&self.map, &facts), self.inbound());
-        let mut receivers = BTreeMap::new();
+        let mut receivers = Vec::new();
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
@@ -172,7 +172,7 @@ impl Cluster {
             for node in target.iter().filter(|node| !old.target.contains(node)) {
                 assert!(self.is_usable(node) || voters(old).contains(node));
                 if *shard != ShardId::CATALOG && !voters(old).contains(node) {
-                    *receivers.entry(node).or_insert(true) &= is_repair;
+                    receivers.push((node, [&old.target[..], target].concat(), is_repair));
                 }
             }
             self.map.edit(change);
@@ -184,10 +184,12 @@ impl Cluster {
         let limit = |node: &Address| self.map.nodes[node].limit_bytes;
         let share = |node: &Address| bytes(node) as f64 / limit(node) as f64;
         let active = self.map.nodes.values().filter(|info| info.state == NodeState::Active).count();
-        for (node, gets_only_repairs) in receivers {
-            // Beyond 90% it may only be like another node, whose limit can be a fifth more, or one of the last three.
-            let is_like = |other| other != node && share(other) >= 0.79 * share(node);
-            let is_excused = self.up.iter().any(is_like) || (gets_only_repairs && active == 3);
+        for (node, partners, is_repair) in receivers {
+            // Only a repair may go beyond 90%: on one of the last three nodes, or as far as another of the shard's nodes,
+            // whose limit can be a fifth more.
+            let mut partners = partners.iter().filter(|it| *it != node && self.is_usable(it));
+            let is_like = partners.any(|it| share(it) >= 0.79 * share(node));
+            let is_excused = is_repair && (is_like || active == 3);
             assert!(
                 bytes(node) * 10 / 9 <= limit(node) || (is_excused && share(node) < 1.0),
                 "a move fills {node}"
@@ -427,13 +429,14 @@ fn nodes_start_with_shares_by_their_memory_and_in_whole_sets() {
 
 #[test]
 fn a_node_that_comes_for_a_dead_one_makes_its_set_whole_again() {
-    for zones in [&[""; 3], &["a", "b", "c"]] {
+    // The repair and the refill take 24 copies. The others keep the sets whole in between.
+    for (zones, copies) in [([""; 3], 46), (["a", "b", "c"], 80)] {
         let mut cluster = Cluster::new(&zones.repeat(8), 96, 3);
         cluster.set(6, NodeState::Dead, false);
         cluster.settle();
         cluster.add(zones[0]);
         cluster.settle();
-        assert!(cluster.most_partners() == 2 && cluster.copies <= 80, "{zones:?}: {} copies", cluster.copies);
+        assert_eq!((cluster.most_partners(), cluster.copies), (2, copies), "{zones:?}");
     }
 }
 
@@ -668,6 +671,6 @@ proptest! {
             *placement = Placement { members: membership(if at_rest { &target } else { &voters }), target };
         }
         up.into_iter().enumerate().for_each(|(node, up)| cluster.set(node, NodeState::Active, up));
-Planner::default().plan(&cluster.map, &cluster.facts());
+        Planner::default().plan(&cluster.map, &cluster.facts());
     }
 }

@@ -55,3 +55,14 @@ fn nobody_is_relieved_if_all_are_busy_or_none_or_only_the_one_that_leads() {
     assert_eq!(Cluster::new(&[""; 6], 12, 3).work(100, |node| 1.0 + node as f64).1, 0);
     assert_eq!(Cluster::new(&[""; 3], 1, 3).work(100, |_| 60.0).1, 0);
 }
+
+#[test]
+fn a_node_that_is_quick_again_gets_its_work_back_though_it_is_busy_now_and_then() {
+    let mut cluster = Cluster::new(&[""; 12], 48, 3);
+    cluster.work(150, |node| if node == 5 { 9.2 } else { 4.6 });
+    assert_eq!(cluster.leads()[5], 0);
+    let samples = std::cell::Cell::new(0_u32);
+    let writes_checkpoint = || samples.replace(samples.get() + 1).is_multiple_of(100);
+    cluster.work(5000, |node| if node == 5 && writes_checkpoint() { 20.0 } else { 4.6 });
+    assert_eq!((cluster.replicas(), cluster.leads()), (vec![12; 12], vec![4; 12]));
+}

@@ -51,4 +51,4 @@ One run before holes were prefetched and the coldest rows chosen among plain int
 ## Memory
 
 `tests/endless_ids.py` deals a fault every minute. The node that is never restarted held 62 MiB after one minute, 65 to 66.5 from minute 7 to 36, and 68 to 69 from minute 38 to 43.
-What it has beyond a restarted node lies in the system allocator's arenas, while its threads and descriptors are the same. Whether that is fragmentation or a slow leak is not known.
+What it has beyond a restarted node lies in the system allocator's arenas, while its threads and descriptors are the same. That is [fragmentation](1850-an-hour-of-new-ids.md).

@@ -26,7 +26,7 @@ each start would silently lose a `max_rows` that an operator added. So it warns.
 would have been dropped in silence. It now tries again unless the rate itself has changed.
 
 **A full cluster** is when `max_rows` is wanted most, but the check for room wanted the whole capacity free. The table's present bytes now
-count towards it. The catalog's leader estimates them from its own replicas, since nodes announce no sizes by table. One without any replica gives no credit.
+count towards it. The catalog's leader estimates them from its own replicas, or [from other nodes'](1851-what-a-reservation-skipped.md).
 
 **Tests.** `embedps-sim --alterations` alters the oracle table harmlessly and the model wildly, and each worker checks a table of its own
 for the very `max_gradient` that it last set. It is a mode of its own, so that no older seed's workload changed.

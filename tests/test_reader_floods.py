@@ -1,12 +1,15 @@
 """A read token that asks for more rows than a shard can give."""
 
+import os
 import select
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import pytest
 
+import embedps
 from cluster import PATIENCE_S, Node, StartCluster
 from intruder import AS_READER, AS_TRAINER, token
 from raw import ASSIGN, ROWS, SAVED, Raw, pull, push, section
@@ -83,3 +86,31 @@ def test_a_read_tokens_huge_pulls_are_spaced_out_between_pushes(
             table.push([0], np.ones((1, 4), np.float32), PATIENCE_S).result(PATIENCE_S)
             reader.ask(request)
         assert time.monotonic() - began > 7 * 0.26, "a huge pull follows the last at once"
+
+
+@pytest.mark.parametrize("ids", [1000, 4000])
+def test_pulls_that_cost_more_than_their_size_says_leave_the_shard_to_training_too(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int
+) -> None:
+    """These rows must be drawn and packed, which takes ten times as long as to copy their bytes.
+
+    They get a quarter of the time, and a busy machine only gives them less CPU in it."""
+    cluster = one_node(start_cluster, monkeypatch, 4096)
+    (node,), read = cluster.nodes, token(cluster, "read")
+    with cluster.connect() as client, Raw(node, read, AS_READER) as one, Raw(node, read, AS_READER) as other:
+        table = client.table("t", dim=4096, init=embedps.Normal(0, 1), wire="int8")
+        request = pull(0, section(one.table_id("t"), np.arange(ids)))
+        began, before = time.monotonic(), cpu_s(node)
+        for _ in range(4):
+            table.push([0], np.ones((1, 4096), np.float32), PATIENCE_S).result(PATIENCE_S)
+            other.socket.sendall(request)
+            one.ask(request)
+            other.receive()
+        used = cpu_s(node) - before
+        assert used < (time.monotonic() - began) * 0.6, "a reader keeps the shard busy"
+
+
+def cpu_s(node: Node) -> float:
+    assert node.process
+    fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

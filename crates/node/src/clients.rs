@@ -14,7 +14,7 @@ use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
-use crate::huge_pulls::huge_time;
+use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, price};
 use crate::outlets::Outlet;
@@ -115,17 +115,15 @@ impl Open<'_> {
     async fn read_from_reader(&self, reader: &mut Reader) -> Result<Option<Duration>, Error> {
         let Some((arrival, mut permit)) = self.read_in_turns(reader).await? else { return Ok(None) };
         let mut request = arrival.clone().decode()?;
-        let huge_time = self.inbox.map().and_then(|map| huge_time(&request.op, &map.tables));
-        if huge_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. }) {
+        let large_time = self.inbox.map().and_then(|map| large_time(&request.op, &map.tables));
+        if large_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. }) {
             // It is more work than its bytes showed. It waits as it has come, since decoded it may be far larger.
             let room = permit.room.take();
             drop((request, permit));
-            if let Some(time) = huge_time {
-                self.inbox.huge_pulls.let_in(time).await;
-            }
+            let turn = self.inbox.huge_pulls.let_in(large_time.unwrap_or_default()).await;
             let price = price(arrival.bytes.len(), &arrival.bytes).max(LARGE_BYTES);
             permit = self.inbox.intake.permit(Role::Read, price).await;
-            (permit.room, request) = (room, arrival.decode()?);
+            (permit.room, permit.turn, request) = (room, turn, arrival.decode()?);
         }
         let time = least_time(&request.op);
         self.hand_on(vec![request], permit);

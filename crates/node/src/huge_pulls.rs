@@ -2,20 +2,27 @@
 //!
 //! A pull is one job, and a shard's jobs keep their order. So if such pulls followed each other closely, every step of a
 //! worker would wait for some. Each is counted by its size before the node sees it, so one that is first held for entries
-//! counts too. A node that only serves has all of its time for them.
+//! counts too. One that takes longer, as on a slow machine or for rows that must be drawn, counts for what it took.
+//! A node that only serves has all of its time for them.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embedps_protocol::{Op, Time};
 use embedps_table::{TableSet, batch};
+use tokio::sync::OwnedMutexGuard;
 
-/// About what the rows take for an ID. A byte of the answer takes 1.
+/// About what the rows take for an ID, and for a weight on any wire.
 const ID_NS: u64 = 50;
+const WEIGHT_NS: u64 = 4;
+/// Longer pulls come in one at a time for each thread, however few their IDs are.
+const LARGE: Duration = Duration::from_millis(1);
 /// A shorter pull holds up a step no more than the wait for a turn does.
 const HUGE: Duration = Duration::from_millis(5);
-/// No pull counts for more, since it may be one that is refused as too large.
+/// No pull counts for more by its size, since it may be one that is refused as too large.
 const LONGEST: Duration = Duration::from_millis(250);
+/// Nor for more than this by the clock, since the process may have been paused.
+const LONGEST_TAKEN: Duration = Duration::from_secs(1);
 /// Huge pulls get one part in so many of the time.
 const PARTS: u32 = 4;
 /// For so long after a push, a further one is expected.
@@ -24,7 +31,7 @@ const TRAINING: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct HugePulls {
     /// Gives the turns in order of asking.
-    line: tokio::sync::Mutex<()>,
+    line: Arc<tokio::sync::Mutex<()>>,
     spacing: Mutex<Spacing>,
 }
 
@@ -34,15 +41,28 @@ struct Spacing {
     next_at: Time,
 }
 
-/// What it counts for, if it is a huge pull.
-pub(crate) fn huge_time(op: &Op, tables: &TableSet) -> Option<Duration> {
+/// A huge pull keeps this until the rows are through with it.
+pub(crate) struct Turn {
+    pulls: Arc<HugePulls>,
+    began: Time,
+    _first: OwnedMutexGuard<()>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.pulls.spacing().end_turn(self.began, embedps_net::now());
+    }
+}
+
+/// What it counts for, if it is a large or a huge pull.
+pub(crate) fn large_time(op: &Op, tables: &TableSet) -> Option<Duration> {
     let Op::Pull { keys, .. } = op else { return None };
     let section_ns = |section: batch::Section| {
-        let bytes = tables.get(section.table).map_or(0, |table| section.answer_bytes(&table.spec));
-        section.ids.len() as u64 * ID_NS + bytes as u64
+        let dim = tables.get(section.table).map_or(0, |table| table.spec.dim);
+        section.ids.len() as u64 * (ID_NS + u64::from(dim) * WEIGHT_NS)
     };
     let time = Duration::from_nanos(batch::sections(keys).map_while(Result::ok).map(section_ns).sum());
-    (time > HUGE).then_some(time.min(LONGEST))
+    (time > LARGE).then_some(time.min(LONGEST))
 }
 
 impl HugePulls {
@@ -50,10 +70,18 @@ impl HugePulls {
         self.spacing().trained_until = now + TRAINING;
     }
 
-    pub(crate) async fn let_in(&self, time: Duration) {
-        let _first = self.line.lock().await;
+    /// Only a huge pull waits, and it needs a turn only while the node takes pushes.
+    pub(crate) async fn let_in(self: &Arc<Self>, time: Duration) -> Option<Turn> {
+        if time <= HUGE {
+            return None;
+        }
+        let _first = self.line.clone().lock_owned().await;
         loop {
-            let Err(wait) = self.spacing().let_in(embedps_net::now(), time) else { return };
+            let began = embedps_net::now();
+            let Err(wait) = self.spacing().let_in(began, time) else {
+                let is_trained = began < self.spacing().trained_until;
+                return is_trained.then(|| Turn { pulls: self.clone(), began, _first });
+            };
             tokio::time::sleep(wait).await;
         }
     }
@@ -73,6 +101,13 @@ impl Spacing {
         self.next_at = now + time * PARTS;
         Ok(())
     }
+
+    fn end_turn(&mut self, began: Time, now: Time) {
+        let taken = (now - began).min(LONGEST_TAKEN);
+        self.next_at = self.next_at.max(now + taken * (PARTS - 1));
+        // A worker that waited behind the pull could not push.
+        self.trained_until = (self.trained_until + (now - began)).min(now + TRAINING);
+    }
 }
 
 #[cfg(test)]
@@ -86,7 +121,7 @@ mod tests {
         let spec = TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let tables = TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] };
         let keys = [&batch::header(TableId(1), 0, ids)[..], &vec![0; 8 * ids as usize]].concat().into();
-        huge_time(
+        large_time(
             &Op::Pull { shard: ShardId(0), claims: [].into(), tables_version: 1, hedge: false, keys },
             &tables,
         )
@@ -96,7 +131,19 @@ mod tests {
     fn a_pull_is_huge_by_its_ids_or_by_its_rows() {
         let sizes = [(7500, 4), (10_000, 64), (1_000_000, 4), (4000, 1024), (1_000_000, 1024)];
         let counted_ms = sizes.map(|(ids, dim)| time_of(ids, dim).map(|time| time.as_millis()));
-        assert_eq!(counted_ms, [None, None, Some(66), Some(16), Some(250)]);
+        assert_eq!(counted_ms, [None, Some(3), Some(66), Some(16), Some(250)]);
+    }
+
+    #[test]
+    fn a_pull_that_takes_longer_than_its_size_says_is_followed_by_a_longer_rest() {
+        let (ms, start) = (Duration::from_millis, Time::default());
+        let rest_after = |taken| {
+            let mut spacing = Spacing { trained_until: start + TRAINING, next_at: start };
+            spacing.let_in(start, ms(66)).unwrap();
+            spacing.end_turn(start, start + ms(taken));
+            spacing.let_in(start + ms(taken), ms(66)).unwrap_err().as_millis()
+        };
+        assert_eq!([0, 66, 300, 60_000].map(rest_after), [264, 198, 900, 2000]);
     }
 
     /// Eight readers ask at every millisecond. A worker takes a step every 15 ms, in the first 10 s.

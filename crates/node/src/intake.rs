@@ -20,6 +20,7 @@ use embedps_protocol::{Role, codec};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::huge_pulls::Turn;
 use crate::unfinished::Room;
 
 /// From this size on, requests come in one at a time for each thread. It is the keys of 8,192 rows.
@@ -55,6 +56,8 @@ pub(crate) struct Permit {
     bytes: usize,
     /// That of a request which did not fit in its connection's buffer.
     pub(crate) room: Option<Room>,
+    /// That of a read token's huge pull.
+    pub(crate) turn: Option<Turn>,
 }
 
 /// What the encoded request of this length and with this start counts for. So heads that swell are decoded one at a time.
@@ -82,7 +85,7 @@ impl Intake {
         };
         let bytes = bytes.min(lane.bound_bytes);
         lane.room.acquire_many(bytes as u32).await.expect("it is never closed").forget();
-        Permit { lane: lane.clone(), bytes, room: None }
+        Permit { lane: lane.clone(), bytes, room: None, turn: None }
     }
 
     /// Lets a `reading` go on only under a permit. Returns its result, with the permit under which it ended.

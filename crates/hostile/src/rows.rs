@@ -1,10 +1,11 @@
 //! No batch, piece, cut or query for changes makes a shard's rows panic, and a piece that is refused changes nothing.
+//! Neither stripes nor the links in a batch's headers change any row.
 
 use bytes::Bytes;
 use embedps_table::batch::{self, Action};
 use embedps_table::{
     Admission, Bookmark, Capacity, ChangeQuery, Cursor, Eviction, Init, Optimizer, Rows, Storage, Striping,
-    Sweep, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire,
+    Sweep, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire, mix,
 };
 
 use crate::dice::Dice;
@@ -34,6 +35,8 @@ pub(crate) const SPECS: [TableSpec; 4] = [
     },
 ];
 const WIRES: [Wire; 3] = [Wire::Float32, Wire::Bfloat16, Wire::Int8];
+/// Where a header has the nine bits of its link.
+const LINK_SHIFT: u32 = 87;
 
 /// A sound batch. With `dim` 0 it is the keys of a pull.
 pub(crate) fn sound_batch(dice: &mut Dice, table: TableId, dim: u32) -> Bytes {
@@ -59,6 +62,45 @@ fn section(dice: &mut Dice, action: Action, table: TableId, dim: u32) -> Bytes {
     action.header(table, dim, count).into_iter().chain(ids).chain(values).collect()
 }
 
+/// A push and the pull of its rows, each with no links and with wild ones. Tables and IDs repeat, and sections may span blocks.
+fn tangle(dice: &mut Dice, tables: &TableSet) -> [[Vec<u8>; 2]; 2] {
+    let mut batches: [[Vec<u8>; 2]; 2] = Default::default();
+    for _ in 0..=dice.below(4) {
+        let Table { id: table, spec, .. } = tables.tables[dice.below(2)];
+        let count = u32::from(dice.byte()) * if dice.one_in(8) { 5 } else { 1 };
+        let (salt, distinct) = (u64::from(dice.byte()) << 32, 1 << dice.below(13));
+        let ids = (0..count).flat_map(|nth| (mix(salt | u64::from(nth)) % distinct).to_le_bytes());
+        for (pair, words) in batches.iter_mut().zip([spec.wire_words(), 0]) {
+            for (batch, link) in pair.iter_mut().zip([0, dice.below(512) as u128]) {
+                let header = u128::from_le_bytes(batch::header(table, words, count)) | link << LINK_SHIFT;
+                let values = (0..count * words).flat_map(|nth| (nth as f32).to_le_bytes());
+                batch.extend(header.to_le_bytes().into_iter().chain(ids.clone()).chain(values));
+            }
+        }
+    }
+    batches
+}
+
+/// Rows that are never divided are the measure of those that are, by either way through their stripes.
+fn compare_ways(dice: &mut Dice, tables: &TableSet) {
+    let striping = Striping { stripes: 1 << dice.below(4), min_rows: dice.byte().into() };
+    let (mut plain, mut divided) = (Rows::new(7), Rows::new(7).striped(striping));
+    plain.set_tables(tables);
+    divided.set_tables(tables);
+    for index in 1..=dice.below(5) as u64 {
+        let [[push, linked_push], [keys, linked_keys]] = tangle(dice, tables);
+        plain.apply(index, &push);
+        if dice.one_in(2) {
+            divided.begin_apply(index, &linked_push).finish();
+        } else {
+            divided.apply(index, &linked_push);
+        }
+        let rows = plain.gather(&keys);
+        assert!(divided.gather(&linked_keys) == rows && divided.begin_gather(&linked_keys).finish() == rows);
+    }
+    assert_eq!(divided.digest(Cursor::START), plain.digest(Cursor::START));
+}
+
 pub(crate) fn change_query(dice: &mut Dice, table: TableId, after: Option<Bookmark>) -> ChangeQuery {
     let to_check = sound_batch(dice, table, 0).slice(batch::HEADER_BYTES..);
     ChangeQuery {
@@ -75,6 +117,9 @@ pub fn attack_rows(input: &[u8]) {
     let dice = &mut Dice::new(input);
     let mut table = |id| Table::new(TableId(id), id.to_string(), SPECS[dice.below(SPECS.len())]);
     let tables = TableSet { version: 2, tables: vec![table(1), table(2)] };
+    if dice.one_in(4) {
+        return compare_ways(dice, &tables);
+    }
     let mut striping = || Striping { stripes: 1 << dice.below(4), min_rows: 8 };
     let (mut source, mut copy) = (Rows::new(7).striped(striping()), Rows::hollow(7).striped(striping()));
     source.set_tables(&tables);

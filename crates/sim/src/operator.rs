@@ -150,6 +150,11 @@ impl World {
     /// `None` if no response comes.
     pub fn ask(&mut self, node: usize, op: Op) -> Option<Result<Answer, Decline>> {
         self.tell(node, op);
+        self.await_response()
+    }
+
+    /// To the last request that was [told](Self::tell).
+    pub fn await_response(&mut self) -> Option<Result<Answer, Decline>> {
         self.run_until(RESPONSE_PATIENCE, |world| world.question.1.is_some());
         self.question.1.take().map(|response| response.result)
     }

@@ -91,6 +91,31 @@ fn a_leader_that_wakes_from_a_pause_serves_nothing_old() {
     );
 }
 
+/// The pull is read before the node has had a turn, and so meets the read permit from before the pause.
+#[test]
+fn a_pull_that_waits_for_a_paused_replica_is_not_answered_under_its_old_permit() {
+    tell(
+        |_| (),
+        |world| {
+            for node in cast(world) {
+                let (claims, keys) = Default::default();
+                let pull = Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: false, keys };
+                world.settle();
+                assert!(world.ask(node, pull.clone()).unwrap().is_ok());
+                world.run_for(MAX_STALENESS / 2);
+                world.pause(node);
+                let cut = world.isolate(&[node]);
+                world.run_for(MAX_STALENESS);
+                world.tell(node, pull);
+                world.run_for(ms(10));
+                world.resume(node);
+                assert!(world.await_response().unwrap().is_err(), "n{node} answers without a majority");
+                world.mend(cut);
+            }
+        },
+    );
+}
+
 #[test]
 fn shards_elect_leaders_while_the_catalog_is_down() {
     tell(

@@ -186,6 +186,7 @@ class Node:
         named: bool = False,
         descriptors: int | None = None,
         environment: dict[str, str] | None = None,
+        zone: str | None = None,
     ):
         self.name, self.record, self.machine = f"n{next(Node.numbers)}", record, Machine()
         self.seed, self.join = f"{self.machine.ip}:7400", None
@@ -207,6 +208,8 @@ class Node:
             "--http",
             f"{self.machine.ip}:7480",
         ]
+        if zone:
+            self.options += ["--zone", zone]
         if named:
             self.options += ["--advertise", self.address]
             Hosts.lead(folder, {self: self})

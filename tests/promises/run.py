@@ -47,7 +47,7 @@ class Process:
                 [
                     *self.machine.inside,
                     sys.executable,
-                    Path(__file__).with_name("workers.py"),
+                    Path(__file__).with_name(settings.get("program", "workers.py")),
                     run.folder,
                     json.dumps({"name": name, **settings}),
                 ],
@@ -246,8 +246,9 @@ class Run:
             self.visitor(role="read", timeout=SERVE_S, **settings),
             [e for e in self.reader.read() if e["kind"] == "sent"],
         )
-        answered = any(reader.connect() for _ in range(4))
-        for table in {e["table"] for e in sent} if answered else ():
+        tables = {e["table"] for e in sent}
+        answered = any(reader.connect(("sum", "life", *tables)) for _ in range(4))
+        for table in tables if answered else ():
             answered &= reader.pull(
                 table,
                 np.unique(np.concatenate([e["keys"] for e in sent if e["table"] == table])),

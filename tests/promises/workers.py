@@ -148,12 +148,9 @@ class Worker:
             self.note_rows(name, keys, rows, began, now(), **how)
         return not failed(rows)
 
-    def push(self, number: int, name: str | None = None):
-        """What a push holds depends on its column and number alone. Returns its table, keys and handle."""
-        rng, name = (
-            np.random.default_rng([self.column, number]),
-            name or self.tables[number % len(self.tables)],
-        )
+    def draw(self, number: int, name: str):
+        """A push's operation, keys and rows, which depend on its column and number alone."""
+        rng = np.random.default_rng([self.column, number])
         table, large = self.open[name], self.large and number % self.every == 0
         op = str(rng.choice(["push", "assign", "delete"], p=[0.6, 0.2, 0.2])) if name == "life" else "push"
         keys = np.unique(self.keys(name, self.large if large else self.rows, rng, large, self.column))
@@ -166,9 +163,13 @@ class Worker:
             )
             shards, first = np.unique(table.shard_of(fresh), return_index=True)
             keys = np.concatenate([keys, fresh[first[np.isin(shards, table.shard_of(keys))]]])
-        shards = table.shard_of(keys).astype(np.int16)
         rows = np.zeros((len(keys), table.dim), np.float32)
         rows[:, self.columns :] = rows[:, [self.column]] = amount(number, keys)[:, None]
+        return op, keys, rows
+
+    def note_sent(self, number: int, name: str, op: str, keys: np.ndarray) -> np.ndarray:
+        """Returns the keys' shards."""
+        shards = self.open[name].shard_of(keys).astype(np.int16)
         self.note(
             "sent",
             column=self.column,
@@ -179,6 +180,13 @@ class Worker:
             shards=shards,
             batch=bool(self.writer),
         )
+        return shards
+
+    def push(self, number: int, name: str | None = None):
+        """Returns its table, keys and handle."""
+        name = name or self.tables[number % len(self.tables)]
+        table, (op, keys, rows) = self.open[name], self.draw(number, name)
+        shards = self.note_sent(number, name, op, keys)
         touched, batch = set(shards.tolist()), {"batch": number} if self.writer else {}
         if op == "delete":
             handle = self.call(table.delete, keys, **batch)
@@ -536,7 +544,7 @@ def side_by_side(functions) -> None:
             raise error
 
 
-def main(folder: Path, settings: dict) -> None:
+def main(folder: Path, settings: dict, kind: type[Worker] = Worker) -> None:
     name = settings.pop("name")
     record, show = Writer(folder, name), warnings.showwarning
 
@@ -548,10 +556,10 @@ def main(folder: Path, settings: dict) -> None:
     warnings.showwarning = warn
 
     def one(index: int) -> None:
-        worker = Worker(folder, record, f"{name}/{index}", **settings)
+        worker = kind(folder, record, f"{name}/{index}", **settings)
         worker.column = None if worker.column is None else worker.column + index
         while worker.going():
-            if worker.connect(("a", "b") if worker.role == "restored" else ("sum", "life")):
+            if worker.connect(("a", "b") if worker.role == "restored" else ("sum", "life", *worker.tables)):
                 return getattr(worker, worker.role)()
             time.sleep(0.2)
 

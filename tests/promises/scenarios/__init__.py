@@ -24,6 +24,7 @@ from . import (  # noqa: F401
     security,
     tickets,
     transfers,
+    zones,
 )
 from .common import SCENARIOS
 

@@ -32,6 +32,9 @@ def evictions(run):
         for table in tables:
             rows, expected = table.pull(ids)[:, 0], np.repeat([steps, 1], [len(HOT), NEW])
             run.fact([60], (rows == expected).all(), f"after {steps} steps, warm rows are {np.unique(rows)}")
+            if steps % 25 == 0:  # a count that does not rely on `stats`
+                found = table.lookup(np.arange(ids[-1] + 1), SERVE_S)[1].sum()
+                run.fact([60], found <= MAX_ROWS, f"after {steps} steps, {found} IDs have a row")
             stats = table.stats(SERVE_S)
             adds_up = stats["rows"] + stats["evicted"] == len(HOT) + steps * NEW
             run.fact([60], adds_up and stats["rows"] <= MAX_ROWS, f"after {steps} steps: {stats}")

@@ -242,7 +242,8 @@ impl<'a> Layout<'a> {
 
     /// Whether the group fits on the node, and leaves it no fuller than any of its other nodes. Those would stop the rows
     /// as soon, so a new node can replace a dead one however full the cluster is. In the smallest cluster each node must
-    /// hold every shard, even one that it gave to the new node during the grace period.
+    /// hold every shard, even one that it gave to the new node during the grace period. That is no reason to fill a node
+    /// that cannot hold them all.
     pub(super) fn is_like_partners(&self, group: usize, node: usize) -> bool {
         let bytes = if self.targets[group].contains(&node) { 0 } else { self.groups[group].bytes };
         let (it, partners) =
@@ -250,8 +251,10 @@ impl<'a> Layout<'a> {
         let share =
             |node: &Node, bytes| (node.placed_bytes + u128::from(bytes)) as f64 / node.memory_size as f64;
         let least = partners.filter(|other| other.is_usable()).map(|other| share(other, 0)).reduce(f64::min);
+        let all_bytes = || self.groups.iter().map(|group| group.bytes).fold(0, u64::saturating_add);
+        let takes_all = self.is_smallest && all_bytes() < it.room.limit_bytes;
         it.room.peak_bytes.saturating_add(bytes) < it.room.limit_bytes
-            && (self.is_smallest || Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least)
+            && (takes_all || Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least)
     }
 
     /// Whether the group has yet to reach its target.

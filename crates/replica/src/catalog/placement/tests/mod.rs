@@ -421,6 +421,16 @@ fn a_repair_does_not_wait_for_a_node_whose_memory_is_full() {
 }
 
 #[test]
+fn the_last_three_nodes_are_not_filled_by_a_repair_that_they_cannot_finish() {
+    let mut cluster = Cluster::with_limits(&[1530; 4], 16);
+    cluster.shard_bytes = 100;
+    cluster.set(3, NodeState::Dead, false);
+    cluster.plan();
+    let targets = cluster.map.shards.iter().flat_map(|it| &it.target);
+    assert_eq!(targets.filter(|node| **node != address(3)).count(), 3 * 12);
+}
+
+#[test]
 fn nodes_start_with_shares_by_their_memory_and_in_whole_sets() {
     let mut cluster = Cluster::with_limits(&[9000, 4000, 10_000, 4400, 8200, 4100], 60);
     assert_eq!((cluster.replicas(), cluster.most_partners()), (vec![40, 20, 40, 20, 40, 20], 2));

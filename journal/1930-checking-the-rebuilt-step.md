@@ -25,3 +25,6 @@ A fault in either would give wrong rows with no error. So both were tried on thr
 
 Once a loader's first batches have shared no memory, `prefetch` compares only the start of each tensor. If the loader then begins to overwrite the rest through NumPy, one batch is lost and the next comes twice.
 Rows still fit their IDs, and an overwrite right after it raises. An exact check would copy every batch on the training thread. It has an expected failure.
+
+For IDs that was a step back: before 1631, `prefetch` compared them whole. So that comparison was restored, and the expected failure now covers only a batch's other tensors.
+It copies the IDs once on the training thread, which is 4.8 MB in `real-step`. The figures of 1600 and 1631 were taken without that copy.

@@ -232,8 +232,13 @@ def test_windows_may_overlap_while_the_loader_writes_beyond_them(pusher: Embeddi
     assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {pusher: batch})] == [*range(5)]
 
 
-@pytest.mark.open_bug("`prefetch` may miss a loader's first overwrite of a batch")
-def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(pusher: Embedding) -> None:
+MISSED = pytest.mark.open_bug("`prefetch` may miss a loader's first overwrite of a batch")
+
+
+@pytest.mark.parametrize("holds_ids", [True, pytest.param(False, marks=MISSED)])
+def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(
+    pusher: Embedding, holds_ids: bool
+) -> None:
     def batches() -> Iterator[torch.Tensor]:
         buffer = np.zeros(5000, np.int64)
         for nth in range(6):
@@ -241,5 +246,5 @@ def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(
             yield torch.from_numpy(buffer.copy() if nth < 4 else buffer)
 
     with pytest.raises(ValueError, match="overwritten"):
-        for _ in prefetch(batches(), lambda it: {pusher: it}):
+        for _ in prefetch(batches(), lambda it: {pusher: it if holds_ids else torch.tensor([1])}):
             pass

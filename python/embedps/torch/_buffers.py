@@ -16,6 +16,7 @@ from torch import Tensor
 
 # No version shows a write through NumPy or by another process, so contents are compared: this many leading
 # elements in all, or all of them until the loader has shown that its batches share no memory.
+# IDs are always compared whole.
 _SAMPLE, _ALL = 1024, 1 << 26
 _LEAST_SAMPLE = 64
 _ARRAYS = Tensor, np.ndarray
@@ -23,9 +24,9 @@ _ARRAYS = Tensor, np.ndarray
 _CONTAINED_ITEMS = 1024
 
 
-def leaves(value: Any, seen: dict[int, Any] | None = None) -> list[Any]:
-    """Its tensors, arrays and TorchRec's jagged tensors, but for those that an earlier call has `seen`."""
-    found, waiting, seen = [], [value], {} if seen is None else seen
+def leaves(value: Any) -> list[Any]:
+    """Its tensors, arrays and TorchRec's jagged tensors, each once."""
+    found, waiting, seen = [], [value], {}
     # It grows meanwhile.
     for it in waiting:
         if (key := id(it)) in seen:
@@ -73,7 +74,8 @@ def _slots(kind: type) -> list[MemberDescriptorType]:
 class _Memory:
     """That of a tensor or an array."""
 
-    def __init__(self, member: Any) -> None:
+    def __init__(self, member: Any, has_ids: bool) -> None:
+        self.has_ids = has_ids
         self.member, self.start, self.end, self._is_plain = member, 0, 0, False
         if isinstance(member, np.ndarray):
             if member.size and not member.dtype.hasobject:
@@ -91,7 +93,7 @@ class _Memory:
 
     def mark(self, elements: int) -> tuple[int, bytes]:
         """It changes with the contents. A look at those would stall a GPU."""
-        member, sample = self.member, b""
+        member, sample, elements = self.member, b"", _ALL if self.has_ids else elements
         if self._is_plain:
             sample = ctypes.string_at(member.data_ptr(), min(member.nbytes, elements * member.itemsize))
         elif isinstance(member, np.ndarray):
@@ -114,12 +116,13 @@ class Buffers:
         self._marks: list[tuple[int, bytes]] = []
 
     def _look(self) -> None:
-        seen: dict[int, Any] = {}
-        self._parts = leaves(self._batch, seen)
-        members = [
-            it if isinstance(it, _ARRAYS) else it.values() for it in self._parts + leaves(self._ids, seen)
-        ]
-        self._memories = [it for it in map(_Memory, members) if it.start < it.end]
+        self._parts, ids = leaves(self._batch), leaves(self._ids)
+        members = {id(it): (it, False) for it in self._parts} | {id(it): (it, True) for it in ids}
+        memories = (
+            _Memory(it if isinstance(it, _ARRAYS) else it.values(), has_ids)
+            for it, has_ids in members.values()
+        )
+        self._memories = [it for it in memories if it.start < it.end]
 
     def note(self, is_suspect: bool) -> None:
         """Just before the loader's turn. The loop itself may change a batch that comes twice."""
@@ -137,7 +140,7 @@ class Buffers:
         for memory, (version, contents) in zip(self._memories, self._marks, strict=True):
             if ends[bisect_left(starts, memory.end)] > memory.start or id(memory.member) in again:
                 # The loader may have given it other memory since.
-                now = _Memory(memory.member).mark(self._elements)
+                now = _Memory(memory.member, memory.has_ids).mark(self._elements)
                 # The slices of one tensor share a version, so it counts only for one that comes again.
                 is_changed |= now[1] != contents or (now[0] != version and memory.start in starts)
                 is_shared = True

@@ -55,3 +55,9 @@ Two more failures were faults of the check itself. When a disaster leaves no tra
 - The rounds of copying before the seal must carry deletions, and must have converged before the parent seals.
 - A seal needs a short deadline, after which the parent lifts it.
 - `recover` must know every child that could still run. The model assumes that it finds them in the maps and on the disks of the nodes that it reaches.
+
+## Gaps that a reviewer found
+
+- No check combines writers with a disaster, and any disaster excuses a broken fence and a push in doubt. So writers across `recover` are unchecked.
+- An abandoned split counts as settled. Only the traces of the flaws show that one can finish.
+- The first and third rules that the model found have no flaw of their own.

@@ -37,6 +37,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1520: A checkpoint says whether it is committed](1520-a-checkpoint-says-whether-it-is-committed.md)
 - [1550: A snapshot names its tables by their IDs](1550-a-snapshot-names-its-tables.md)
 - [1551: A history that begins in doubt shows nothing until it has a majority](1551-a-history-that-begins-in-doubt.md)
+- [1782: A crash beside a reboot still needs an operator](1782-a-crash-beside-a-reboot.md)
 
 ## The link, flow control and overload
 
@@ -56,6 +57,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [102: Other traffic after grants, and short pulls that pass long ones](102-other-traffic-again.md)
 - [105: Three thousand workers share one allowance](105-crowds.md)
 - [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
+- [1750: Pulls bypass the deciding thread, and requests need one permit](1750-read-permits-and-one-intake.md)
+- [1753: Overload slows the workers, and does not queue their pushes](1753-overload-slows-the-workers.md)
 
 ## Slow and stuck nodes
 
@@ -83,6 +86,16 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1440: A small node uses the system's allocator](1440-the-allocator-of-a-small-node.md)
 - [1441: A full node takes every small push that adds no row](1441-what-a-full-node-takes.md)
 - [1442: The backup of a full cluster fits back in](1442-the-backup-of-a-full-cluster.md)
+- [1660: Row loops, and why the prototype's update takes 50 ns](1660-row-loops.md)
+- [1661: Many small sections](1661-many-small-sections.md)
+- [1662: Stripes are visited only while a shard is behind](1662-stripes-only-when-behind.md)
+- [1663: What fewer bytes cost a model](1663-what-fewer-bytes-cost-a-model.md)
+- [1690: Eviction by pools](1690-eviction-by-pools.md)
+- [1691: Rows age while pushes get through, and snapshots keep their ages](1691-rows-age-while-pushes-get-through.md)
+- [1720: Altering a table under training](1720-altering-a-table.md)
+- [1721: Clones and names](1721-clones-and-names.md)
+- [1850: An hour of new IDs](1850-an-hour-of-new-ids.md)
+- [1851: What a reservation skipped](1851-what-a-reservation-skipped.md)
 
 ## The log, checkpoints and copies
 
@@ -105,6 +118,13 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [016: A hot shard counts as several](016-hot-shards.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
 - [074: Placement weighs bytes](074-placement-weighs-bytes.md)
+- [1780: Every shard has a home](1780-every-shard-has-a-home.md)
+- [1781: A zone is waited for, and a repair leaves room](1781-a-zone-is-waited-for.md)
+- [1783: Less work for a slow node](1783-less-work-for-a-slow-node.md)
+- [1784: What a change of the map costs](1784-what-a-change-of-the-map-costs.md)
+- [1810: Shards own ranges, and requests name them](1810-ranges-and-epochs.md)
+- [1811: Workers get a map of their own](1811-the-workers-map.md)
+- [1841: A split is a handover between two ordinary groups](1841-a-split-is-a-handover-between-two-groups.md)
 
 ## The client and PyTorch
 
@@ -130,6 +150,13 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1393: The Ray launcher creates a cluster only when asked](1393-ray-creates-only-when-asked.md)
 - [1510: Training loops as people write them, against plain PyTorch](1510-loops-against-plain-pytorch.md)
 - [1511: The exit code, in programs with threads](1511-exit-codes-and-threads.md)
+- [1600: One layout for a step](1600-one-layout-for-a-step.md)
+- [1601: One write and one read for a node, and no envelope](1601-one-write-and-one-read-for-a-node.md)
+- [1602: What TLS costs a worker](1602-what-tls-costs-a-worker.md)
+- [1603: A worker's descriptors](1603-a-workers-descriptors.md)
+- [1630: Three rules for what a stand-in cannot tell](1630-three-rules-for-what-a-stand-in-cannot-tell.md)
+- [1631: One matrix for a PyTorch step](1631-one-matrix-for-a-pytorch-step.md)
+- [1930: Checking the rebuilt step](1930-checking-the-rebuilt-step.md)
 
 ## Snapshots, exports and following
 
@@ -150,6 +177,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [024: Security](024-security.md)
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
 - [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
+- [1722: Lookups and the gateway](1722-lookups-and-the-gateway.md)
+- [1812: Levels, floors and finalize](1812-levels.md)
+- [1813: Tokens with a prefix, and quotas](1813-tokens-for-teams.md)
+- [1870: What teams could do to each other](1870-what-teams-could-do-to-each-other.md)
 
 ## Speed on one machine
 
@@ -167,6 +198,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [109: The final timing](109-the-final-timing.md)
 - [118: All the figures of 0.2.0, beside 0.1.0 and our targets](118-the-figures-of-0.2.0.md)
 - [1560: What the latest fixes cost](1560-what-the-latest-fixes-cost.md)
+- [1664: Beside ps-lite, with a table as tuned as ours](1664-beside-ps-lite.md)
+- [1751: Where a small step goes, and two savings that were not kept](1751-where-a-small-step-goes.md)
+- [1752: Large servers](1752-large-servers.md)
+- [1843: The standard job after the row loops](1843-the-standard-job-after-the-row-loops.md)
 
 ## Runs on many machines
 
@@ -198,12 +233,14 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
 - [370: The checks of the first fixes, and what the fixes cost](370-checks-and-costs.md)
 - [620: The checks of the second round of fixes](620-the-second-checks.md)
-- [1500: The check of release 0.3.0](1500-the-check-of-release-0-3.md)
 - [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
 - [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
 - [1090: All planted bugs are run, and six were missed](1090-all-planted-bugs-are-run.md)
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
+- [1500: The check of release 0.3.0](1500-the-check-of-release-0-3.md)
 - [1521: What a review of the commands found](1521-what-a-review-of-the-commands-found.md)
 - [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
+- [1910: Placement under review](1910-placement-under-review.md)
+- [1950: The promises, checked after eviction, zones, levels and the new client](1950-promises-after-the-new-mechanisms.md)

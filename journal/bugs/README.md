@@ -175,6 +175,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
 - [917: Two drains that never ended](917-drains-that-never-ended.md)
 - [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
+- [1842: A repair filled the last three nodes](1842-a-repair-filled-the-last-three-nodes.md)
 
 ## Overload and narrow links
 
@@ -203,6 +204,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
+- [1890: Pulls that cost more than their size said starved training](1890-pulls-that-cost-more-than-their-size.md)
 
 ## Memory
 
@@ -441,3 +443,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
 - [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
+- [1840: A test of the seal raced the follower's record](1840-a-test-of-the-seal-raced-the-followers-record.md)

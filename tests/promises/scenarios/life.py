@@ -26,6 +26,7 @@ def writers(run):
         return run.worker(writer=f"w{n}", column=1 + n, tables=[["sum", "sum", "life"][n]], timeout=5)
 
     current = [start(n) for n in range(3)]
+    run.must_serve("the writers began", workers=current)  # or one may connect last, and fence its successor
     for _ in rounds(40):
         n, how = run.rng.randrange(3), run.rng.choice(["kill", "pause", "double"])
         old = current[n]

@@ -6,9 +6,9 @@
     check.py show FOLDER         the faults and the verdict of a run that was kept
 
 The program is $EMBEDPS_PROGRAM, or target/release/embedps. It needs unshare, nsenter, ip, nft, and for some
-scenarios loop and tun devices, cc, curl, openssl, prlimit and PyTorch. Nothing leaves a scenario's namespaces or
-outlives them. The record and the logs of a run that breaks a promise are kept. Exits with 1 if a promise is
-broken in a way that known.py does not list, and with 2 if a scenario could not be carried out.
+scenarios loop and tun devices, cc, curl, openssl, prlimit and PyTorch. Nothing leaves a scenario's namespaces
+or outlives them. The record and the logs of a run that breaks a promise are kept. Exits with 1 if a promise
+is broken in a way that known.py does not list, and with 2 if a scenario could not be carried out.
 """
 
 import argparse

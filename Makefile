@@ -67,6 +67,8 @@ test-sim: test-build
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 8)) --alterations
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 8)) --upgrades
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 16)) --evictions
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 16)) --splits
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 32)) --cuts
 
 # TESTS names some of them, as for pytest.
 test-python: test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test

@@ -60,7 +60,11 @@ def train(address: str, options: argparse.Namespace, lifetime: embedps.Lifetime)
     workers = range(options.workers)
     with embedps.connect(address) as client, ProcessPoolExecutor(len(workers), get_context("spawn")) as pool:
         table = client.table("t", DIM, lifetime=lifetime)
-        table.load(np.zeros((options.rows, DIM), np.float32))
+        # `load` would refuse to fill a table to its `max_rows`.
+        for ids in np.array_split(np.arange(options.rows), 100):
+            table.assign(ids, np.zeros((len(ids), DIM), np.float32))
+        table.assign([0], np.zeros((1, DIM), np.float32))
+        client.flush()
         began_s = cpu_s()
         steps = sum(map(len, pool.map(partial(work, address, options, 0), workers)))
         rows, spent_s = steps * (NEW_IDS + OLD_IDS), cpu_s() - began_s

@@ -1,10 +1,11 @@
-"""What bfloat16, int8 and float16 storage cost in quality: two models, trained for long on real servers.
+"""What fewer bits in wire, storage and state cost in quality: two models, trained for long on real servers.
 
 One is the MovieLens example's click model, with row-wise Adagrad. The other has two towers and Adam, and
 picks the next token of Python's standard library from those of its batch. One worker waits for each push,
 so runs with one seed differ only by their rounding. The models are tested on rows that came over their wire.
+With --state, it trains the towers with each optimizer that can have bfloat16 state, with and without that.
 
-    EMBEDPS_ADDRESS=... .venv/bin/python benchmarks/quality.py [--seeds 3] [--steps 100000]
+    EMBEDPS_ADDRESS=... .venv/bin/python benchmarks/quality.py [--seeds 3] [--steps 100000] [--state]
 """
 
 import argparse
@@ -12,6 +13,7 @@ import re
 import statistics
 import sys
 import sysconfig
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
@@ -30,14 +32,21 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "examples/movielens
 import model as click
 from data import MovieLens, download
 
-FORMS = [("float32", "float32"), ("bfloat16", "float32"), ("int8", "float32"), ("int8", "float16")]
+# Arguments of `client.table`. Each list begins with the form that the others are compared to.
+Form = dict[str, Any]
+FORMS: list[Form] = [{}, {"wire": "bfloat16"}, {"wire": "int8"}, {"wire": "int8", "storage": "float16"}]
+STATE_FORMS: list[list[Form]] = [
+    [{"optimizer": optimizer, "state": state} for state in ("float32", "bfloat16")]
+    for optimizer in (
+        embedps.Adagrad(lr=0.05),
+        embedps.Adam(lr=0.002),
+        embedps.FTRL(lr=0.05, beta=1e-3, l1=1e-4),
+    )
+]
 # So small that the example's epochs take 17,500 steps.
 CLICK_BATCH = 32
 TOKEN_BATCH = 256
 CONTEXT = 3
-
-# A wire and a storage.
-Form = tuple[str, str]
 
 
 @contextmanager
@@ -46,10 +55,10 @@ def new_tables(
 ) -> Iterator[tuple[embedps.Client, dict[str, embedps.Table]]]:
     torch.set_num_threads(1)
     torch.manual_seed(seed)
-    definition |= {"dim": click.DIM, "init": click.INIT, "wire": form[0], "storage": form[1]}
+    definition |= {"dim": click.DIM, "init": click.INIT, **form}
     with embedps.connect() as client:
         tables = {
-            name: client.table(f"quality-{name}-{'-'.join(form)}-{seed}", seed=100 * seed + nth, **definition)
+            name: client.table(f"quality-{name}-{uuid.uuid4()}", seed=100 * seed + nth, **definition)
             for nth, name in enumerate(names)
         }
         try:
@@ -59,7 +68,7 @@ def new_tables(
                 client.drop_table(table.name)
 
 
-def train_clicks(form: Form, seed: int, _: int) -> float:
+def train_clicks(form: Form, seed: int, steps: int) -> float:
     data = MovieLens()
     with new_tables(click.FEATURES, form, seed, optimizer=click.SPARSE_OPTIMIZER) as (client, tables):
         model = click.ClickModel(embedps.torch.EmbeddingBagCollection(tables, mode="mean"), seed)
@@ -108,18 +117,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=100_000, help="of the two towers")
+    parser.add_argument("--state", action="store_true")
     options = parser.parse_args()
-    download()
-    print("| model | wire | storage | for each seed | change from float32 |\n|---|---|---|---|---|")
+    cases = [("two towers, loss", train_tokens, it) for it in (STATE_FORMS if options.state else [FORMS])]
+    if not options.state:
+        download()
+        cases.insert(0, ("clicks, AUC", train_clicks, FORMS))
+    print("| model | form | for each seed | change from float32 |\n|---|---|---|---|")
     with ProcessPoolExecutor(len(FORMS), get_context("spawn")) as pool:
-        for name, train in {"clicks, AUC": train_clicks, "two towers, loss": train_tokens}.items():
+        for name, train, forms in cases:
             seeds = range(options.seeds)
-            runs = [[pool.submit(train, form, seed, options.steps) for seed in seeds] for form in FORMS]
+            runs = [[pool.submit(train, form, seed, options.steps) for seed in seeds] for form in forms]
             results = torch.tensor([[run.result() for run in of_form] for of_form in runs])
-            for (wire, storage), scores in zip(FORMS, results, strict=True):
+            for form, scores in zip(forms, results, strict=True):
                 each = ", ".join(f"{score:.4f}" for score in scores)
                 changes = ", ".join(f"{change:+.5f}" for change in scores - results[0])
-                print(f"| {name} | {wire} | {storage} | {each} | {changes} |", flush=True)
+                print(f"| {name} | {form} | {each} | {changes} |", flush=True)
 
 
 if __name__ == "__main__":

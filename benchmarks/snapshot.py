@@ -1,18 +1,20 @@
 """What a snapshot costs the standard job: the workers' waits while it is written, and the nodes' memory.
 
-It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and can
-then restore it. It prints one line of JSON, and needs nothing but Python and the program.
+It starts four nodes of one thread each, runs `embedps bench` on them, and takes one snapshot after another
+all through the timed window. A second cluster runs the same job without any. It prints one line of JSON,
+and needs nothing but Python and the program.
 
     python3 benchmarks/snapshot.py [--workers 3] [--rows 16000000] [--durability memory] [--restore]
 """
 
 import argparse
 import json
+import shutil
 import socket
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +29,9 @@ def free_address() -> str:
         return f"127.0.0.1:{server.getsockname()[1]}"
 
 
-def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> dict[str, Any]:
+def measure(
+    options: argparse.Namespace, folder: Path, stack: ExitStack, takes_snapshots: bool
+) -> dict[str, Any]:
     addresses = [free_address() for _ in range(NODES)]
     address, path = ",".join(addresses), stack.enter_context(tempfile.TemporaryDirectory(dir=options.to))
 
@@ -54,36 +58,40 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> dict
     next(line for line in bench.stderr if line.startswith("running"))
     before = row_bytes()
 
-    # The timed window opens as the snapshot begins.
+    # The timed window opens as the first snapshot begins.
     time.sleep(WARMUP_S)
-    began, growth = time.monotonic(), 0.0
-    snapshot = start(
-        "snapshot", path, "--address", address, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
-    )
-    assert snapshot.stderr is not None
-    snapshot.stderr.readline()
-    cut_s = time.monotonic() - began
-    while snapshot.poll() is None:
-        growth = max(growth, *(now / then - 1 for now, then in zip(row_bytes(), before, strict=True)))
-        time.sleep(0.2)
-    write_s, error = time.monotonic() - began, snapshot.stderr.read()
+    end, growth = time.monotonic() + options.seconds, 0.0
+    figures: dict[str, Any] = {"cut_s": [], "write_s": [], "errors": []}
+    while takes_snapshots and time.monotonic() < end:
+        shutil.rmtree(path, ignore_errors=True)
+        began = time.monotonic()
+        snapshot = start(
+            "snapshot", path, "--address", address, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
+        assert snapshot.stderr is not None
+        snapshot.stderr.readline()
+        figures["cut_s"].append(round(time.monotonic() - began, 3))
+        while snapshot.poll() is None:
+            growth = max(growth, *(now / then - 1 for now, then in zip(row_bytes(), before, strict=True)))
+            with suppress(subprocess.TimeoutExpired):
+                snapshot.wait(0.5)
+        figures["write_s"].append(round(time.monotonic() - began, 1))
+        # The job drops its table when it ends, which may be during the last snapshot.
+        if snapshot.returncode and "has been dropped" not in (error := snapshot.stderr.read()):
+            figures["errors"].append(error[-100:])
     report = json.loads(bench.communicate()[0])
     speed = report["speed"]
-    worst = speed["worst_wait_ms_per_100_ms"]
 
-    figures = {"cut_s": round(cut_s, 3), "write_s": round(write_s, 1), "error": error[:200]}
-    if options.restore and not error:
+    if takes_snapshots and options.restore and snapshot.returncode == 0:
         began = time.monotonic()
         run("restore", path)
         figures["restore_s"] = round(time.monotonic() - began, 1)
     return {
-        **figures,
-        "memory_percent": round(100 * growth, 1),
+        **({**figures, "memory_percent": round(100 * growth, 1)} if takes_snapshots else {}),
         "rows_per_s": round(speed["rows_per_s"]),
-        "p99_wait_ms": speed["step_wait_ms"]["p99"],
-        "p99_ack_ms": speed["ack_ms"]["p99"],
-        "worst_wait_ms_during": max(worst[: int(write_s * 10) + 1]),
-        "worst_wait_ms_after": max(worst[int(write_s * 10) + 1 :], default=None),
+        "p99_wait_ms": round(speed["step_wait_ms"]["p99"], 2),
+        "p99_ack_ms": round(speed["ack_ms"]["p99"], 1),
+        "worst_wait_ms": round(max(speed["worst_wait_ms_per_100_ms"]), 1),
         "correct": report["correct"],
     }
 
@@ -98,8 +106,11 @@ def main() -> None:
     parser.add_argument("--to", default="/dev/shm", help="for the snapshot; best not the nodes' disk")
     parser.add_argument("--restore", action="store_true")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir=options.folder) as folder, ExitStack() as stack:
-        print(json.dumps(measure(options, Path(folder), stack)))
+    figures = {}
+    for name in ("with", "without"):
+        with tempfile.TemporaryDirectory(dir=options.folder) as folder, ExitStack() as stack:
+            figures[name] = measure(options, Path(folder), stack, name == "with")
+    print(json.dumps(figures))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ The *baseline*, commit 0dce4835aaf9172577d03ff22afdac9521de558e, is the whole sy
 Later commits are timed in turn with it, because like runs on one machine differ by a fifth or more.
 
 Its figures on the standard workload, on a virtual AMD EPYC of 32 cores, with four for the servers. The commands and the
-comparisons are in [the earlier series](../benchmarks/results/history.md).
+comparisons are in [the earlier series](2580-the-figures-of-0.1.0.md).
 
 | three replicas on disk, 60 s, one run each | p99 step wait, ms | p99 acknowledgement, ms | server ns a row |
 |---|---|---|---|

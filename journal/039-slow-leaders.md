@@ -7,7 +7,7 @@ Three cases turned up, measured on one machine that had other work.
 
 | the leader's node | before | change | after |
 |---|---|---|---|
-| runs 1 ms in every 10, for 10 s, on disk | It gave way, kept up as a follower, and was handed the lead again every 5 s: 6 to 8 elections, and the longest acknowledgement took 0.5 to 1.2 s. | It gets the lead back after 30 s (`replica/handover.rs`). | 2 elections, and 0.45 to 0.47 s, in three runs. [The benchmarks](../benchmarks/results/history.md#under-a-fault) have more, some worse. |
+| runs 1 ms in every 10, for 10 s, on disk | It gave way, kept up as a follower, and was handed the lead again every 5 s: 6 to 8 elections, and the longest acknowledgement took 0.5 to 1.2 s. | It gets the lead back after 30 s (`replica/handover.rs`). | 2 elections, and 0.45 to 0.47 s, in three runs. [The benchmarks](2580-the-figures-of-0.1.0.md#under-a-fault) have more, some worse. |
 | is frozen for 300 ms of every 330 | It was never silent for long enough, and caught up whenever it ran. A step's push blocked for 0.7 to 2.6 s in eight tries of nine. | Two ticks that come 100 ms late, within a second, make it give way (`node/freezes.rs`). | At most 0.14 s in nine. |
 | has a link of 3 Mbit/s | A step's push blocked for 4 to 6 s of a 6 s fault, in four tries of eight. | Its followers replace it (`replica/tardiness.rs`). | At most 0.06 s in 21. |
 

@@ -4,7 +4,7 @@
 47 times, known weaknesses were spread over five pages, and nothing said how to serve a model.
 
 **Choice.** Pages are arranged by what a reader wants to do, and weaknesses are [on one page](../docs/limits.md). The old results page
-is now [benchmarks/results/history.md](../benchmarks/results/history.md). A test refuses a commit hash in a user's page.
+is now [in this journal](2580-the-figures-of-0.1.0.md). A test refuses a commit hash in a user's page.
 
 The pages must read well in the repository too, where they link to files outside `docs/`. MkDocs refuses such links.
 
@@ -17,7 +17,7 @@ The pages must read well in the repository too, where they link to files outside
 Material for MkDocs says that its support ends in May 2027, and names Zensical as its successor. Zensical 0.1.6 was tried on the same
 `mkdocs.yml`, and its strict build failed; the likely reason is the hook. So we stay for now. The pages are plain Markdown, and the hook is the one part to port.
 
-**New figures.** The old ones came from a dozen commits, so the main ones were [measured again](../benchmarks/results/history.md#the-last-code-of-that-round) at c49e803.
+**New figures.** The old ones came from a dozen commits, so the main ones were [measured again](2580-the-figures-of-0.1.0.md#the-last-code-of-that-round) at c49e803.
 Three came out worse than the docs had said:
 
 - 2.25 million rows a second in memory met the targets in two runs of three, and no longer in all. The miss had a p99 wait of 544 ms.

@@ -1,4 +1,7 @@
-# 100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way
+# 100: The disk has slow spells, and checkpoints now stay out of the log's way
+
+**Correction.** This entry says that the disk is slow only for new blocks. That is wrong: its test rewrote too little. In files of 18 GiB, rewritten blocks took 466 to 2,539 MB/s and new ones 435 to 2,081,
+with slow spells in four runs of four. Reusing a checkpoint's file still spares the discards. Judge capacity only against the disk's rate in the same run ([2104](2104-the-cost-of-the-disk-and-several-disks.md)).
 
 **Problem.** Twice b37f62a's capacity on disk, 0.64 million rows a second, failed in [three runs of three](072-fewer-disk-bytes.md), with
 steps that waited for seconds. All timed runs here were on an idle virtual EPYC of 32 cores, with one disk for the four nodes and 79 GB free.
@@ -70,4 +73,4 @@ Nor was packing checkpoints, for 30 bytes a row.
 
 **Later.** On a third machine the load was missed three times of three after 90 s of training ([109](109-the-final-timing.md)). So grown logs are not enough, and the good runs above owe it to their machine.
 
-**Guessed wrong.** In [018](018-checkpoint-deadlines.md), that the disk slows down "whatever is written". Its tests ran one after the other, and only writing in turn shows the difference.
+**Guessed wrong.** That [018](018-checkpoint-deadlines.md) erred in saying that the disk slows down "whatever is written". It was right.

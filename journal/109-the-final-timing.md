@@ -1,7 +1,7 @@
 # 109: The final timing
 
-**Method.** Two idle virtual EPYCs of 32 cores, without AVX-512, each with one disk. Versions and peers took turns, on new data. [present.txt](../benchmarks/results/present.txt) has every run, and
-[the benchmarks](../docs/benchmarks.md) the tables.
+**Method.** Two idle virtual EPYCs of 32 cores, without AVX-512, each with one disk. Versions and peers took turns, on new data. [The log](109-the-final-timing.txt) has every run, and
+[118](118-the-figures-of-0.2.0.md) the tables.
 
 - The first ran c237413 with b37f62a, `baseline` (0dce483) and the peers: top rates, faults and small steps. The fixes after that commit are to elections, sessions, lagging followers, the division of tables and restores.
 - The second ran cd09fa9 with b37f62a: steady loads. Then cores, one shard and overload, alone. An earlier run of much of that plan was lost with its machine, unread, and there was no machine time left for `baseline` in the repeat.
@@ -10,7 +10,7 @@
 ## What the round bought, on one machine
 
 Less than it set out to. The top rate is b37f62a's, and a row at a steady load costs 7% less in memory and 1% less on disk, which is within the spread. A small step costs 5% less.
-What did change is how it behaves near the limit. At 0.64 million rows a second on disk, b37f62a's steps waited for 0.9 s or more, and ours for 9 ms. A slowed node held our steps for 25 ms at most, where the first round's code [had stalled them for over a second](../benchmarks/results/history.md#the-last-code-of-that-round).
+What did change is how it behaves near the limit. At 0.64 million rows a second on disk, b37f62a's steps waited for 0.9 s or more, and ours for 9 ms. A slowed node held our steps for 25 ms at most, where the first round's code [had stalled them for over a second](2580-the-figures-of-0.1.0.md#the-last-code-of-that-round).
 The larger gain is [between machines](116-the-third-series.md).
 
 ## What we guessed wrong

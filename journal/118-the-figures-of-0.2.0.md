@@ -8,7 +8,7 @@ their gradients. The table has 16 million rows of 64 floats. Four nodes have one
 AMD EPYC of 32 cores that ran nothing else. [The benchmark](../crates/bench/README.md) defines the job and its terms.
 
 A range covers three runs, and no run is left out. Every run checked the promises while it ran, and kept them. The figures are of 0.2.0
-unless they say otherwise, and the [raw results](../benchmarks/results/present.txt) name the code that ran.
+unless they say otherwise, and the [raw results](109-the-final-timing.txt) name the code that ran.
 
 ## How many rows a second can it sustain?
 
@@ -29,7 +29,7 @@ embedps bench --workers 6 --warmup 90s --seconds 90 --restart
 embedps bench --workers 21 --seconds 60 --durability memory
 ```
 
-**On disk, our target of 0.64 million is missed.** It is twice what 0.1.0 [sustained](../benchmarks/results/history.md#three-replicas-on-disk). Steps no longer stall there, in five runs of six, but
+**On disk, our target of 0.64 million is missed.** It is twice what 0.1.0 [sustained](2580-the-figures-of-0.1.0.md#three-replicas-on-disk). Steps no longer stall there, in five runs of six, but
 acknowledgements were late in five. All three copies go to one disk, which was saturated for 18 to 39 s of each run. On this kind of machine it takes
 [blocks that were never written](100-new-blocks.md) at only 350 to 600 MB/s for a while, and the logs alone need 460. On a machine whose disk had no such spell, slightly older code
 sustained this load in four runs of four. Lower loads were not timed again; `embedps bench --capacity` finds yours.
@@ -213,5 +213,5 @@ a program carries that only moves the bytes. The p99 acknowledgement **missed** 
 On 256 such machines, older code of this release carried 7.5 million rows a second and kept the promises, but **the p99 wait was seconds,** and 114 ms at best with prefetch.
 There, 3,000 workers on 512 shards held a step every 15 s. No larger cluster has run.
 
-The [earlier series](../benchmarks/results/history.md) also has rebuilds of
+The [earlier series](2580-the-figures-of-0.1.0.md) also has rebuilds of
 large shards, overload, skew, more cores, fewer bytes on the wire and ps-lite, and a table of all our targets, met and missed.

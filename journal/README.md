@@ -59,6 +59,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
 - [1750: Pulls bypass the deciding thread, and requests need one permit](1750-read-permits-and-one-intake.md)
 - [1753: Overload slows the workers, and does not queue their pushes](1753-overload-slows-the-workers.md)
+- [2190: Small parts beside the floor, and the kept relay](2190-small-parts-beside-the-floor.md)
+- [2192: Two waits that had grown](2192-two-waits-that-had-grown.md)
+- [2193: Overload on full CPUs](2193-overload-on-full-cpus.md)
 
 ## Slow and stuck nodes
 
@@ -96,6 +99,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1721: Clones and names](1721-clones-and-names.md)
 - [1850: An hour of new IDs](1850-an-hour-of-new-ids.md)
 - [1851: What a reservation skipped](1851-what-a-reservation-skipped.md)
+- [2131: Altering a lifetime without a pause](2131-altering-without-a-pause.md)
+- [2132: One ledger for who gives way](2132-one-ledger.md)
+- [2400: Optimizer state in bfloat16](2400-state-in-bfloat16.md)
+- [2700: Pieces had no bound for the node](2700-pieces-had-no-bound-for-the-node.md)
 
 ## The log, checkpoints and copies
 
@@ -107,11 +114,18 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [071: The log packs floats, in place of copying them](071-packing-the-log.md)
 - [072: Every replica keeps logging, and keeps its own checkpoints](072-fewer-disk-bytes.md)
 - [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
-- [100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way](100-new-blocks.md)
+- [100: The disk has slow spells, and checkpoints now stay out of the log's way](100-new-blocks.md)
 - [101: Logging on a majority and checkpoints in turn, prototyped and removed](101-majority-logs-prototyped.md)
 - [1410: A link that is cut between two voters](1410-a-link-that-is-cut-between-two-voters.md)
 - [1411: The log grows with the rows, or pushes keep to the pace of checkpoints](1411-pushes-keep-to-the-pace-of-checkpoints.md)
 - [1412: The seeds that failed beside lasting faults](1412-the-failing-seeds.md)
+- [2100: A sound checkpoint that does not parse stops the node](2100-a-checkpoint-that-does-not-parse.md)
+- [2101: A copy keeps a window of parcels under way](2101-a-window-of-parcels.md)
+- [2102: Cuts and installs wait for many rows at once](2102-cheaper-cuts-and-installs.md)
+- [2103: A restart reads ahead, on four threads](2103-restarts-read-ahead.md)
+- [2104: What the disk costs, and one node for each disk](2104-the-cost-of-the-disk-and-several-disks.md)
+- [2301: A node for each disk](2301-a-node-for-each-disk.md)
+- [2493: A checkpoint during the copy was built, and left out](2493-a-checkpoint-during-the-copy.md)
 
 ## Placement
 
@@ -122,9 +136,22 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1781: A zone is waited for, and a repair leaves room](1781-a-zone-is-waited-for.md)
 - [1783: Less work for a slow node](1783-less-work-for-a-slow-node.md)
 - [1784: What a change of the map costs](1784-what-a-change-of-the-map-costs.md)
+
+## Splitting and upgrades
+
 - [1810: Shards own ranges, and requests name them](1810-ranges-and-epochs.md)
 - [1811: Workers get a map of their own](1811-the-workers-map.md)
+- [1812: Levels, floors and finalize](1812-levels.md)
 - [1841: A split is a handover between two ordinary groups](1841-a-split-is-a-handover-between-two-groups.md)
+- [2000: The handover as it was built](2000-the-handover-as-built.md)
+- [2001: Filling a child, and narrowing its parent](2001-filling-a-child.md)
+- [2030: A client follows splits](2030-a-client-follows-splits.md)
+- [2031: What steps waited for during a split](2031-freeing-ceded-rows.md)
+- [2060: `recover` derives the ranges from all that is left](2060-recover-across-splits.md)
+- [2061: Splits in the simulator](2061-splits-in-the-simulator.md)
+- [2302: Freezing level 1](2302-freezing-level-1.md)
+- [2310: A split needs room on the disks](2310-a-split-needs-disk-room.md)
+- [2401: The first real level](2401-the-first-real-level.md)
 
 ## The client and PyTorch
 
@@ -170,6 +197,13 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1351: FTRL goes on from the weights that a row has](1351-ftrl-goes-on-from-the-weights.md)
 - [1352: A follower takes only empty tables and recorded copies](1352-a-follower-takes-only-copies.md)
 - [1353: An import refuses a folder whose rows it cannot know](1353-an-import-refuses-what-it-cannot-know.md)
+- [2130: A cut's old rows go to the disk, in sorted runs](2130-old-rows-go-to-the-disk.md)
+- [2160: Many tables share their requests and files](2160-many-tables-share-requests-and-files.md)
+- [2161: A restore scales by parts that meet in a staged table](2161-restores-in-parts.md)
+- [2162: Restoring without room for two copies, and a series with retention](2162-restoring-without-room-for-two.md)
+- [2163: Backups and followers go by ranges](2163-backups-and-followers-across-splits.md)
+- [2490: Cuts share their old rows](2490-cuts-share-their-old-rows.md)
+- [2492: What snapshots, followers and parts still cost](2492-what-backups-still-cost.md)
 
 ## Operating and security
 
@@ -178,7 +212,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
 - [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
 - [1722: Lookups and the gateway](1722-lookups-and-the-gateway.md)
-- [1812: Levels, floors and finalize](1812-levels.md)
 - [1813: Tokens with a prefix, and quotas](1813-tokens-for-teams.md)
 - [1870: What teams could do to each other](1870-what-teams-could-do-to-each-other.md)
 
@@ -202,6 +235,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1751: Where a small step goes, and two savings that were not kept](1751-where-a-small-step-goes.md)
 - [1752: Large servers](1752-large-servers.md)
 - [1843: The standard job after the row loops](1843-the-standard-job-after-the-row-loops.md)
+- [2522: Warm buffers, and the gain that was lost](2522-warm-buffers-and-the-lost-gain.md)
+- [2580: The figures of 0.1.0](2580-the-figures-of-0.1.0.md)
+- [2581: The closing timing of 0.4.0](2581-the-closing-timing.md)
+- [2582: The open questions of the closing timing](2582-the-open-questions-of-the-closing-timing.md)
 
 ## Runs on many machines
 
@@ -210,6 +247,11 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
 - [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
 - [116: The third series, and no thousand](116-the-third-series.md)
+- [2220: Between machines again](2220-between-machines-again.md)
+- [2221: Leads go by spare CPU](2221-leads-by-spare-cpu.md)
+- [2550: What tips a replica set over](2550-what-tips-a-set-over.md)
+- [2551: The largest run](2551-the-largest-run.md)
+- [2552: Two builds on the same 64 machines](2552-two-builds-on-the-same-machines.md)
 
 ## The code, its tests and its docs
 
@@ -244,3 +286,13 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1530: A backup fits the disks that it came from](1530-a-backup-fits-its-disks.md)
 - [1910: Placement under review](1910-placement-under-review.md)
 - [1950: The promises, checked after eviction, zones, levels and the new client](1950-promises-after-the-new-mechanisms.md)
+- [2321: A second look at cuts of single stripes, and at the golden bytes](2321-a-second-look-at-cuts-and-golden-bytes.md)
+- [2330: What a second look at snapshots found](2330-breaking-snapshots.md)
+- [2350: Judging the promises across splits](2350-promises-across-splits.md)
+- [2420: An upgrade between two real releases](2420-an-upgrade-between-two-releases.md)
+- [2421: The promises with many mechanisms at once](2421-promises-with-mechanisms-mixed.md)
+- [2422: The promise check of 0.4.0](2422-the-promise-check-of-0.4.0.md)
+- [2440: New seeds for release 0.4.0](2440-new-seeds-for-0-4.md)
+- [2441: Stories on other seeds](2441-stories-on-other-seeds.md)
+- [2470: The planted bugs after the replica was rebuilt](2470-planted-bugs-after-the-rebuild.md)
+- [2471: Attacks that reach splits, loads from snapshots and upgrades](2471-attacks-on-splits-and-upgrades.md)

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -71,8 +72,8 @@ def start_load(start_cluster: StartCluster) -> Iterator[StartLoad]:
     """Starts recorded workers on a cluster, and returns once they are under way. They end before it does."""
     with ExitStack() as closing:
 
-        def start(cluster: Cluster, *, through_outages: bool = False, name: str = "oracle") -> Load:
-            load = Load(cluster, through_outages, name)
+        def start(cluster: Cluster, **options: Any) -> Load:
+            load = Load(cluster, **options)
             closing.callback(load.close)
             load.advance()
             return load

@@ -46,7 +46,7 @@ class Worker(threading.Thread):
         self.bulk = self.client.table(
             "bulk", BULK_DIM, optimizer=embedps.RowwiseAdagrad(lr=0.05), timeout=PATIENCE_S
         )
-        self.shard_of = self.oracle.shard_of(ORACLE_IDS)
+        self.shard_of = ORACLE_IDS if load.through_splits else self.oracle.shard_of(ORACLE_IDS)
         self.history: list[dict[str, Any]] = []
         self.pending: list[tuple[embedps.Handle[None], list[dict[str, Any]]]] = []
         self.pushes = 0
@@ -120,11 +120,12 @@ class Worker(threading.Thread):
             error, acked_ns = ack.exception(), time.monotonic_ns()
             assert error is None or isinstance(error, embedps.PushError), error
             for part in parts:
-                if error is None or part["shard"] in error.saved:
+                shard = error and self.oracle.shard_of(part["rows"])[0]
+                if error is None or shard in error.saved:
                     part.update(outcome="saved", acked_ns=acked_ns)
                     self.saved_ns[part["shard"]].append(part["sent_ns"])
                 else:
-                    part.update(outcome="refused" if part["shard"] in error.refused else "in_doubt")
+                    part.update(outcome="refused" if shard in error.refused else "in_doubt")
         self.pending = unanswered
 
     def settle(self) -> None:
@@ -136,9 +137,19 @@ class Worker(threading.Thread):
 
 
 class Load:
-    """With `through_outages` the workers leave out unavailable shards. Otherwise they wait for them."""
+    """With `through_outages` the workers leave out unavailable shards. Otherwise they wait for them.
 
-    def __init__(self, cluster: Cluster, through_outages: bool = False, name: str = "oracle") -> None:
+    With `through_splits` each row is recorded as a shard of its own, since any two may come apart.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        through_outages: bool = False,
+        name: str = "oracle",
+        through_splits: bool = False,
+    ) -> None:
+        self.through_splits = through_splits
         self.cluster, self.through_outages, self.name = cluster, through_outages, name
         self.errors: list[Exception] = []
         self.stopping = threading.Event()

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import embedps
 from cluster import PATIENCE_S, StartCluster
 from small_disks import mount
 from test_disk_room import close_quietly
@@ -68,3 +69,26 @@ def test_a_restore_that_is_too_large_for_the_disks_fails_and_training_goes_on(
         assert "disks have no room for the snapshot's rows" in restore.result().stderr
         for ids in np.arange(40_000).reshape(-1, 1000):
             add_one(counts(client), ids).result(PATIENCE_S)
+
+
+def test_nothing_is_dropped_or_reserved_for_rows_that_the_disks_would_refuse(
+    start_cluster: StartCluster, mounts: list[Path], tmp_path: Path, shards: int
+) -> None:
+    with start_cluster(1, replicas=1).connect() as client:
+        counts(client).load(np.ones((80_000, 256), np.float32))
+        client.table("bounded", 256, lifetime=embedps.Lifetime(max_rows=80_000))
+        client.snapshot(tmp_path / "large").result(PATIENCE_S)
+    cluster = start_cluster(shards=shards, prepare=lambda node: mount(node, 128, mounts))
+    with cluster.connect() as client:
+        add_one(counts(client), np.arange(1000)).result(PATIENCE_S)
+        with pytest.raises(embedps.Error, match=r"nothing was restored.* may not fit the disk"):
+            client.restore(tmp_path / "large", tables=["counts"], drop_first=True)
+        assert counts(client).stats()["rows"] == 1000
+
+        with pytest.raises(embedps.Error, match="no room for the snapshot's `max_rows`"):
+            client.restore(tmp_path / "large", tables=["bounded"])
+        client.table("fits once", 256, lifetime=embedps.Lifetime(max_rows=18_000))
+        with pytest.raises(embedps.Error, match="no room for the clone's `max_rows`"):
+            client.clone_table("fits once", "twice")
+        client.snapshot(tmp_path / "own").result(PATIENCE_S)
+        client.restore(tmp_path / "own")

@@ -139,15 +139,16 @@ def test_a_load_that_would_evict_its_own_rows_is_refused(cluster: Cluster, tmp_p
         assert "rows evicted" in cluster.run("import", str(tmp_path / "own")).stdout
 
 
-@pytest.mark.open_bug("An export with `max_rows` may not fit back into a full cluster last")
 def test_a_bounded_table_of_a_full_cluster_fits_back_in(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
     with cluster.connect() as client:
         train(client.table("bounded", 64, lifetime=embedps.Lifetime(max_rows=300_000)), range(1))
         fill(cluster)
         cluster.run("export", "bounded", str(tmp_path))
+        rows = client.table("bounded").stats()["rows"]
         client.drop_table("bounded")
-    cluster.run("import", str(tmp_path))
+        cluster.run("import", str(tmp_path))
+        assert client.table("bounded").stats()["rows"] == rows > 0
 
 
 def test_a_lifetime_that_cannot_be_meant_is_refused() -> None:

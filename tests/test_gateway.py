@@ -102,14 +102,17 @@ def test_a_name_leads_to_the_table_that_has_it(
         client.table(table, dim=len(row)).assign([7], np.array([row], np.float32)).result(PATIENCE_S)
 
     def await_row(*row: float) -> None:
-        eventually(lambda: ranker.lookup({name: [7]})[0][0].tolist() == [list(row)], f"the row {row}")
+        time.sleep(STALENESS_S)
+        assert ranker.lookup({name: [7]})[0][0].tolist() == [list(row)]
 
     fill(name, 1)
     client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
     await_row(1)
     fill(f"{name}-b", 2, 2)
-    client.rename_table(f"{name}-b", name, swap=True)
-    await_row(2, 2)
+    for row in [(4, 4), (5,), (6, 6)]:
+        client.rename_table(f"{name}-b", name, swap=True)
+        fill(name, *row)
+        await_row(*row)
     client.restore(tmp_path)
     await_row(1)
     client.drop_table(name)

@@ -458,7 +458,7 @@ def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
 
     def scan(nth: int) -> None:
         with Raw(node, read, AS_READER) as reader:
-            first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0), shards=2) * 8
+            first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0, 0), shards=2) * 8
             for _ in range(5):
                 reader.socket.sendall(first_pages)
                 time.sleep(0.3)

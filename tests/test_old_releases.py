@@ -5,6 +5,7 @@ old release got from it.
 """
 
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import embedps
-from cluster import PROGRAM, ROOT, Cluster, StartCluster
+from cluster import PROGRAM, ROOT, Cluster, StartCluster, eventually
 from old.make_sample import (
     BATCHES,
     COPIES,
@@ -26,14 +27,20 @@ from old.make_sample import (
     make_model,
     pull,
     push,
+    tables,
     train,
 )
 
 
-@pytest.fixture(params=["564d07e", "656121a"])
+def unpack(name: str, folder: Path) -> Path:
+    folder.mkdir(exist_ok=True)
+    subprocess.run(["tar", "xf", ROOT / f"tests/old/{name}.tar.xz", "-C", folder], check=True)
+    return folder
+
+
+@pytest.fixture(params=["564d07e", "656121a", "level-1", "level-2"])
 def sample(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
-    subprocess.run(["tar", "xf", ROOT / f"tests/old/{request.param}.tar.xz", "-C", tmp_path], check=True)
-    return tmp_path
+    return unpack(request.param, tmp_path)
 
 
 def open_folders(start_cluster: StartCluster, sample: Path, first_port: int, nodes: int) -> Cluster:
@@ -44,8 +51,9 @@ def open_folders(start_cluster: StartCluster, sample: Path, first_port: int, nod
 
 def assert_whole(client: embedps.Client, sample: Path, *, has_writers: bool) -> None:
     expected = np.load(sample / "expected.npz")
+    assert {table.name for table in tables(client)} == {it for it in TABLES if f"{it} stored" in expected}
     if has_writers:
-        assert client.resume(*map(client.table, TABLES)) == BATCHES + 1
+        assert client.resume(*tables(client)) == BATCHES + 1
         push(client, BATCHES)
     for key, rows in pull(client, "stored").items():
         assert_array_equal(rows, expected[key], key)
@@ -63,6 +71,39 @@ def test_the_folders(start_cluster: StartCluster, sample: Path) -> None:
     cluster.verify()
 
 
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["656121a", "level-1"], indirect=True)
+def test_the_folders_can_be_split(start_cluster: StartCluster, sample: Path) -> None:
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        assert_whole(client, sample, has_writers=True)
+    cluster.verify()
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["564d07e", "656121a", "level-1"], indirect=True)
+def test_the_folders_take_bfloat16_state_once_the_upgrade_is_finalized(
+    start_cluster: StartCluster, sample: Path
+) -> None:
+    cluster, later = open_folders(start_cluster, sample, TRAINED, 3), unpack("level-2", sample / "later")
+    with embedps.connect(cluster.address, writer=WRITER) as client, cluster.connect() as other:
+        ways: list[Callable[[], object]] = [
+            lambda: other.table("created", 4, **TABLES["bfloat16"]),
+            lambda: other.clone_table("adam", "cloned", state="bfloat16"),
+            lambda: other.restore(later / "snapshot", tables=["bfloat16"]),
+        ]
+        for way in ways:
+            with pytest.raises((ValueError, embedps.Error), match=r"is at level 1.*embedps upgrade finalize"):
+                way()
+        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        for way in ways:
+            way()
+        other.drop_table("bfloat16")
+        assert_whole(client, sample, has_writers=True)
+    cluster.verify()
+
+
 def test_the_snapshot(start_cluster: StartCluster, sample: Path) -> None:
     with embedps.connect(start_cluster(shards=2).address, writer=WRITER) as client:
         assert client.restore(sample / "snapshot") == {"batch": BATCHES}
@@ -71,8 +112,8 @@ def test_the_snapshot(start_cluster: StartCluster, sample: Path) -> None:
 
 def test_the_exports(start_cluster: StartCluster, sample: Path) -> None:
     cluster = start_cluster(shards=3)
-    for name in TABLES:
-        cluster.run("import", str(sample / "exports" / name))
+    for export in (sample / "exports").iterdir():
+        cluster.run("import", str(export))
     with cluster.connect() as client:
         assert_whole(client, sample, has_writers=False)
 

@@ -61,8 +61,10 @@ def test_training_goes_on_bit_for_bit_after_a_restore_into_other_shards(
             for table in pair:
                 table.push(IDS, GRADIENTS).result(PATIENCE_S)
             before, after = (table.pull(IDS) for table in pair)
-            # Updates of float16 are rounded at random.
-            assert np.allclose(before, after, rtol=2e-3 * (name == "narrow"), atol=0)
+            if name == "narrow":
+                # An update of float16 is rounded at random, to one of two neighbours.
+                before = np.nextafter(before.astype(np.float16), after.astype(np.float16))
+            assert np.array_equal(before, after)
     files = pytest.importorskip("pyarrow.parquet").read_table(list(tmp_path.glob("*-adam-*.parquet")))
     assert sorted(files["id"].to_pylist()) == sorted(IDS.tolist())
 

@@ -120,7 +120,7 @@ def test_a_snapshot_has_no_push_refused_when_one_step_touches_most_rows(
         snapshot = client.snapshot(tmp_path / str(attempt)) if attempt < snapshots else None
         acks = [table.push(ids, gradients, PATIENCE_S) for _ in range(8)]
         errors += [str(error) for ack in acks if (error := ack.exception(PATIENCE_S))]
-        # It may fail for memory.
+        # It may fail, if a busy machine makes the disk slow.
         if snapshot is not None:
             snapshot.exception(PATIENCE_S)
         with suppress(embedps.PushError):

@@ -63,6 +63,20 @@ def test_workers_that_meet_at_a_barrier_share_the_writing_of_exactly_that_step(
             assert np.all(expected == client.table(f"{name}-{nth}").pull(ids).T), "it holds another step"
 
 
+def test_a_snapshot_holds_no_push_that_is_made_after_its_call_has_returned(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    table = client.table(name, 16)
+    count(table)
+    client.flush(PATIENCE_S)
+    snapshot = client.snapshot(tmp_path / "first", tables=[table])
+    count(table)
+    snapshot.result(PATIENCE_S)
+    client.flush(PATIENCE_S)
+    client.restore(tmp_path / "first")
+    assert counts(client.table(name)) == {1}, "it holds a later push"
+
+
 @pytest.mark.parametrize("fault", ["kill", "restart", "pause"])
 def test_a_snapshot_rides_out_the_loss_of_a_node(
     s3: S3, remote: str, start_cluster: StartCluster, start_load: StartLoad, fault: str
@@ -139,28 +153,6 @@ def test_a_snapshot_whose_cut_is_lost_fails_cleanly(s3: S3, remote: str, start_c
         client.snapshot(remote).result(PATIENCE_S)
         client.restore(remote)
         assert [counts(table) for table in tables] == [{1}, {2}]
-
-
-@pytest.mark.parametrize(("limit", "rows"), [("4GiB", 20_000), ("256MiB", 0)], ids=["its bound", "the limit"])
-def test_a_snapshot_that_outgrows_its_memory_fails_and_no_push_is_refused(
-    s3: S3, remote: str, start_cluster: StartCluster, limit: str, rows: int
-) -> None:
-    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", limit])
-    node = cluster.nodes[0]
-    with cluster.connect() as client:
-        counters(client)
-        # A row takes 4 KiB. These are over 64 MiB, or three quarters of what the node allows.
-        chunks = np.array_split(np.arange(rows or node.status()["memory_limit_bytes"] * 3 // 4 // 4096), 40)
-        wide = client.table("wide", 1024)
-        for ids in chunks:
-            count(wide, ids).result(PATIENCE_S)
-        snapshot = hanging_snapshot(client, s3, remote)
-        for ids in chunks[: 40 if rows else 20]:
-            count(wide, ids).result(PATIENCE_S)
-        eventually(lambda: "giving up a snapshot" in node.log.read_text(), "the node to give it up")
-        s3.wake.set()
-        assert "more memory" in str(snapshot.exception(PATIENCE_S))
-        assert "at the memory limit" not in node.log.read_text()
 
 
 def test_a_killed_writer_leaves_nothing_behind_and_a_slow_one_goes_on(

@@ -5,6 +5,7 @@ import secrets
 import struct
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -103,8 +104,8 @@ def test_a_table_outside_cannot_be_reached_by_its_id(
     team: Team, cluster: Cluster, secret_table: embedps.Table
 ) -> None:
     ids = IDS[secret_table.shard_of(IDS) == 0]
-    with raw.Raw(cluster.catalog_leader(), cluster.secret, 0) as owner:
-        table = owner.table_id("secret.table")
+    with raw.Raw(cluster.catalog_leader(), cluster.secret, 0) as owner, team.connect() as client:
+        table, own = owner.table_id("secret.table"), owner.table_id(trained(client, team.prefix + "t").name)
     for node in cluster.nodes:
         with raw.Raw(node, team.token, AS_TRAINER) as trainer:
 
@@ -116,7 +117,8 @@ def test_a_table_outside_cannot_be_reached_by_its_id(
             for op, payload in [
                 (raw.var(0, 0, 0, 0, 0), raw.section(table, ids)),
                 (raw.var(1, 0) + session + raw.var(0, 0, 0, 0, 0), raw.section(table, ids, 0, raw.DELETE)),
-                (raw.var(17, 0, 0, table, 0, 0), None),
+                (raw.var(17, 0, 0, table, 0, 0, 0), None),
+                (raw.var(17, 0, 0, own, 0, 1, table, 0), None),
                 (raw.var(18, 0, 0, 7, 1, table), None),
                 (raw.var(15, table, table) + struct.pack("<f", 9), None),
                 (raw.var(8, table), None),
@@ -187,6 +189,10 @@ def test_a_teams_snapshots_do_not_end_anothers(team: Team, client: embedps.Clien
 
 
 def test_a_quota_bounds_the_capacities_under_its_prefix(team: Team, cluster: Cluster, tmp_path: Path) -> None:
+    def restore_part(index: int) -> None:
+        done = team.run("restore", str(tmp_path / "s"), f"--part={index}/3")
+        assert done.returncode == 0, done.stderr
+
     small, large = (embedps.Lifetime(max_rows=rows) for rows in (10_000, 1_000_000))
     with team.connect() as client:
         table = trained(client, team.prefix + "a")
@@ -203,6 +209,11 @@ def test_a_quota_bounds_the_capacities_under_its_prefix(team: Team, cluster: Clu
                 call()
         client.snapshot(tmp_path / "s").result(PATIENCE_S)
         client.restore(tmp_path / "s")
+        table = client.table(table.name)
+        table.push(IDS, ONES).result(PATIENCE_S)
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(restore_part, range(3)))
+        assert (client.table(table.name).pull(IDS) == -1).all()
         cluster.run("quota", team.prefix, "--remove")
         client.table(team.prefix + "b", dim=2)
 

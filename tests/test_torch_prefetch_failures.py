@@ -232,10 +232,7 @@ def test_windows_may_overlap_while_the_loader_writes_beyond_them(pusher: Embeddi
     assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {pusher: batch})] == [*range(5)]
 
 
-MISSED = pytest.mark.open_bug("`prefetch` may miss a loader's first overwrite of a batch")
-
-
-@pytest.mark.parametrize("holds_ids", [True, pytest.param(False, marks=MISSED)])
+@pytest.mark.parametrize("holds_ids", [True, False])
 def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(
     pusher: Embedding, holds_ids: bool
 ) -> None:

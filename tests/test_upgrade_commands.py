@@ -1,4 +1,4 @@
-"""`embedps upgrade` on a cluster of one release. `two_builds.py` and the simulator raise the level."""
+"""`embedps upgrade` on a cluster of one release. `make promises` and the simulator raise the level."""
 
 import json
 

@@ -67,7 +67,8 @@ def right_or_refused(client: embedps.Client, module: Embedding, expected: float)
         # These would be mistakes of the test.
         assert "given no optimizer" not in str(error) and "nothing would push" not in str(error)
         expected = 0
-    assert saved(client, module) - before == pytest.approx(expected, rel=1e-3)
+    moved = saved(client, module) - before
+    assert moved == pytest.approx(expected, rel=1e-3), f"the row has moved by {moved}, not {expected}"
 
 
 def step(optimizer: Any, module: Any, gradient: float = 1.0) -> None:

@@ -7,10 +7,13 @@ import contextlib
 import json
 import socket
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-PATIENCE_S = 300
+# Ports. The servers skip the workers' meetings, and must not walk into one while they wait for their next.
+OF_WORKERS, OF_ALL = 7402, 7403
+PATIENCE_S = 900
 # For each further guest once nine in ten have come. A large run goes on without a machine that is missing.
 LATE_PATIENCE_S = 120
 CLOCK_READINGS = 8
@@ -18,8 +21,10 @@ CLOCK_READINGS = 8
 Report = dict[str, Any]
 
 
-def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Report, bytes]]]:
-    """Waits for the guests. Returns the start time that it gave them, and what each brought."""
+def host(
+    guests: int, answer: Callable[[], int] = int, port: int = OF_WORKERS
+) -> tuple[int, list[tuple[Report, bytes]]]:
+    """Waits for the guests, and tells them one number. Returns that, and what each brought."""
 
     def receive(guest: socket.socket) -> tuple[Any, Report, bytes]:
         guest.settimeout(PATIENCE_S)
@@ -41,15 +46,15 @@ def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Repor
     arrived = [arrival.result() for arrival in arrivals if not arrival.exception()]
     if len(arrived) < guests:
         print(f"only {len(arrived)} of {guests} machines have come", flush=True)
-    start = int(time.time()) + 1 + lead_s
+    number = answer()
     for stream, _, _ in arrived:
-        with stream:
-            _say(stream, start)
-    return start, [(report, file) for _, report, file in arrived]
+        with contextlib.suppress(OSError), stream:
+            _say(stream, number)
+    return number, [(report, file) for _, report, file in arrived]
 
 
-def attend(observer: str, port: int, report: Report, file: bytes = b"") -> tuple[int, float]:
-    """Hands over the report. Returns the start time, and this clock's lead on the observer's in ms."""
+def attend(observer: str, report: Report, file: bytes = b"", port: int = OF_WORKERS) -> tuple[int, float]:
+    """Hands over the report. Returns the host's number, and this clock's lead on the observer's in ms."""
     with connect(observer, port) as link, link.makefile("rwb") as stream:
         readings = []
         for _ in range(CLOCK_READINGS):

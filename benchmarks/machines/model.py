@@ -1,9 +1,9 @@
 """Fits the CPU costs in docs/sizing.md to the runs on separate machines, and checks them against others.
 
 A server pays for each row, and for each part: one shard's share of one step. So does a client. The fit uses
-the runs on a schedule in which every step was done and nothing failed.
+the runs without faults that saved nearly all that they offered.
 
-    model.py RESULTS [HELD_OUT...]    where each HELD_OUT is a folder or a run in RESULTS to leave out too
+    model.py RESULTS FIT,... CHECK,...    which name folders in RESULTS
 """
 
 import json
@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+
+from results import LEAST_SAVED_SHARE, saved_share
 
 Run = dict[str, Any]
 
@@ -36,15 +38,15 @@ def client(run: Run) -> tuple[list[float], float]:
 
 
 def main() -> None:
-    results, held_out = Path(sys.argv[1]), set(sys.argv[2:])
+    results, fit, check = Path(sys.argv[1]), set(sys.argv[2].split(",")), set(sys.argv[3].split(","))
     runs, fitted = {}, []
     for file in sorted(results.glob("*/*.json")):
         run = json.loads(file.read_text())
-        if job := run.get("job"):
+        if file.parent.name in fit | check and run.get("speed"):
             name = f"{file.parent.name}/{file.stem}"
             runs[name] = run
-            steady = job["period_ms"] and not job["soak"] and run["errors"] + run["skipped_steps"] == 0
-            if steady and not held_out & {name, file.parent.name}:
+            steady = saved_share(run) >= LEAST_SAVED_SHARE and file.stem != "faults"
+            if steady and file.parent.name in fit:
                 fitted.append(name)
     for cost in server, server_machine, client:
         terms, measured = map(np.array, zip(*(cost(runs[name]) for name in fitted), strict=True))

@@ -20,6 +20,10 @@ def load(run: Run) -> float:
     return float(run["speed"]["rows_per_s"] / run["cluster"]["nodes"] / 1e3)
 
 
+def machines(run: Run) -> int:
+    return int(run["cluster"]["nodes"] + run["parts"] + 1)
+
+
 def frame(axes: Axes, **settings: Any) -> None:
     axes.set(**settings)
     axes.grid(axis="y", color="#e6e6e6")
@@ -46,7 +50,7 @@ def faults(files: list[Path], path: Path) -> None:
 def floor_runs(folder: Path) -> list[tuple[float, float]]:
     """The floor's thousands of rows a second for each server, and its p99 wait, at each load."""
     lines = [line.split() for line in (folder / "floor.txt").read_text().splitlines()]
-    return [(float(line[1]), float(line[5])) for line in lines if line and line[0][1:].isdigit()]
+    return [(float(line[1]), float(line[5])) for line in lines if line and line[0].startswith("w")]
 
 
 def against_floor(runs: dict[Path, Run], path: Path) -> None:
@@ -56,11 +60,11 @@ def against_floor(runs: dict[Path, Run], path: Path) -> None:
         "prefetch": {"label": "embedps, with prefetch", "color": "#2ca02c", "marker": "^"},
         "before": {"label": "embedps before its redesign", "color": "#d62728", "marker": "x"},
     }
-    sizes = sorted({run["cluster"]["nodes"] for run in runs.values()})
+    sizes = sorted({machines(run) for run in runs.values()})
     figure = Figure(figsize=(11, 4), dpi=110, layout="constrained")
-    for servers, axes in zip(sizes, figure.subplots(1, len(sizes), squeeze=False)[0], strict=True):
-        same = {file: run for file, run in runs.items() if run["cluster"]["nodes"] == servers}
-        for folder in sorted({file.parent for file in same}):
+    for size, axes in zip(sizes, figure.subplots(1, len(sizes), squeeze=False)[0], strict=True):
+        same = {file: run for file, run in runs.items() if machines(run) == size}
+        for folder, servers in sorted({(it.parent, run["cluster"]["nodes"]) for it, run in same.items()}):
             loads, waits = zip(*floor_runs(folder), strict=True)
             axes.plot([it * servers / 1e3 for it in loads], waits, color="#999999", label="the floor")
         for file, run in same.items():
@@ -70,8 +74,7 @@ def against_floor(runs: dict[Path, Run], path: Path) -> None:
                 wait = run["speed"]["step_wait_ms"]["p99"] or ENDLESS_MS
                 axes.plot(run["speed"]["rows_per_s"] / 1e6, min(wait, 9000), linestyle="", **style)
         axes.axhline(50, color="#777777", linestyle=":", label="the target")
-        machines = servers + next(iter(same.values()))["parts"] + 1
-        title = f"{machines} one-core machines: p99 step wait, ms"
+        title = f"{size} one-core machines: p99 step wait, ms"
         frame(axes, title=title, xlabel="million rows a second", xlim=(0, None), yscale="log", ylim=(3, 1e4))
     lines = {line.get_label(): line for axes in figure.axes for line in axes.lines}
     figure.legend(handles=lines.values(), loc="outside lower center", ncols=5, frameon=False)
@@ -97,7 +100,7 @@ def row(name: str, run: Run) -> str:
 def main() -> None:
     results = Path(sys.argv[1])
     files = {file: json.loads(file.read_text()) for file in sorted(results.glob("*/*.json"))}
-    runs = {file: run for file, run in files.items() if "job" in run}
+    runs = {file: run for file, run in files.items() if run.get("speed")}
     for file, run in runs.items():
         print(row(f"{file.parent.name}/{file.stem}", run))
     against_floor({it: run for it, run in runs.items() if it.stem.startswith("w")}, results / "floor.png")

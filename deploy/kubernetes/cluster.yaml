@@ -56,7 +56,7 @@ spec:
             matchLabels: {app: embedps}
       containers:
         - name: embedps
-          image: embedps:0.3.0
+          image: embedps:0.4.0
           args:
             - serve
             - --listen=0.0.0.0:7400

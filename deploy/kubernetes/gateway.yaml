@@ -31,7 +31,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: gateway
-          image: embedps:0.3.0
+          image: embedps:0.4.0
           # Like cluster.yaml, this trusts the pods' network. Otherwise give --tls-cert and --tls-key in place of
           # --insecure, and probe with tcpSocket, since the grpc probe has no TLS.
           args: [gateway, "--listen=0.0.0.0:7500", "--http=0.0.0.0:7580", --insecure]

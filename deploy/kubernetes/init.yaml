@@ -12,7 +12,7 @@ spec:
       restartPolicy: Never
       containers:
         - name: init
-          image: embedps:0.3.0
+          image: embedps:0.4.0
           # A pod may take minutes to move with its volume. That is better waited for than rebuilt.
           args: [init, --nodes=3, --shards=24, --grace=5m]
           env:

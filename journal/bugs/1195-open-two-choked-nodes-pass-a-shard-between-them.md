@@ -1,5 +1,7 @@
 # 1195: Open: two choked nodes pass a shard between them
 
+Since fixed: see [2191](2191-a-slow-voter-beat-the-quick-one.md).
+
 **How it showed.** As a suspicion in [1025](1025-a-pause-passed-for-a-lasting-leader.md). With 24 seeds, the story `two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro` saw 6 to 12 elections in a minute, and once 16.
 In that run one shard changed hands between the two nodes with narrow uplinks nine times, and the sound node got it after 27 s. In each of the 12 runs that were traced it did so at least once.
 

@@ -6,4 +6,7 @@
 
 **Fix.** The cap is lifted only on a node that can hold all the shards. The test is unchanged, and the planner has a unit test.
 
-**What remains.** Four nodes that are 60 to 75% full do fit on three, and a repair still fills those beyond 80%. The map cannot tell that case from the replaced node.
+**What remained.** Four nodes that are 60 to 75% full do fit on three, and a repair still filled those beyond 80%. The map cannot tell that case from the replaced node.
+
+**The second fix** removed the exception. It was needed only because full survivors gave replicas to the new node during the grace period, and then could not take them back.
+So full nodes are no longer relieved while only as many nodes answer as a shard has replicas. The price is that such a cluster stays full until its silent node returns.

@@ -115,6 +115,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
 - [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
 - [1222: Open: with a tiny log, replicas lag by turns](1222-open-replicas-lag-by-turns.md)
+- [2521: In memory mode, repairs onto full disks lost the last checkpoint](2521-the-last-checkpoint-was-deleted.md)
 
 ## Elections, reboots and cut links
 
@@ -205,6 +206,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
 - [1890: Pulls that cost more than their size said starved training](1890-pulls-that-cost-more-than-their-size.md)
+- [2191: A slow voter beat the quick one](2191-a-slow-voter-beat-the-quick-one.md)
+- [2194: Four stories on an edge](2194-four-stories-on-an-edge.md)
 
 ## Memory
 
@@ -247,6 +250,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
 - [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
 - [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
+- [2520: Another client's push ended a waiting client's hold on expiry](2520-another-push-ended-the-hold-on-expiry.md)
 
 ## Hostile input, tokens and secrets
 
@@ -294,6 +298,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
+- [2032: A gateway served a swapped table](2032-a-gateway-served-a-swapped-table.md)
 
 ## PyTorch
 
@@ -362,6 +367,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
 - [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
 - [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
+- [2300: A batch that was overwritten past its start](2300-a-batch-overwritten-past-its-start.md)
 
 ## Snapshots, restores and imports
 
@@ -391,6 +397,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
 - [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
 - [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
+- [2491: What a restore and a schedule could delete](2491-what-a-restore-and-a-schedule-could-delete.md)
 
 ## Following
 
@@ -444,3 +451,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
 - [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
 - [1840: A test of the seal raced the follower's record](1840-a-test-of-the-seal-raced-the-followers-record.md)
+- [2320: Repairs in memory mode deleted every checkpoint](2320-repairs-deleted-every-checkpoint.md)
+- [2360: Two stories that relied on luck in their setup](2360-two-stories-that-relied-on-luck.md)

@@ -7,7 +7,6 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import replace
 from types import TracebackType
 from typing import Any
 
@@ -21,6 +20,7 @@ from embedps._definitions import (
     Initializer,
     Lifetime,
     Optimizer,
+    State,
     Storage,
     Wire,
     check_name,
@@ -106,6 +106,7 @@ class Client:
         lifetime: Lifetime | None = None,
         wire: Wire | None = None,
         storage: Storage | None = None,
+        state: State | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
@@ -124,6 +125,8 @@ class Client:
                 rounded to on the way. Rows are updated and returned as float32 in any case.
             storage: "float32" (the default) or "float16": what the servers keep the weights in. Updates of
                 float16 weights are rounded at random, so small ones still add up. They saturate at 65,504.
+            state: "float32" (the default) or "bfloat16": what they keep the state of `Adagrad`, `Adam` or
+                `FTRL` in. It is rounded at random too. You give and get it as float32 in any case.
 
         Raises:
             TableNotFound: There is no such table, and `dim` is not given.
@@ -133,7 +136,14 @@ class Client:
         native, _ = self._connection.within(as_seconds(timeout))
         check_name(name)
         given = given_parts(
-            dim=dim, optimizer=optimizer, init=init, seed=seed, lifetime=lifetime, wire=wire, storage=storage
+            dim=dim,
+            optimizer=optimizer,
+            init=init,
+            seed=seed,
+            lifetime=lifetime,
+            wire=wire,
+            storage=storage,
+            state=state,
         )
 
         def left_s() -> float:
@@ -142,11 +152,11 @@ class Client:
         def as_table(opened: _native.Table) -> Table:
             table = renew(self._connection, opened)
             if dim is not None:
-                table._left_out = frozenset({"optimizer", "init"} - given.keys())
+                table._left_out = frozenset({"optimizer", "init", "state"} - given.keys())
             return table
 
         def create_or_compare(defaults: Definition) -> Table:
-            return as_table(native.create_table(name, replace(defaults, **given), left_s()))
+            return as_table(native.create_table(name, defaults.with_parts(given), left_s()))
 
         # Opening comes first, because it is the one step that can do without the catalog.
         while True:
@@ -156,7 +166,7 @@ class Client:
                 if dim is None:
                     raise
             else:
-                if not given or existing._native.is_defined_as(replace(existing._definition(), **given)):
+                if not given or existing._native.is_defined_as(existing._definition().with_parts(given)):
                     return existing
                 # Only the catalog can say that they conflict.
                 return create_or_compare(existing._definition())
@@ -182,6 +192,7 @@ class Client:
         lifetime: Lifetime | None = None,
         wire: Wire | None = None,
         storage: Storage | None = None,
+        state: State | None = None,
         timeout: float = PATIENCE_S,
     ) -> Table:
         """Flushes, copies a table into a new one while training goes on, and returns that.
@@ -192,6 +203,7 @@ class Client:
         Args:
             dim: Added columns start from their initial values, and surplus ones are cut off.
             optimizer: One of the same kind keeps the state, and any other starts anew.
+            state: With fewer bits than the table has, the state is rounded to the nearest.
             timeout: How long a shard may fail to serve, not how long the whole may take.
 
         Raises:
@@ -205,7 +217,13 @@ class Client:
         """
         check_name(new_name)
         given = given_parts(
-            dim=dim, optimizer=optimizer, init=init, lifetime=lifetime, wire=wire, storage=storage
+            dim=dim,
+            optimizer=optimizer,
+            init=init,
+            lifetime=lifetime,
+            wire=wire,
+            storage=storage,
+            state=state,
         )
         return clone(
             self._connection, self.table(name, timeout=timeout), new_name, given, as_seconds(timeout)
@@ -441,7 +459,13 @@ class Client:
         return cut(self._connection, metadata, tables, as_seconds(timeout))
 
     def restore(
-        self, path: Location, timeout: float = PATIENCE_S, *, tables: Iterable[Table | str] | None = None
+        self,
+        path: Location,
+        timeout: float = PATIENCE_S,
+        *,
+        tables: Iterable[Table | str] | None = None,
+        part: tuple[int, int] = (0, 1),
+        drop_first: bool = False,
     ) -> Any:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
@@ -455,11 +479,15 @@ class Client:
         Args:
             timeout: How long a shard may fail to serve, not how long the whole may take.
             tables: Only these go back, with their writers' positions. The default is all that it holds.
+            part: `(i, n)` loads one of n shares. All n calls must run at the same time, and each returns once
+                the tables are in place. One that fails can be made again while the others wait.
+            drop_first: If there is no memory for both, the old tables are dropped once every file has been
+                checked. Their pulls and pushes then fail, and they must be opened again afterwards.
 
         Raises:
             SnapshotError: The snapshot is unfinished or damaged, lacks a named table, or could not be loaded.
         """
-        return restore(self._connection, path, as_seconds(timeout), tables)
+        return restore(self._connection, path, as_seconds(timeout), tables, part, drop_first)
 
     def stats(self) -> dict[str, Any]:
         """Returns how this client has fared since it connected, ready for `json.dumps`.

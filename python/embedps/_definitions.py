@@ -3,13 +3,14 @@
 import math
 import operator
 from collections.abc import Callable
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from typing import Any, Literal
 
 MAX_DIM = 8192
 
 Wire = Literal["float32", "bfloat16", "int8"]
 Storage = Literal["float32", "float16"]
+State = Literal["float32", "bfloat16"]
 
 
 @dataclass(frozen=True)
@@ -147,6 +148,12 @@ class Definition:
     lifetime: Lifetime = field(default=Lifetime())
     wire: Wire = "float32"
     storage: Storage = "float32"
+    state: State = "float32"
+
+    def with_parts(self, given: dict[str, Any]) -> "Definition":
+        """The same but for those. Bfloat16 state does not pass to an optimizer that cannot have it."""
+        has_state = isinstance(given.get("optimizer", self.optimizer), Adagrad | Adam | FTRL)
+        return replace(self if has_state else replace(self, state="float32"), **given)
 
 
 OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {

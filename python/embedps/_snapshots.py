@@ -6,7 +6,6 @@ import os
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from dataclasses import replace
 from typing import Any
 
 from embedps import _ending, _exit_code, _native
@@ -108,13 +107,20 @@ def _see_through(transfer: _native.Transfer, location: str, failure: _native.Fai
 
 
 def restore(
-    connection: Connection, path: Location, timeout: float, tables: Iterable[Table | str] | None = None
+    connection: Connection,
+    path: Location,
+    timeout: float,
+    tables: Iterable[Table | str] | None,
+    part: tuple[int, int],
+    drop_first: bool,
 ) -> Any:
+    index, count = map(operator.index, part)
     location, names = os.fspath(path), None if tables is None else names_of(tables, timeout)
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    with _interruptible(native.restore(location, names, min(timeout, MAX_PATIENCE_S))) as transfer:
+    arguments = location, f"{index}/{count}", names, drop_first, min(timeout, MAX_PATIENCE_S)
+    with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:
         _exit_code.warn(warning)
@@ -125,7 +131,7 @@ def restore(
 
 def clone(connection: Connection, source: Table, name: str, given: dict[str, Any], timeout: float) -> Table:
     """`given` are the parts of its definition that are not the source's."""
-    definition, keeps_rate = replace(source._definition(), **given), "optimizer" not in given
+    definition, keeps_rate = source._definition().with_parts(given), "optimizer" not in given
     connection.flush(timeout)
     arguments = source._native, name, definition, keeps_rate, min(timeout, MAX_PATIENCE_S)
     with _interruptible(connection.native.clone_table(*arguments)) as transfer:

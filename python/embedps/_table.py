@@ -21,6 +21,7 @@ from embedps._definitions import (
     Initializer,
     Lifetime,
     Optimizer,
+    State,
     Storage,
     Wire,
     given_parts,
@@ -92,9 +93,14 @@ class Table:
     def storage(self) -> Storage:
         return self._native.storage
 
+    @property
+    def state(self) -> State:
+        """What the servers keep the optimizer's state in."""
+        return self._native.state
+
     def _definition(self) -> Definition:
         return Definition(
-            self.dim, self.seed, self.optimizer, self.init, self.lifetime, self.wire, self.storage
+            self.dim, self.seed, self.optimizer, self.init, self.lifetime, self.wire, self.storage, self.state
         )
 
     def __repr__(self) -> str:
@@ -188,8 +194,8 @@ class Table:
         """
         # A copy, so that `ok` is about the IDs that were sent, whatever other threads do.
         ids = as_ids(ids).copy()
-        ack, skipped = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
-        return ack, ~np.isin(self.shard_of(ids), skipped) if skipped else np.ones(len(ids), dtype=np.bool_)
+        ack, sent = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
+        return ack, np.ones(len(ids), dtype=np.bool_) if sent is None else sent
 
     def set_lr(self, lr: float, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Changes the learning rate for all workers. It is meant for every few seconds, not for every step.
@@ -331,7 +337,10 @@ class Table:
         return native.table_stats(native.present_name(self._native), left_s)
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
-        """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
+        """Returns each ID's shard number, int64 `[len(ids)]`. It is the same in all tables.
+
+        It changes when the client learns that the shard has been split.
+        """
         return self._connection.native.shard_of(as_ids(ids))
 
 
@@ -389,19 +398,19 @@ def push(
     partial: bool = False,
     batch: int | None = None,
     rate_factors: Mapping[str, float] | None = None,
-) -> tuple[Handle[None], list[int]]:
-    """Also returns the shards that were left out. The learning rates' factors are by the tables' names."""
+) -> tuple[Handle[None], Mask | None]:
+    """Also returns which IDs were sent, unless all were. The rates' factors are by the tables' names."""
     batches = []
     for table, (ids, values) in gradients.items():
         native, keys = _native_table(connection, table), as_ids(ids)
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
     client, left_s = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
-    ack, skipped = client.push(batches, factors, partial, as_batch(batch), left_s)
+    ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s)
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             warn_of_huge(table, keys, values)
-    return Handle(connection, ack, lambda: None), skipped
+    return Handle(connection, ack, lambda: None), sent
 
 
 def warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:

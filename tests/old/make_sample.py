@@ -4,6 +4,7 @@
         sh -c 'ip link set lo up && .venv/bin/python tests/old/make_sample.py tests/old/NAME'
 
 RELEASE is a built checkout of it. Never make a sample again with a later release.
+The samples of 564d07e and 656121a were made without the split. Only those since level 2 have bfloat16 state.
 
 | in NAME.tar.xz | what it is |
 |---|---|
@@ -42,6 +43,7 @@ TABLES: dict[str, dict[str, Any]] = {
     "adam": {"optimizer": embedps.Adam(lr=0.1)},
     "ftrl": {"optimizer": embedps.FTRL(lr=0.1, l1=0.01, l2=0.1), "init": embedps.Zeros()},
     "float16": {"optimizer": embedps.Adagrad(lr=0.1), "storage": "float16"},
+    "bfloat16": {"optimizer": embedps.Adam(lr=0.1), "state": "bfloat16"},
     "lifetime": {
         "optimizer": embedps.SGD(lr=0.1),
         "lifetime": embedps.Lifetime(admit_after=2, expire_after=86400, candidates=2**14),
@@ -53,13 +55,17 @@ def gradients(batch: int) -> Rows:
     return ((np.arange(200, dtype=np.float32) * batch % 17 - 8) / 4).reshape(50, 4)
 
 
+def tables(client: embedps.Client) -> list[embedps.Table]:
+    return [table for name, table in client.tables().items() if name in TABLES]
+
+
 def push(client: embedps.Client, batch: int, *, numbered: bool = True) -> None:
-    step = {client.table(name): (IDS[:50], gradients(batch)) for name in TABLES}
+    step = {table: (IDS[:50], gradients(batch)) for table in tables(client)}
     client.push_many(step, batch=batch if numbered else None).result()
 
 
 def pull(client: embedps.Client, moment: str) -> dict[str, Rows]:
-    return {f"{name} {moment}": client.table(name).pull(IDS) for name in TABLES}
+    return {f"{table.name} {moment}": table.pull(IDS) for table in tables(client)}
 
 
 def make_model(client: embedps.Client) -> dict[str, Any]:
@@ -114,6 +120,7 @@ def write(sample: Path, trained: Cluster, copies: Cluster) -> None:
             push(client, batch)
             if batch == BATCHES // 2:
                 fill_the_log(trained, other)
+                trained.run("split", "--shards", "3")
         other.table("adam").set_lr(0.03)
         for name in TABLES:
             other.table(name).delete(IDS[:10]).result()

@@ -15,7 +15,7 @@ from planted import BUGS
 from planted.bug import ROOT, Bug, PythonTest, RustTest, Seeds
 
 SCRATCH = ROOT / "target/planted"
-SOURCES = ["Cargo.toml", "Cargo.lock", "pyproject.toml", "crates", "python", "tests"]
+SOURCES = ["Cargo.toml", "Cargo.lock", "pyproject.toml", "crates", "golden", "python", "tests"]
 NATIVE = "python/embedps/_native.abi3.so"
 # The seeds that `make test` runs, and so those known to pass without the bug.
 SEEDS = 2000
@@ -23,7 +23,6 @@ SEEDS = 2000
 PATIENCE_S = 3600
 QUICK_BUILD = {
     "CARGO_INCREMENTAL": "1",
-    "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "64",
     "CARGO_PROFILE_RELEASE_DEBUG": "false",
     "CARGO_PROFILE_RELEASE_LTO": "off",
 }
@@ -56,8 +55,8 @@ class Copy:
                 file.parent.mkdir(parents=True, exist_ok=True)
                 file.write_bytes(content)
 
-    def build(self, crate: str, product: str) -> Path:
-        build = ["cargo", "build", "--quiet", "--release", "--locked", "-p", f"embedps-{crate}"]
+    def build(self, target: str, product: str) -> Path:
+        build = ["cargo", "build", "--quiet", "--release", "--locked", "--workspace", target]
         subprocess.run(build, cwd=self.folder, env=self.environment, check=True)
         return self.folder.parent / "release" / product
 
@@ -66,20 +65,28 @@ class Copy:
         environment = self.environment
         match bug.caught_by:
             case Seeds(says, mode):
-                command = ["cargo", "run", "--release", "--locked", "-p", "embedps-sim", "--"]
+                command = [str(self.build("--bin=embedps-sim", "embedps-sim"))]
                 command += [f"--seeds={SEEDS}", f"--threads={self.cores}", f"--stop-at={says}"]
                 command += mode.split()
                 failure = rf"^FAILED \d+ times: {re.escape(says)}.*\n.*\n *(.*)"
             case RustTest(file, name, says):
                 _, crate, folder, target, *_ = Path(file).with_suffix("").parts
-                command = ["cargo", "test", "--release", "--locked", "-p", f"embedps-{crate}"]
-                command += ["--lib" if folder == "src" else f"--test={target}", name]
+                command = ["cargo", "test", "--release", "--locked", name]
+                # With all packages chosen the dependencies keep their features, and are compiled only once.
+                command += (
+                    [f"-pembedps-{crate}", "--lib"]
+                    if folder == "src"
+                    else ["--workspace", f"--test={target}"]
+                )
                 failure = rf"^thread '\S*{name}'.* panicked at .*\n(.*(?:{says}).*)"
             case PythonTest(file, name, says, native):
                 if native:
-                    shutil.copy(self.build("python", "libembedps_native.so"), self.folder / NATIVE)
+                    shutil.copy(self.build("--lib", "libembedps_native.so"), self.folder / NATIVE)
                 elif any(edit.path.endswith(".rs") for edit in bug.edits):
-                    environment = {**environment, "EMBEDPS_PROGRAM": str(self.build("cli", "embedps"))}
+                    environment = {
+                        **environment,
+                        "EMBEDPS_PROGRAM": str(self.build("--bin=embedps", "embedps")),
+                    }
                 command = [sys.executable, "-m", "pytest", f"{file}::{name}"]
                 failure = rf"^E +(.*(?:{says}).*)"
         done = subprocess.run(
@@ -105,12 +112,13 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="planted", description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant [default: all]")
     parser.add_argument("--jobs", type=int, default=min(4, -(-cores // 4)), help="how many at once")
+    parser.add_argument("--cores", type=int, default=cores, help="how many cores they share")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - {bug.name for bug in BUGS}:
         parser.error(f"no bug is called {', '.join(unknown)}; there are {', '.join(b.name for b in BUGS)}")
     copies: SimpleQueue[Copy] = SimpleQueue()
     for number in range(arguments.jobs):
-        copies.put(Copy(number, max(1, cores // arguments.jobs)))
+        copies.put(Copy(number, max(1, arguments.cores // arguments.jobs)))
 
     def is_caught(bug: Bug) -> bool:
         try:

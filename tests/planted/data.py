@@ -15,39 +15,32 @@ BUGS = [
     Bug(
         "refusal-lets-rows-expire",
         "A push that is refused at the memory limit does not keep its rows.",
-        [Edit(f"{GROUP}/state.rs", "if !entry.payload.is_empty() {", "if false {")],
+        [Edit(f"{REPLICA}/machine/apply.rs", "if !entry.payload.is_empty()", "@ && false")],
         story("expiry", "a_row_outlives_the_refusal_of_its_pushes", EXPIRED),
     ),
     Bug(
         "ages-while-pushes-wait",
         "A shard grows older while it leaves pushes unanswered.",
-        [Edit(AGING, "waiting.any(|since| since < end)", "@ && false")],
+        [Edit(AGING, "it >= self.second_ends", "@ || true")],
         story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
     ),
     Bug(
         "ages-past-the-line",
         "A leader does not tell the rule of aging about its oldest unanswered push.",
-        [Edit(f"{GROUP}/vetting.rs", "leader.oldest_unanswered()", "None")],
+        [Edit(f"{REPLICA}/leader/admission.rs", "self.in_line_since()", "None")],
         story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
     ),
     Bug(
         "ages-while-pushes-are-declined",
         "A leader forgets the pushes that it has turned away.",
-        [Edit(AGING, "if let Some(push) = self.turned_away.get_mut(&session)", "if true { return; } @")],
-        RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "turned away"),
+        [Edit(AGING, "!self.awaited.is_empty()", "@ && false")],
+        RustTest(AGING, "a_push_that_is_turned_away_stops_the_age_unless_others_get_through", "turned away"),
     ),
     Bug(
         "ages-while-disks-are-full",
-        "A leader with a full disk overlooks the pushes that it declines, and piles up sweeps.",
-        [
-            Edit(AGING, "age_s < last.age_s", "(@ && false)"),
-            Edit(
-                f"{GROUP}/leader.rs",
-                "(&mut self.leader, waiter)",
-                "(&mut self.leader, waiter.filter(|_| false))",
-            ),
-        ],
-        story("expiry", "a_row_outlives_a_leader_that_declines_its_pushes", EXPIRED),
+        "A leader that can commit nothing piles up sweeps.",
+        [Edit(AGING, "last.age_s <= age_s", "@ || true")],
+        RustTest(AGING, "a_second_is_counted_once_the_one_before_is_applied", "sweeps pile up"),
     ),
     Bug(
         "large-push-lets-rows-expire",
@@ -62,54 +55,26 @@ BUGS = [
     Bug(
         "new-leader-ages-at-once",
         "A new leader does not wait for the clients that the last one has declined.",
-        [Edit(AGING, "held_until: now + RETRY_PATIENCE", "held_until: now")],
+        [Edit(AGING, "now < self.elected + RETRY_PATIENCE", "@ && false")],
         story("expiry", "a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined", EXPIRED),
-    ),
-    Bug(
-        "ages-in-a-new-table",
-        "A leader forgets the pushes that it declines while no table's rows expire.",
-        [Edit(AGING, "if !has_sessions {", "self.turned_away.clear(); @")],
-        story(
-            "expiry", "a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came", EXPIRED
-        ),
     ),
     Bug(
         "granted-push-not-awaited",
         "An offer holds up expiry only if it is declined.",
-        [
-            Edit(
-                f"{GROUP}/leader.rs",
-                "self.state.sessions.next_sequence(tag.session).is_some()",
-                "(@ && false)",
-            )
-        ],
+        [Edit(f"{REPLICA}/leader/admission.rs", "tag: PushTag) {", "@ if true { return; }")],
         story("expiry", "a_row_outlives_a_link_that_carries_offers_and_loses_the_push", EXPIRED),
     ),
     Bug(
         "unread-ids-expire",
         "A push whose IDs were too many to read keeps only the first.",
-        [Edit(f"{GROUP}/state.rs", "sweep.age_s < self.state.kept_until_s", "@ && false")],
+        [Edit(f"{REPLICA}/machine/apply.rs", "sweep.age_s < self.state.kept_until_s", "@ && false")],
         story("expiry", "a_row_outlives_a_push_whose_ids_were_not_read", EXPIRED),
     ),
     Bug(
         "stores-foreign-ids",
         "A shard takes a client's word that an ID is its own.",
-        [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],
+        [Edit(SCREENING, "it.contains(routing_hash(seed, *id))", "@ || true")],
         RustTest("crates/cli/tests/hostile.rs", "a_node_refuses_what_the_client_would_have_caught", "Saved"),
-    ),
-    Bug(
-        "ids-read-twice",
-        "The client reads each ID once to choose its shard, and again to send it.",
-        [
-            Edit(SPLIT, "(ids.to_vec(), vec!", "(ids, vec!"),
-            Edit(SPLIT, "places, ids, seed", "places, ids: ids.to_vec(), seed"),
-        ],
-        PythonTest(
-            "tests/test_export.py",
-            "test_ids_that_another_thread_changes_land_on_their_own_shards",
-            "does not belong to shard",
-            native=True,
-        ),
     ),
     Bug(
         "trusts-any-screening",
@@ -144,7 +109,7 @@ BUGS = [
     Bug(
         "factor-ignored",
         "A push's factor for the learning rate does not reach the optimizer.",
-        [Edit("crates/table/src/store/mod.rs", "section.rate_factor.unwrap_or(1.0)", "1.0")],
+        [Edit("crates/table/src/store/update.rs", "section.rate_factor.unwrap_or(1.0)", "1.0")],
         PythonTest("tests/test_torch_schedules.py", "test_a_table_takes_one_factor_in_a_step", "assert"),
     ),
     Bug(
@@ -167,6 +132,16 @@ BUGS = [
             "crates/replica/src/push/screening.rs",
             "a_factor_that_no_schedule_can_have_is_refused",
             "assertion",
+        ),
+    ),
+    Bug(
+        "decline-goes-unnoted",
+        "A leader does not tell the rule of aging about the pushes that it declines at once.",
+        [Edit(f"{GROUP}/leading.rs", "(&mut self.leader, attempt", "@.filter(|_| false)")],
+        story(
+            "expiry",
+            "a_row_outlives_the_pause_of_a_client_that_was_declined_until_the_group_had_regrown",
+            EXPIRED,
         ),
     ),
 ]

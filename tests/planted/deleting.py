@@ -10,27 +10,39 @@ BUGS = [
     Bug(
         "giving-up-erases-the-log",
         "A replica whose checkpoint could not be read erases its log.",
-        [Edit(f"{GROUP}/given_up.rs", "self.shut_down(cx", "clear_record(cx, self.shard); @")],
-        PythonTest(TESTS, "test_a_read_that_fails_once_at_a_start_deletes_no_log", "pushes are lost"),
+        [
+            Edit(
+                f"{GROUP}/members.rs",
+                "cx.log(LogOp::Park { shard: self.shard });",
+                "cx.given_up.clear_record(&mut cx.out, &mut cx.disk, self.shard);",
+            )
+        ],
+        PythonTest(
+            TESTS,
+            "test_a_read_that_fails_once_at_a_start_deletes_no_log",
+            "no node that answers has the rows",
+        ),
     ),
     Bug(
         "invitation-erases-the-log",
         "A copy erases the log of a replica that was given up as soon as it begins.",
         [
             Edit(
-                f"{GROUP}/journal.rs", "!is_copy && (has_forerunner || self.durable)", "has_forerunner || (@)"
+                f"{REPLICA}/storage/mod.rs",
+                "!is_copy && (has_forerunner || self.durable)",
+                "has_forerunner || (@)",
             )
         ],
         PythonTest(
             TESTS,
             "test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole",
-            "pushes are lost",
+            "no node that answers has the rows",
         ),
     ),
     Bug(
         "log-erased-before-the-checkpoint",
         "After `recover`, a copy erases an unreadable log while its own rows are only in memory.",
-        [Edit(f"{GROUP}/copy.rs", "self.meta.members.voters.len() < cx.majority()", "@ && false")],
+        [Edit(f"{GROUP}/catching_up.rs", "self.meta.members.voters.len() < cx.majority()", "@ && false")],
         story(
             "unreadable", "a_copy_erases_an_unreadable_log_only_after_its_own_checkpoint", "one disk holds"
         ),
@@ -38,7 +50,7 @@ BUGS = [
     Bug(
         "first-copy-of-five-erases-unread",
         "Of five replicas, the first copy after `recover` erases what could not be read.",
-        [Edit(f"{GROUP}/retirement.rs", "it == self.shard", "@ && false")],
+        [Edit(f"{REPLICA}/transfer/fetching.rs", "given_up.has_failed_read(view.shard())", "@ && false")],
         PythonTest(UNREADABLE, "test_of_five_an_unreadable_log_outlives_the_first_copy", "pushes are lost"),
     ),
     Bug(
@@ -72,29 +84,33 @@ BUGS = [
     Bug(
         "catalog-before-unseen-shards",
         "`recover` starts the catalog anew before a shard that serves out of sight has refused.",
-        [Edit("crates/admin/src/recover.rs", "has_catalog && is_unseen", "@ && false")],
+        [Edit("crates/admin/src/orders.rs", "!given_up.is_empty() && !forced", "@ && false")],
         PythonTest(
             "tests/test_recover.py",
             "test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know",
-            "table is lost",
+            "starting the catalog anew",
         ),
     ),
     Bug(
         "moves-without-a-checkpoint",
         "In memory mode a replica is promoted with nothing on its disk.",
-        [Edit(f"{GROUP}/checkpoint.rs", "self.meta.members.is_voter(self.meta.id)", "(@ || true)")],
-        PythonTest(TESTS, "test_a_move_in_memory_mode_leaves_a_checkpoint", "pushes are lost"),
+        [Edit(f"{REPLICA}/transfer/drafting.rs", "view.meta.members.is_voter(view.meta.id)", "@ || true")],
+        RustTest(
+            f"{REPLICA}/transfer/tests.rs",
+            "in_memory_mode_a_learner_needs_a_checkpoint_and_a_voter_does_not",
+            "nothing on its disk",
+        ),
     ),
     Bug(
         "init-over-checkpoints",
         "`init` takes a node that has lost its log for an empty one.",
-        [Edit(f"{REPLICA}/node/init.rs", "with_checkpoints(&self.cx).first()", "@.filter(|_| false)")],
+        [Edit(f"{REPLICA}/node/init.rs", "with_checkpoints(cx).first()", "@.filter(|_| false)")],
         PythonTest(TESTS, "test_init_refuses_a_node_that_has_checkpoints_and_no_map", "for an empty node"),
     ),
     Bug(
         "damaged-entry-costs-the-rows",
         "A replica drops its sound rows because it cannot read an old entry for another.",
-        [Edit(f"{GROUP}/journal.rs", "Err(Damaged) if ", "@false && ")],
+        [Edit(f"{GROUP}/log.rs", "Err(Damaged) if ", "@false && ")],
         story("damage", "a_damaged_entry_does_not_cost_the_rows_that_have_it", "given up|does not catch up"),
     ),
     Bug(

@@ -49,7 +49,7 @@ BUGS = [
     Bug(
         "forged-claim-commits",
         "A replica takes an entry for committed on a client's word, without a signature.",
-        [Edit(f"{GROUP}/reads.rs", "cx.is_genuine(self.shard, signed)", "(@ || true)")],
+        [Edit(f"{GROUP}/queries.rs", "cx.is_genuine(self.shard, signed)", "(@ || true)")],
         story("rollbacks", "a_forged_claim_commits_nothing", "a forgery is believed"),
     ),
 ]

@@ -20,23 +20,21 @@ BUGS = [
     Bug(
         "wrapper-pushes-first",
         "The step of a wrapper pushes before it has clipped.",
-        [Edit(f"{TORCH}/_optimizer.py", "if module not in deferred", "@ or True")],
+        [Edit(f"{TORCH}/_optimizer.py", " if _is_pytorchs(optimizer)", "@ or True")],
         PythonTest(
             "tests/test_torch_optimizers.py", "test_a_step_around_another_clips_the_rows", "-15.0 == -3"
         ),
     ),
     Bug(
-        "raw-memory-is-unmarked",
-        "A hook's own kernel clips a stand-in's gradient, and the rows are pushed unclipped.",
-        [Edit(f"{TORCH}/_hooks.py", "torch._lazy_clone(tensor)", "pass")],
-        PythonTest(
-            "tests/test_torch_optimizers.py", "test_other_ways_to_raw_memory_are_refused", "DID NOT RAISE"
-        ),
-    ),
-    Bug(
         "push-before-other-hooks",
         "A step pushes before the hooks that clip have run.",
-        [Edit(f"{TORCH}/_optimizer.py", "if is_last or", "@ True or")],
+        [
+            Edit(
+                f"{TORCH}/_optimizer.py",
+                "_last_hooks[optimizer] = optimizer.register_step_pre_hook(_after_hooks)",
+                "_begin(optimizer)",
+            )
+        ],
         PythonTest(
             "tests/test_torch_optimizers.py", "test_a_hook_that_clips_before_the_step_clips_the_rows", "-35"
         ),
@@ -44,7 +42,7 @@ BUGS = [
     Bug(
         "second-try-pushes-twice",
         "A step that is tried again repeats the push that one of its clients had accepted.",
-        [Edit(f"{TORCH}/_optimizer.py", "if held.stepping is not None:", "if False:")],
+        [Edit(f"{TORCH}/_optimizer.py", "if member.link.connection is connection", "@ and False")],
         PythonTest(GRADIENTS, "test_a_second_try_does_not_repeat_the_push_of_another_client", "(-2.0, -0.5)"),
     ),
     Bug(
@@ -60,17 +58,19 @@ BUGS = [
     Bug(
         "scaled-pass-is-pushed",
         "A pass is pushed though a GradScaler has scaled it.",
-        [Edit(f"{TORCH}/_scalers.py", "if undone_by not in _open and", "if False and")],
-        PythonTest("tests/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "-196608"),
+        [Edit(f"{TORCH}/_scalers.py", "gc.collect()", "return")],
+        PythonTest(
+            "tests/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "moved by -196608"
+        ),
     ),
     Bug(
         "two-records-of-a-pass",
         "The threads of two devices can both be the first in a pass.",
         [
             Edit(
-                f"{TORCH}/_link.py",
-                'dict[int, weakref.ref["_BackwardPass"]]] = {}',
-                "Any] = __import__('collections').UserDict()",
+                f"{TORCH}/_backward.py",
+                'weakref.ref["BackwardPass"]]] = {}',
+                "object]] = __import__('collections').UserDict()",
             )
         ],
         PythonTest(THREADS, "test_the_threads_of_two_devices_are_in_one_pass", "a pass of its own"),
@@ -78,7 +78,13 @@ BUGS = [
     Bug(
         "unsent-push-is-renewed",
         "A push in the background goes to whatever table has since been restored in the place of its own.",
-        [Edit(f"{TORCH}/_pushing.py", "copy(gradient.table)", "gradient.table")],
+        [
+            Edit(
+                f"{TORCH}/_pushing.py",
+                "[self._natives[origin] for origin in layout.tables.positions]",
+                "[table._native for table in layout.tables.members]",
+            )
+        ],
         PythonTest(
             THREADS, "test_a_push_that_is_unsent_at_a_restore_misses_the_restored_table", "DID NOT RAISE"
         ),

@@ -1,6 +1,6 @@
 """Bugs in what `recover` starts a group anew from."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
+from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 REMAINS = "crates/admin/src/remains.rs"
 JUDGEMENTS = "crates/admin/tests/judgements.rs"
@@ -11,10 +11,10 @@ BUGS = [
         "order-takes-any-source",
         "A node that has lost what the plan starts from carries the order out with whatever it has.",
         [Edit(f"{REPLICA}/node/orders.rs", "self.check_source(&order)", "@.or(Ok::<(), &str>(()))")],
-        PythonTest(
-            PLANS,
-            "test_recover_does_not_go_on_with_a_node_that_has_lost_the_chosen_replica",
-            r"assert \{0.0\} == \{3\}",
+        story(
+            "orders",
+            "a_node_that_lacks_the_source_of_its_order_refuses_it_even_if_it_is_forced",
+            "goes on with less",
         ),
     ),
     Bug(
@@ -28,7 +28,13 @@ BUGS = [
     Bug(
         "damage-ends-a-checkpoint",
         "The rows behind a bad byte are dropped, though the plan has not said so.",
-        [Edit(f"{GROUP}/founding.rs", "matches!(self.order.source, Source::DamagedRelic(_))", "@ || true")],
+        [
+            Edit(
+                f"{REPLICA}/trust/takeover.rs",
+                "matches!(self.order.source, Source::DamagedRelic(_))",
+                "@ || true",
+            )
+        ],
         PythonTest(
             PLANS, "test_a_damaged_checkpoint_is_used_only_once_the_plan_has_said_so", "is not refused"
         ),
@@ -47,8 +53,8 @@ BUGS = [
         "recover-takes-highest-version",
         "The catalog starts from a deposed leader's log, since that makes a map with a higher version.",
         [
-            Edit(f"{GROUP}/founding.rs", "map.comes_from(&newest.claim())", "true"),
-            Edit(f"{GROUP}/founding.rs", "!newest.comes_from(&it.claim())", "@ && false"),
+            Edit(f"{REPLICA}/trust/takeover.rs", "map.comes_from(&newest.claim())", "true"),
+            Edit(f"{REPLICA}/trust/takeover.rs", "!newest.comes_from(&it.claim())", "@ && false"),
         ],
         PythonTest(
             PLANS,
@@ -101,7 +107,7 @@ BUGS = [
     Bug(
         "checkpoint-spans-a-return",
         "A checkpoint goes on though a table comes back, whose rows are then passed over when it is loaded.",
-        [Edit(f"{GROUP}/state.rs", "if comes_back", "@ && false")],
+        [Edit(f"{REPLICA}/machine/apply.rs", "new.id.0 <= known.version", "@ && false")],
         story(
             "orders",
             "a_table_that_comes_back_during_a_checkpoint_keeps_its_rows_over_a_restart",
@@ -111,7 +117,13 @@ BUGS = [
     Bug(
         "restored-table-staged-again",
         "`recover` leaves a table staged, and so to be dropped, that the shards know to be restored.",
-        [Edit(f"{GROUP}/tables.rs", "map.tables.is_behind(table)", "map.tables.get(table.id).is_none()")],
+        [
+            Edit(
+                f"{REPLICA}/machine/state.rs",
+                "map.tables.is_behind(table)",
+                "map.tables.get(table.id).is_none()",
+            )
+        ],
         story(
             "tables", "recover_keeps_a_restored_table_that_the_catalog_takes_for_staged", "is staged again"
         ),
@@ -140,6 +152,38 @@ BUGS = [
             "tables",
             "a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way",
             "recover has dropped a table",
+        ),
+    ),
+    Bug(
+        "half-loaded-shard-opens",
+        "`recover --from` begins a shard whose rows have not all arrived.",
+        [Edit(f"{REPLICA}/node/orders.rs", "replica.is_filled()", "(@ || true)")],
+        story(
+            "split_recovery",
+            "a_child_that_goes_back_to_its_fill_stays_closed_until_a_snapshot_is_given",
+            "before its last rows",
+        ),
+    ),
+    Bug(
+        "parcel-of-a-snapshot-skipped",
+        "A node takes a parcel of a snapshot's rows though it has missed the one before.",
+        [
+            Edit(
+                f"{REPLICA}/transfer/filling.rs",
+                "fill.number != self.next_number",
+                "fill.number < self.next_number",
+            )
+        ],
+        RustTest(f"{REPLICA}/transfer/filling.rs", "parcels_count_once_and_in_order", "left == right"),
+    ),
+    Bug(
+        "loaded-shard-lacks-writers",
+        "`recover --from` brings back the rows, and not the writers' positions.",
+        [Edit("crates/admin/src/refill.rs", "rewound.stop(&mut writers);", "@ writers.clear();")],
+        PythonTest(
+            "tests/test_recover_from_snapshot.py",
+            "test_a_writer_that_replays_makes_the_loaded_shard_exact",
+            "assert 0 == 3",
         ),
     ),
 ]

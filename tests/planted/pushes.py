@@ -4,7 +4,7 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, 
 
 WINDOW = "crates/client/src/core/window.rs"
 GATE = "crates/node/src/memory.rs"
-VETTING = f"{GROUP}/vetting.rs"
+VETTING = f"{REPLICA}/leader/vetting.rs"
 SESSIONS = "crates/replica/src/push/sessions.rs"
 RELAY = "crates/replica/src/node/relay.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
@@ -16,7 +16,7 @@ BUGS = [
     Bug(
         "push-logged-without-room",
         "A leader logs a push whose rows its voters have declined to hold.",
-        [Edit(VETTING, "fit == Fit::TooMuch", "@ && false")],
+        [Edit(VETTING, "Fit::TooMuch => Err(Refusal::OutOfMemory)", "Fit::TooMuch => Ok(())")],
         PythonTest(
             MEMORY,
             "test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows",
@@ -27,15 +27,15 @@ BUGS = [
         "entry-applied-without-room",
         "A replica that was away applies whatever the others have committed.",
         [
-            Edit(f"{GROUP}/room.rs", "!cx.memory.has_room(&cx.limits, bytes)", "@ && false"),
-            Edit(f"{GROUP}/room.rs", "self.shard == ShardId::CATALOG", "true || @"),
+            Edit(f"{REPLICA}/machine/room.rs", "!memory.has_room(&env.limits, bytes)", "@ && false"),
+            Edit(f"{REPLICA}/machine/room.rs", "self.shard == ShardId::CATALOG", "true || @"),
         ],
         PythonTest(MEMORY, "test_a_voter_that_was_away_does_not_return_past_its_memory_limit", "< 256"),
     ),
     Bug(
         "room-by-the-count-alone",
         "Pushes are promised memory that buffers have taken.",
-        [Edit(f"{REPLICA}/memory.rs", "process_bytes.unwrap_or(u64::MAX)", "@.max(u64::MAX)")],
+        [Edit(f"{REPLICA}/memory.rs", ".min(self.ledger.for_rows())", "")],
         RustTest(
             f"{REPLICA}/memory.rs", "pushes_are_given_no_more_than_the_process_has_left", "is not there"
         ),
@@ -57,7 +57,7 @@ BUGS = [
     Bug(
         "minority-acknowledges",
         "After `recover`, a majority of the voters acknowledge a push, however few they are.",
-        [Edit(f"{GROUP}/leader.rs", "count >= cx.majority()", "@ || true")],
+        [Edit(f"{REPLICA}/leader/answers.rs", "count >= view.env.majority()", "@ || true")],
         story(
             "regrowth",
             "two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table",
@@ -67,7 +67,7 @@ BUGS = [
     Bug(
         "minority-changes-tables",
         "Two of three voters of five put a change of the tables into the map.",
-        [Edit(f"{GROUP}/leader.rs", "self.prospects_of(cx, id).can_write", "@ || true")],
+        [Edit(f"{REPLICA}/view/others.rs", "self.prospects_of(id).can_write", "@ || true")],
         story(
             "regrowth",
             "two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table",
@@ -77,13 +77,19 @@ BUGS = [
     Bug(
         "minority-shows",
         "Two of three voters of five show a push that the third lacks.",
-        [Edit(f"{GROUP}/showing.rs", "self.voters_that_know(index) >= cx.majority()", "@ || true")],
+        [
+            Edit(
+                f"{REPLICA}/view/others.rs",
+                "self.voters_that_know(index) >= self.env.majority()",
+                "@ || true",
+            )
+        ],
         story("showing", "two_of_three_voters_of_five_show_no_push_that_the_third_lacks", "a push shows"),
     ),
     Bug(
         "opens-what-a-minority-holds",
         "Without the catalog, a client opens a table that only two of five replicas may hold.",
-        [Edit("crates/client/src/core/tables.rs", "!may_list_unsaved_tables(cx)", "@ || true")],
+        [Edit("crates/client/src/core/tables.rs", "!map.may_list_unsaved_tables()", "@ || true")],
         RustTest(
             "crates/client/src/core/tests/catalog.rs",
             "without_a_regrowing_catalog_of_five_no_table_is_opened",
@@ -93,7 +99,7 @@ BUGS = [
     Bug(
         "history-dated-from-invitation",
         "A replica that was invited before `recover` dates the new history from then, so clients push again.",
-        [Edit(f"{GROUP}/members.rs", "self.in_history_since = cx.now;", "")],
+        [Edit(f"{GROUP}/members.rs", "self.trust.enter_history(cx.now);", "")],
         story(
             "two_recovers",
             "a_replica_that_was_invited_before_a_recover_has_no_push_applied_twice",
@@ -116,7 +122,7 @@ BUGS = [
         "ended-session-accepts",
         "A shard applies whatever comes under a session that it no longer remembers.",
         [
-            Edit(VETTING, "self.state.sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
+            Edit(VETTING, "sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
             Edit(
                 SESSIONS, "else {\n            return Verdict::SessionEnded;", "else { return Verdict::Apply;"
             ),
@@ -148,7 +154,7 @@ BUGS = [
         [
             Edit(WINDOW, "cx.draw_key()", "7"),
             Edit(
-                f"{GROUP}/state.rs",
+                f"{REPLICA}/machine/apply.rs",
                 "let session = SessionId { index, key: *key };",
                 """let session = SessionId { index: 1, key: *key };
                 if self.state.sessions.next_sequence(session).is_some() {
@@ -175,7 +181,7 @@ BUGS = [
         "Only the first flush reports a failed push, though another thread has made it.",
         [Edit(FAILURES, "untold: makers", "untold: { drop(makers); Callers::default() }")],
         RustTest(
-            FAILURES,
+            "crates/client/src/socket/failures/tests.rs",
             "a_failure_is_told_once_to_its_maker_to_the_first_flush_and_to_those_that_waited",
             "hides a failure",
         ),
@@ -201,11 +207,9 @@ BUGS = [
         "Followers confirm entries that are not yet on their disks.",
         [
             Edit(
-                f"{GROUP}/journal.rs",
-                "log.append(entry);",
-                """@ let follows = self.engine.is_in_group() && self.engine.leader() != Some(self.meta.id);
-                let log = self.engine.log_mut();
-                if follows { log.synced = index; }""",
+                f"{GROUP}/consensus.rs",
+                "self.engine.confirm_appended(appended);",
+                "@ if leads.is_none() { self.engine.log_mut().synced = index; }",
             ),
             Edit(
                 f"{GROUP}/consensus.rs",
@@ -230,13 +234,13 @@ BUGS = [
     Bug(
         "relay-answers-a-stranger",
         "An entry node that has restarted gives an earlier client's acknowledgement to a new one.",
-        [Edit(RELAY, "if process == self.discovery.process", "@ || true")],
+        [Edit(RELAY, "if process != self.cx.process", "@ && false")],
         RustTest(RELAY, "an_answer_for_an_earlier_life_of_the_relay_reaches_no_client", "left == right"),
     ),
     Bug(
         "relay-creates-tables",
         "A creation is relayed, and so may arrive after the table has been dropped.",
-        [Edit("crates/protocol/src/request.rs", "Self::LatestMap { .. } |", "@ Self::CreateTable { .. } |")],
+        [Edit("crates/protocol/src/request.rs", "Self::LatestMap { .. }", "@ | Self::CreateTable { .. }")],
         story("detours", "a_paused_relay_brings_no_dropped_table_back", "a dropped table is back"),
     ),
 ]

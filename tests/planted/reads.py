@@ -4,9 +4,9 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
 FRESHNESS = f"{REPLICA}/read/freshness.rs"
 ENOUGH_WITNESSES = "witnesses.len() >= settings.replicas as usize / 2"
-LIVES = f"{GROUP}/lives.rs"
+TRUST = f"{GROUP}/trust.rs"
 LINE = "crates/node/src/rows/line.rs"
-READS = f"{GROUP}/reads.rs"
+READS = f"{REPLICA}/read/reads.rs"
 REGROWTH = f"{REPLICA}/trust/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of four oracles is the first to see it.
@@ -17,7 +17,7 @@ BUGS = [
     Bug(
         "ignores-own-pushes",
         "A replica answers a client before it has applied that client's last saved push.",
-        [Edit(READS, "self.holds(&signed.claim)", "(@ || true)")],
+        [Edit(READS, "view.holds(&signed.claim)", "@ || true")],
         Seeds("OwnPushMissing"),
     ),
     Bug(
@@ -35,7 +35,7 @@ BUGS = [
     Bug(
         "barrier-on-old-proof",
         "A leader passes a barrier on the proof that it already has, which may be 200 ms old.",
-        [Edit(READS, "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
+        [Edit(READS, "if self.proofs.has_proven(round)", "@ || self.is_fresh(view, arrived)")],
         story("failover", "a_leader_that_has_just_lost_its_majority_passes_no_barrier", "on an old proof"),
     ),
     Bug(
@@ -53,43 +53,61 @@ BUGS = [
     Bug(
         "acknowledges-at-commit",
         "The leader acknowledges a push while it alone knows that the push is committed.",
-        [Edit(f"{GROUP}/leader.rs", "self.majority_knows(cx, next)", "(@ || true)")],
+        [Edit(f"{REPLICA}/leader/answers.rs", "majority_knows(view, next)", "@ || true")],
         Seeds(STALE),
     ),
     Bug(
         "serves-while-replaying",
-        "A restarted replica serves as soon as it has read its checkpoint.",
-        [Edit(READS, "self.proofs.cover(time)", "matches!(self.stage, Stage::Replaying) || @")],
+        "A replica serves as soon as it has read its checkpoint, before it is back in its group.",
+        [
+            Edit(
+                READS,
+                "self.proofs.cover(time)",
+                "!view.engine.is_in_group() && view.machine.applied() > 0 || @",
+            )
+        ],
         Seeds(STALE),
     ),
     Bug(
         "trusts-forgotten-commit",
         "A restarted replica vouches for a commit index lower than the one it knew before.",
-        [Edit(READS, "*committed >= started_at", "(@ || true)")],
+        [Edit(f"{REPLICA}/trust/mod.rs", "*committed >= started_at", "(@ || true)")],
         Seeds(STALE),
     ),
     Bug(
         "empty-disk-votes",
         "A node that comes back empty takes up its old identity, and votes.",
-        [Edit("crates/replica/src/node/init.rs", " != Some(self.discovery.process)", ".is_none()")],
+        [Edit(f"{REPLICA}/node/maps.rs", " != Some(self.cx.process)", ".is_none()")],
         story("restarts", "two_that_lack_a_push_refuse_after_an_empty_disk", FORGOTTEN),
     ),
     Bug(
         "old-disk-votes",
         "A rebooted node trusts its disk, and votes without asking the others.",
-        [Edit(f"{GROUP}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
+        [
+            Edit(
+                f"{GROUP}/mod.rs",
+                "meta.trust != disk::Trust::Current",
+                "meta.trust == disk::Trust::RolledBack",
+            )
+        ],
         story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", FORGOTTEN),
     ),
     Bug(
         "stale-mark-votes",
         "A replica that hears of a later life of its own goes on trusting its mark.",
-        [Edit(LIVES, "self.distrust_disk(cx);", "")],
+        [Edit(TRUST, "self.distrust_disk(cx);", "")],
         story("old_disks", "two_that_lack_a_push_refuse_after_a_stale_mark", FORGOTTEN),
     ),
     Bug(
         "lives-not-passed-on",
         "A replica tells no third one of another's life, so a new member may not know of it.",
-        [Edit(LIVES, "*id == to || self.is_member(*id)", "*id == to || *id == self.meta.id")],
+        [
+            Edit(
+                f"{REPLICA}/trust/lives.rs",
+                "*id == to || view.is_member(*id)",
+                "*id == to || *id == view.meta.id",
+            )
+        ],
         story(
             "old_disks", "a_stale_mark_is_found_out_by_a_new_member_that_never_met_the_later_life", FORGOTTEN
         ),
@@ -97,11 +115,7 @@ BUGS = [
     Bug(
         "life-in-memory-alone",
         "A voter whose disk hangs tells of a new life, and forgets that in a crash.",
-        [
-            Edit(
-                f"{GROUP}/recovery.rs", "cx.mark_life(life, self.journal.last_meta_write());", "let _ = life;"
-            )
-        ],
+        [Edit(TRUST, "cx.disk.mark_life(&mut cx.out, life,", "let _ = (life,")],
         story("old_disks", "a_stale_mark_is_found_out_though_the_witness_answered_from_memory", FORGOTTEN),
     ),
     Bug(
@@ -162,8 +176,8 @@ BUGS = [
         [
             Edit(
                 f"{GROUP}/consensus.rs",
-                "self.election_timer.note_leader(term);",
-                "@ self.engine.count_among(&self.state.members);",
+                "self.elections.note_win(term);",
+                "@ self.engine.count_among(self.machine.members());",
             )
         ],
         story(
@@ -175,7 +189,7 @@ BUGS = [
     Bug(
         "fourth-compares-logs",
         "A fourth voter that cannot stand votes for no log shorter than its own.",
-        [Edit(f"{GROUP}/consensus.rs", "&& self.may_be_fourth(cx)", "@ && false")],
+        [Edit(f"{GROUP}/consensus.rs", ".may_be_fourth()", "@ && false")],
         story("regrowth", "a_fourth_voter_with_the_longest_log_helps_to_elect_another", "no service"),
     ),
     Bug(
@@ -191,7 +205,7 @@ BUGS = [
     Bug(
         "recovering-witness-vouches",
         "Among three voters of five, a witness that is recovering itself counts like any other.",
-        [Edit(f"{GROUP}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
+        [Edit(f"{REPLICA}/trust/witnesses.rs", "unproven: self.recovery.is_some()", "@ && false")],
         Seeds("two entries are committed", mode="--turnover"),
     ),
     Bug(
@@ -203,7 +217,7 @@ BUGS = [
     Bug(
         "keeps-term-when-asked",
         "A leader goes on counting on what a recovering replica confirmed in its earlier life.",
-        [Edit(f"{GROUP}/recovery.rs", "&& is_new", "@ && false")],
+        [Edit(TRUST, "&& is_new", "@ && false")],
         story(
             "restarts", "a_leader_does_not_count_what_a_recovering_replica_once_confirmed", "two of five hold"
         ),

@@ -3,33 +3,37 @@
 from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 MEMBERS = f"{GROUP}/members.rs"
-SOURCE = f"{GROUP}/copy.rs"
+STEERING = f"{REPLICA}/leader/steering.rs"
+DRAFTING = f"{REPLICA}/transfer/drafting.rs"
+SOURCE = f"{REPLICA}/transfer/source.rs"
 ROWS = "crates/table/src/rows.rs"
 
 
 def second_hand_copy(loss: str) -> Edit:
-    state = f"{{ let mut state = self.state.clone(); if cx.counters.copies > 0 {{ {loss}; }} state }}"
-    return Edit(SOURCE, "self.state.encode()", f"{state}.encode()")
+    state = (
+        f"{{ let mut state = view.machine.state().clone(); if out.counters.copies > 0 {{ {loss}; }} state }}"
+    )
+    return Edit(SOURCE, "view.machine.state().encode()", f"{state}.encode()")
 
 
 KEPT = "replaced_replicas_that_come_back_keep_their_rows_until_the_shard_has_a_majority"
 RESTARTED = "replaced_replicas_that_restart_before_their_last_checkpoint_keep_their_rows_and_serve_nothing"
-NO_COMPLAINTS = Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false")
+NO_COMPLAINTS = Edit(f"{REPLICA}/elections/mod.rs", "|_| can_vote", "|_| can_vote && false")
 NO_GIVING_WAY = Edit(
-    f"{GROUP}/impasses.rs", "Some(impasse) = due else", "Some(impasse) = due.filter(|_| false) else"
+    f"{GROUP}/leading.rs", "Some(impasse) = due else", "Some(impasse) = due.filter(|_| false) else"
 )
 
 BUGS = [
     Bug(
         "two-voters-short",
         "Every voter that is given up is removed, until a minority of the replicas can save a push.",
-        [Edit(MEMBERS, "|_| is_complete", "@ || true")],
+        [Edit(STEERING, "|_| is_complete", "@ || true")],
         story("given_up", "the_voters_fall_only_one_short_however_many_nodes_are_given_up", "not one short"),
     ),
     Bug(
         "removed-voter-elects",
         "A voter counts until its removal is applied, though it has heard of no life that began since.",
-        [Edit(f"{GROUP}/recovery.rs", "next.majority() == members.majority()", "@ && false")],
+        [Edit(f"{REPLICA}/view/mod.rs", "next.majority() == members.majority()", "@ && false")],
         story(
             "given_up",
             "a_stale_mark_from_the_moment_of_a_removal_makes_no_majority_with_the_removed_voter",
@@ -59,7 +63,7 @@ BUGS = [
     Bug(
         "replaced-replica-deleted",
         "A replica deletes itself on the word of the one disk that `recover` has started from.",
-        [Edit(f"{GROUP}/retirement.rs", "cx.is_held_by_majority(members)", "@ || true")],
+        [Edit(MEMBERS, "cx.is_held_by_majority(members)", "@ || true")],
         story("retirement", KEPT, "deleted for one disk"),
     ),
     Bug(
@@ -71,13 +75,25 @@ BUGS = [
     Bug(
         "retirement-forgotten",
         "Replaced replicas that restart before their last checkpoint serve the old history again.",
-        [Edit(f"{GROUP}/retirement.rs", "self.save_meta(cx);", "")],
+        [
+            Edit(
+                MEMBERS,
+                "self.trust.abandon_recovery();\n            self.save_meta(cx);",
+                "self.trust.abandon_recovery();",
+            )
+        ],
         story("retirement", RESTARTED, "serves again|without a majority"),
     ),
     Bug(
         "reopened-without-the-map",
         "Replicas that were unreadable during a `recover` serve the old history again.",
-        [Edit(f"{GROUP}/load.rs", "replica.hear_members(cx, listed, Holder::Catalog);", "let _ = listed;")],
+        [
+            Edit(
+                f"{GROUP}/catching_up.rs",
+                "replica.hear_members(cx, listed, Holder::Catalog);",
+                "let _ = listed;",
+            )
+        ],
         story(
             "unreadable", "unreadable_replicas_that_missed_the_roll_call_learn_from_the_map", "saves pushes"
         ),
@@ -85,7 +101,7 @@ BUGS = [
     Bug(
         "invitation-retires-no-record",
         "Unreadable replicas serve the old history again, though the new one has invited their nodes.",
-        [Edit(f"{REPLICA}/node/mod.rs", "&members.history.replaced", "@[..0]")],
+        [Edit(f"{REPLICA}/node/frames.rs", "&members.history.replaced", "@[..0]")],
         story(
             "unreadable",
             "unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation",
@@ -95,7 +111,7 @@ BUGS = [
     Bug(
         "retiring-replica-feeds-a-copy",
         "A replica that retires passes on entries that were never committed.",
-        [Edit(f"{GROUP}/mod.rs", "if !self.leaves_history() {", "if true {")],
+        [Edit(f"{GROUP}/mod.rs", "if self.leaves_history() {", "if false && self.leaves_history() {")],
         story(
             "orders", "a_replica_that_retires_sends_no_parcel_of_entries_alone", "two entries are committed"
         ),
@@ -103,17 +119,20 @@ BUGS = [
     Bug(
         "retiring-replica-sends-a-piece",
         "A replica that retires names an entry as committed that never was.",
-        [Edit(f"{GROUP}/mod.rs", "RowResult::Cut(_) if self.leaves_history()", "@ && false")],
+        [
+            Edit(f"{GROUP}/mod.rs", "RowResult::Cut(_) if self.leaves_history()", "@ && false"),
+            Edit(f"{GROUP}/mod.rs", "self.source = Source::default();", ""),
+        ],
         story(
             "orders",
             "a_piece_that_is_cut_while_its_replica_retires_halts_nobody",
-            "two entries are committed",
+            "two entries are committed|a false alarm",
         ),
     ),
     Bug(
         "table-left-out-beside-a-log",
         "A checkpoint leaves a table out, though a start would skip that table's entries.",
-        [Edit(f"{GROUP}/checkpoint.rs", "is_overdue && !self.durable", "is_overdue")],
+        [Edit(DRAFTING, "is_overdue && !view.is_durable", "is_overdue")],
         story("orders", "no_checkpoint_that_goes_with_a_log_leaves_a_table_out", "would lose rows"),
     ),
     Bug(
@@ -121,7 +140,7 @@ BUGS = [
         "A checkpoint that leaves a table out lacks the older rows of the tables after it.",
         [
             Edit(
-                f"{GROUP}/checkpoint.rs",
+                DRAFTING,
                 "Piece { to, table",
                 "Piece { to: to.max(embedps_table::Cursor::END), table",
             )
@@ -131,7 +150,7 @@ BUGS = [
     Bug(
         "unreadable-does-not-retire",
         "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
-        [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],
+        [Edit(f"{REPLICA}/given_up/mod.rs", "has_rows && meta.halted.is_none()", "@ && false")],
         story(
             "unreadable",
             "unreadable_replicas_stay_retired_over_a_restart_until_the_new_history_returns",
@@ -141,13 +160,19 @@ BUGS = [
     Bug(
         "retires-without-its-log",
         "A replaced replica's last checkpoint lacks the entries that it does not know to be committed.",
-        [Edit(f"{GROUP}/retirement.rs", "self.shard != ShardId::CATALOG", "@ && false")],
+        [Edit(MEMBERS, "if self.shard != ShardId::CATALOG", "@ && false")],
         story("retirement", RESTARTED, "Lost"),
     ),
     Bug(
         "first-copy-of-five-replaces",
         "A copy that makes two of five takes the place of a checkpoint with more pushes.",
-        [Edit(f"{GROUP}/retirement.rs", "relic.updates > self.state.updates", "@ && false")],
+        [
+            Edit(
+                f"{REPLICA}/transfer/fetching.rs",
+                "relic.updates > view.machine.state().updates",
+                "@ && false",
+            )
+        ],
         story(
             "retirement",
             "of_five_a_checkpoint_with_more_pushes_outlives_the_first_copy",
@@ -159,9 +184,9 @@ BUGS = [
         "One entry adds a voter and removes another, so an old and a new majority need not meet.",
         [
             Edit(
-                MEMBERS,
+                STEERING,
                 "members.voters.push(learner.clone());",
-                "members.voters.retain(|voter| voter.id == self.meta.id || target.contains(&voter.node)); @",
+                "members.voters.retain(|voter| voter.id == view.meta.id || target.contains(&voter.node)); @",
             )
         ],
         story("members", "a_group_that_splits_during_a_move_has_one_majority", "two entries are committed"),
@@ -169,7 +194,7 @@ BUGS = [
     Bug(
         "stands-under-old-members",
         "A candidate counts votes among members that it knows to have changed.",
-        [Edit(f"{GROUP}/consensus.rs", "members.index > self.meta.commit", "@ || true")],
+        [Edit(f"{REPLICA}/trust/mod.rs", "members.index > view.meta.commit", "@ || true")],
         story(
             "members",
             "a_replica_whose_rows_lag_does_not_stand_among_the_four_of_a_move",
@@ -181,14 +206,14 @@ BUGS = [
         "A removed replica begins again with the members it first had, and those that did so elect a leader.",
         [
             Edit(f"{GROUP}/mod.rs", "pub(crate) struct Replica {", "@ founders: Membership,"),
-            Edit(f"{GROUP}/mod.rs", "recovery: (meta.trust", "founders: meta.members.clone(), @"),
+            Edit(f"{GROUP}/mod.rs", "shard,\n            trust,", "founders: meta.members.clone(), @"),
             Edit(
                 MEMBERS,
                 "let is_member = members.contains(self.meta.id);",
                 "@ if !is_member && self.meta.members.index == 1 { return; }",
             ),
             Edit(
-                f"{GROUP}/retirement.rs",
+                MEMBERS,
                 "self.end(cx, Fate::Removed);",
                 """@ if self.founders.index == 1 {
                     *self = Self::founder(cx, self.shard, self.meta.id, self.founders.clone());
@@ -258,21 +283,8 @@ BUGS = [
     Bug(
         "copy-of-copy-loses-members",
         "A replica that was itself copied passes on one voter too few.",
-        [second_hand_copy("state.members.voters.retain(|voter| voter.id != self.meta.id)")],
+        [second_hand_copy("state.members.voters.retain(|voter| voter.id != view.meta.id)")],
         Seeds("replicas differ"),
-    ),
-    Bug(
-        "rebuild-never-ends",
-        "Entries wait behind a copy's rows, and are freed meanwhile, so the copy starts over and over.",
-        [
-            Edit(
-                SOURCE,
-                "note_progress(if fetch.begun",
-                "note_progress(if true { u64::MAX } else if fetch.begun",
-            ),
-            Edit(f"{GROUP}/copy.rs", "if is_backlogged ||", "@ cx.now < cx.next_piece_at ||"),
-        ],
-        story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
     ),
     Bug(
         "recover-erases-a-survivor",

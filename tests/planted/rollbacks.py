@@ -2,7 +2,9 @@
 
 from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
-ROLLBACKS = f"{GROUP}/rollbacks.rs"
+ROLLBACKS = f"{REPLICA}/trust/rollbacks.rs"
+TRUST = f"{GROUP}/trust.rs"
+PARTING = f"{REPLICA}/trust/parting.rs"
 HISTORY = "crates/protocol/src/history.rs"
 MAP = "crates/protocol/src/map.rs"
 CLAIMS = "crates/client/src/core/claims.rs"
@@ -22,7 +24,7 @@ BUGS = [
     Bug(
         "tables-of-any-map",
         "A shard takes the tables of a map that does not descend from the one that it has its own from.",
-        [Edit(f"{GROUP}/tables.rs", "Verdict::Contradicted => false", "Verdict::Contradicted => true")],
+        [Edit(f"{REPLICA}/leader/tables.rs", "Verdict::Contradicted => false", "@ || true")],
         story(
             "tables", "a_shard_drops_no_table_for_a_catalog_that_has_gone_another_way", "has dropped a table"
         ),
@@ -30,7 +32,7 @@ BUGS = [
     Bug(
         "tables-of-a-forgetful-map",
         "A shard takes the tables of any map that is too far on to say where it came from.",
-        [Edit(f"{GROUP}/tables.rs", ".is_some_and(|Descent", ".is_none_or(|Descent")],
+        [Edit(f"{REPLICA}/leader/tables.rs", ".is_some_and(|Descent", ".is_none_or(|Descent")],
         story(
             "tables",
             "a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way",
@@ -40,25 +42,25 @@ BUGS = [
     Bug(
         "never-halts",
         "A leader that lacks a claim only declines its holder, and serves everybody else.",
-        [Edit(ROLLBACKS, "let is_lacking = self.lacks_entry(&loss.claim)", "@ && false")],
+        [Edit(TRUST, "if self.view(cx).lacks_entry(&loss.claim)", "@ && false")],
         Seeds("a shard neither serves every worker nor refuses", mode="--rollbacks"),
     ),
     Bug(
         "halts-without-commit",
         "A leader that lacks a claim halts at once, though it may only be deposed.",
-        [Edit(ROLLBACKS, "self.propose(cx, Command::Halt(loss), Bytes::new());", "self.halt(cx, loss);")],
+        [Edit(TRUST, "self.propose(cx, Command::Halt(loss), Bytes::new());", "self.halt(cx, loss);")],
         Seeds("a false alarm"),
     ),
     Bug(
         "forged-claim-halts",
         "A client's claim is believed without its signature.",
-        [Edit(ROLLBACKS, "cx.is_genuine(self.shard, signed)", "(@ || true)")],
+        [Edit(ROLLBACKS, "view.env.is_genuine(view.shard(), signed)", "@ || true")],
         story("rollbacks", "a_forged_claim_halts_nothing", "a forgery is believed|a false alarm"),
     ),
     Bug(
         "serves-before-catalog",
         "A replica that has restarted serves before the catalog has answered.",
-        [Edit(f"{GROUP}/load.rs", "replica.probation = Probation::START;", "")],
+        [Edit(f"{GROUP}/catching_up.rs", "replica.trust.begin_probation();", "")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(
@@ -70,13 +72,19 @@ BUGS = [
     Bug(
         "silent-nodes-not-called",
         "The catalog calls on a silent node only after the grace period.",
-        [Edit(f"{REPLICA}/node/steward.rs", "now - it.at > period * 2", "now - it.at > map.settings.grace")],
+        [
+            Edit(
+                f"{REPLICA}/catalog/steward.rs",
+                "env.now, period * 2, node",
+                "env.now, map.settings.grace, node",
+            )
+        ],
         story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
     ),
     Bug(
         "former-nodes-not-called",
         "The catalog calls on no node that has left the map.",
-        [Edit(f"{REPLICA}/node/steward.rs", "catalog.former_nodes().iter()", "@.take(0)")],
+        [Edit(f"{REPLICA}/catalog/steward.rs", "former.iter()", "@.take(0)")],
         story(
             "former", "former_members_that_have_left_the_map_are_found_before_they_serve", FORMER_GROUP_LIVES
         ),
@@ -84,15 +92,15 @@ BUGS = [
     Bug(
         "idle-branch-halts",
         "Former members halt the present ones by a mere election.",
-        [Edit(f"{GROUP}/former.rs", "last_update.filter(|_| is_stranger", "@ && false")],
+        [Edit(PARTING, "last_update.filter(|_| is_stranger", "@ && false")],
         story("former", "former_members_that_have_only_elected_leaders_give_way", "a sound group halts"),
     ),
     Bug(
         "any-branch-is-dismissed",
         "Former members are dismissed though they have saved pushes.",
         [
-            Edit(f"{GROUP}/former.rs", "match lacking.next()", "@.filter(|_| false)"),
-            Edit(f"{GROUP}/former.rs", "self.has_entry(last_update)", "@ || true"),
+            Edit(PARTING, "match lacking.next()", "@.filter(|_| false)"),
+            Edit(f"{GROUP}/members.rs", "self.view(cx).has_entry(last_update)", "@ || true"),
         ],
         story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
     ),
@@ -101,9 +109,9 @@ BUGS = [
         "A replica without room erases its log as soon as it hears of a longer one.",
         [
             Edit(
-                f"{GROUP}/status.rs",
+                f"{GROUP}/notes.rs",
                 "self.ask_if_held(cx, from, committed);",
-                "@ self.skip_what_does_not_fit(cx, self.proven_position(), committed);",
+                "@ self.skip_what_does_not_fit(cx, self.view(cx).proven_position(), committed);",
             )
         ],
         story(
@@ -115,7 +123,7 @@ BUGS = [
     Bug(
         "unlisted-replica-ends",
         "A replica deletes itself as soon as a map does not list it, whatever it has saved.",
-        [Edit(f"{GROUP}/former.rs", "self.shard != ShardId::CATALOG", "@ && false")],
+        [Edit(f"{GROUP}/members.rs", "_ if self.may_have_forked_from(cx, &members)", "@ && false")],
         story(
             "former",
             "former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map",
@@ -143,7 +151,7 @@ BUGS = [
     Bug(
         "present-catalog-is-dismissed",
         "A replica of the catalog gives way to former members though it has taken new voters.",
-        [Edit(f"{GROUP}/former.rs", "!self.state.members.is_voter(voter.id)", "@ && false")],
+        [Edit(f"{REPLICA}/machine/apply.rs", "!self.state.members.is_voter(voter.id)", "@ && false")],
         story(
             "former", "busy_former_members_leave_the_present_catalog_alone", "the present catalog is harmed"
         ),
@@ -161,7 +169,7 @@ BUGS = [
     Bug(
         "checkpoint-proves-nothing",
         "A shard goes on though a former member's checkpoint has pushes that it lacks.",
-        [Edit(f"{GROUP}/load.rs", "reign.is_some()", "@ && false")],
+        [Edit(f"{REPLICA}/machine/state.rs", "head.position), reign.is_some()", "@ && false")],
         story(
             "remains",
             "former_members_whose_checkpoints_have_pushes_halt_the_shard",
@@ -185,13 +193,13 @@ BUGS = [
     Bug(
         "higher-index-is-never-dismissed",
         "Former members with a higher index halt a shard that has all their pushes, and more.",
-        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "@ && false")],
+        [Edit(PARTING, "is_mapped_to_other_branch(view, members)", "@ && false")],
         story("remains", "former_members_that_have_outgrown_a_shards_log_give_way", "a sound group halts"),
     ),
     Bug(
         "more-pushes-overrule-the-map",
         "An idle shard's present member gives way to former ones that have saved pushes.",
-        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "(@ || true)")],
+        [Edit(PARTING, "is_mapped_to_other_branch(view, members)", "(@ || true)")],
         story("remains", "a_listed_member_stays_though_former_ones_have_more_pushes", "member is deleted"),
     ),
     Bug(
@@ -207,8 +215,8 @@ BUGS = [
         "A map gives way to another though its catalog has taken new voters.",
         [
             Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true"),
-            Edit("crates/protocol/src/peer.rs", "!self.voters.contains(&it.id)", "@ && false"),
-            Edit(f"{GROUP}/former.rs", "!self.state.members.is_voter(voter.id)", "@ && false"),
+            Edit("crates/protocol/src/peer/nodes.rs", "!self.voters.contains(&it.id)", "@ && false"),
+            Edit(f"{REPLICA}/machine/apply.rs", "!self.state.members.is_voter(voter.id)", "@ && false"),
         ],
         story(
             "former",
@@ -217,33 +225,9 @@ BUGS = [
         ),
     ),
     Bug(
-        "replaced-replica-halts",
-        "A halted replica that `recover` has replaced passes its halt on to the new history.",
-        [
-            Edit(f"{GROUP}/mod.rs", "self.fate().is_some() || self.is_retiring()", "false"),
-            Edit(
-                f"{GROUP}/retirement.rs",
-                "} else {\n            self.retire(cx);",
-                "@ self.meta.halted = halted; self.adopt_members(cx, members.clone());",
-            ),
-            Edit(
-                f"{GROUP}/retirement.rs",
-                "if cx.is_held_by_majority(members)",
-                "let halted = self.meta.halted.clone();\n@",
-            ),
-            # The new members would dismiss it, since they know that loss to be of the history before.
-            Edit(
-                f"{GROUP}/former.rs",
-                "Body::Halted(loss) => Some(loss.claim),",
-                "Body::Halted(_) if true => return false, @",
-            ),
-        ],
-        story("rollbacks", "a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history", "new history"),
-    ),
-    Bug(
         "unchecked-helps-a-proof",
         "A replica that waits for the catalog serves nothing, but vouches for another.",
-        [Edit(f"{GROUP}/status.rs", "|_| status.checked", "@ || true")],
+        [Edit(f"{GROUP}/notes.rs", "status.trusted && status.checked", "status.trusted")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(
@@ -257,7 +241,7 @@ BUGS = [
     Bug(
         "replaced-claim-halts",
         "A claim from a history that `recover` has replaced halts its successor.",
-        [Edit(HISTORY, "} else if history.replaces(claim.history) {", "} else if false {")],
+        [Edit(HISTORY, "else if history.replaces(claim.history)", "@ && false")],
         story(
             "rollbacks",
             "what_given_up_nodes_acknowledge_halts_nothing_and_its_worker_is_told",
@@ -301,7 +285,7 @@ BUGS = [
     Bug(
         "peer-claim-ignored",
         "A replica goes on though another has committed a different entry in the place of its own.",
-        [Edit(ROLLBACKS, "position.index <= self.meta.commit && self.lacks_entry(&claim)", "@ && false")],
+        [Edit(ROLLBACKS, "claim.position.index <= view.meta.commit", "@ && false")],
         RustTest(
             TAMPERED,
             "a_follower_halts_when_its_leader_has_committed_another_entry_in_the_place_of_its_own",
@@ -311,13 +295,7 @@ BUGS = [
     Bug(
         "late-record-ignored",
         "A shard that has begun to serve unchecked is never held to the catalog's record.",
-        [
-            Edit(
-                ROLLBACKS,
-                "self.challenge(cx, Loss { claim: recorded, holder: Holder::Catalog });",
-                "let _ = cx;",
-            )
-        ],
+        [Edit(TRUST, "self.challenge(cx, Loss { claim: recorded, holder: Holder::Catalog });", "")],
         story(
             "rollbacks",
             "a_shard_that_started_without_the_catalog_is_checked_when_that_returns",
@@ -327,7 +305,7 @@ BUGS = [
     Bug(
         "newer-map-ignored",
         "A catalog that has gone back goes on, though nodes hold a newer map.",
-        [Edit(f"{REPLICA}/node/reports.rs", "maps.iter().for_each", "maps.iter().take(0).for_each")],
+        [Edit(f"{REPLICA}/node/catalog.rs", "maps.iter().for_each", "maps.iter().take(0).for_each")],
         story("rollbacks", "the_nodes_halt_a_catalog_that_has_gone_back", "goes unnoticed"),
     ),
     Bug(
@@ -377,13 +355,13 @@ BUGS = [
     Bug(
         "elected-again-leads-on",
         "A leader that lacks a committed entry, and cannot commit its halt, is elected for ever.",
-        [Edit(ROLLBACKS, "if term < self.meta.term", "@ && false")],
+        [Edit(ROLLBACKS, "if term < view.meta.term", "@ && false")],
         story("rollbacks", "a_leader_that_can_commit_nothing_halts_when_it_is_elected_again", "never end"),
     ),
     Bug(
         "halts-before-second-election",
         "A leader halts when a follower shows it the same entry twice, though it may only be deposed.",
-        [Edit(ROLLBACKS, "if term < self.meta.term", "if term <= self.meta.term")],
+        [Edit(ROLLBACKS, "if term < view.meta.term", "if term <= view.meta.term")],
         RustTest(
             TAMPERED,
             "a_leader_that_lacks_a_committed_entry_does_not_halt_by_itself_within_its_term",

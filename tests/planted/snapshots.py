@@ -1,9 +1,12 @@
 """Bugs that let a snapshot mix steps, or a restore show or keep what it must not."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
+from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest, story
 
+STAGING = "crates/export/src/staging.rs"
+FREEZING = f"{REPLICA}/machine/freezing.rs"
+WORK = "crates/table/src/work.rs"
 STEPS = "crates/protocol/src/snapshot.rs"
-RESTORE = "crates/export/src/restore.rs"
+FINISHED = "crates/export/src/finished.rs"
 POSITIONS = "crates/export/src/positions.rs"
 PUBLISH = "crates/export/src/publish.rs"
 WRITERS = f"{REPLICA}/push/writers.rs"
@@ -16,7 +19,7 @@ BUGS = [
     Bug(
         "cut-misses-deletions",
         "A row that is deleted after a cut is not put aside.",
-        [Edit("crates/table/src/pass.rs", "section.action != Action::Keep", "@ && section.dim > 0")],
+        [Edit(WORK, "while ids.peek().is_some()", "@ && section.action != Action::Delete")],
         AS_THEY_WERE,
     ),
     Bug(
@@ -28,13 +31,17 @@ BUGS = [
     Bug(
         "cut-while-copying",
         "A replica takes a cut while its rows are still arriving.",
-        [Edit(f"{GROUP}/cuts.rs", "matches!(self.stage, Stage::Joined { .. })", "@ || true")],
-        story("snapshots", "a_replica_that_was_being_built_at_a_cut_does_not_serve_it", "served wrongly"),
+        [Edit(FREEZING, "if step.host.is_exact", "@ || true")],
+        story(
+            "snapshots",
+            "a_replica_that_was_being_built_at_a_cut_does_not_serve_it",
+            "served wrongly|a cut has changed",
+        ),
     ),
     Bug(
         "cut-taken-twice",
         "A late copy of the request for a cut takes another.",
-        [Edit(f"{GROUP}/cuts.rs", "self.cuts.position_of(*key)", "@.filter(|_| false)")],
+        [Edit(FREEZING, "self.cuts.position_of(*key)", "@.filter(|_| false)")],
         story("snapshots", "a_late_copy_of_the_request_for_a_cut_leaves_it_as_it_is", "the cut is replaced"),
     ),
     Bug(
@@ -43,21 +50,23 @@ BUGS = [
         [Edit("python/embedps/_snapshots.py", "transfer.wait_for_cut()", "pass")],
         PythonTest(
             "tests/test_snapshots.py",
-            "test_workers_that_meet_at_a_barrier_share_the_writing_of_exactly_that_step",
-            "another step",
+            "test_a_snapshot_holds_no_push_that_is_made_after_its_call_has_returned",
+            "a later push",
         ),
     ),
     Bug(
         "parts-of-two-snapshots",
         "Parts with different metadata are restored as one snapshot.",
-        [Edit(RESTORE, "part.about.notes.is_like(&first.about.notes)", "@ || true")],
-        RustTest(RESTORE, "parts_with_different_notes_are_not_one_snapshot", "taken for one"),
+        [Edit(FINISHED, ".is_like(&first.about.notes)", "@ || true")],
+        RustTest(FINISHED, "parts_with_different_notes_are_not_one_snapshot", "taken for one"),
     ),
     Bug(
         "positions-of-any-shard",
         "Rows are dealt out anew though their shards hold different batches.",
         [Edit(POSITIONS, "all.len() == 1", "@ || true")],
-        RustTest(POSITIONS, "positions_that_differ_go_back_only_to_their_own_shards", "pass for agreeing"),
+        RustTest(
+            POSITIONS, "positions_that_differ_go_back_only_within_their_own_ranges", "pass for agreeing"
+        ),
     ),
     Bug(
         "unknown-position-skips",
@@ -72,19 +81,8 @@ BUGS = [
     Bug(
         "stranger-part-published",
         "A part is published though it does not belong with the others in its folder.",
-        [Edit(PUBLISH, "ours.check(&holding).map_err", "ours.check(&ours).map_err")],
+        [Edit(PUBLISH, "(&holding).map_err", "(ours).map_err")],
         RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
-    ),
-    Bug(
-        "second-attempt-finishes-first",
-        "A part completes a snapshot though another part has shown that this is a second attempt.",
-        [Edit("crates/export/src/snapshot.rs", "finished_parts == 0", "@ || true")],
-        PythonTest(
-            "tests/test_backups.py",
-            "test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first",
-            "DID NOT RAISE",
-            native=True,
-        ),
     ),
     Bug(
         "import-outlives-recover",
@@ -117,9 +115,9 @@ BUGS = [
     Bug(
         "staged-rows-expire",
         "Rows expire while a restore is still loading their table.",
-        [Edit(f"{GROUP}/vetting.rs", "it.staged.is_some()", "@ && false")],
+        [Edit(f"{REPLICA}/leader/admission.rs", "it.staged.is_some()", "@ && false")],
         PythonTest(
-            "tests/test_snapshots.py",
+            "tests/test_restore.py",
             "test_no_row_expires_while_its_table_is_being_restored",
             "rows have expired",
         ),
@@ -127,14 +125,23 @@ BUGS = [
     Bug(
         "restore-outlives-recover",
         "A restore puts its tables in place though a shard has lost their rows in a `recover`.",
-        [Edit(RESTORE, "staged.check_histories().await?;", "")],
-        PythonTest("tests/test_snapshots.py", RECOVERED, "was put in place"),
+        [
+            Edit(STAGING, "Ok(staged.check_histories().await?)", "Ok(())"),
+            Edit(STAGING, "pin!(staged.check_histories())", "pin!(async { Ok::<(), AdminError>(()) })"),
+        ],
+        PythonTest("tests/test_restore_faults.py", RECOVERED, "was put in place"),
     ),
     Bug(
         "recover-in-last-step",
         "A restore reports success though a shard was recovered during its last step.",
-        [Edit(RESTORE, "staged.check_histories().await.context(", "Some(()).context(")],
-        PythonTest("tests/test_snapshots.py", RECOVERED, "passes for restored"),
+        [
+            Edit(
+                STAGING,
+                '.with_context(|| format!("the tables are in place,',
+                ".or(Ok::<(), AdminError>(()))@",
+            )
+        ],
+        PythonTest("tests/test_restore_faults.py", RECOVERED, "passes for restored"),
     ),
     Bug(
         "late-restore-step",
@@ -155,46 +162,21 @@ BUGS = [
     Bug(
         "cut-misses-pushes",
         "A row that is pushed after a cut is not put aside.",
-        [
-            Edit(
-                "crates/table/src/pass.rs",
-                "section.action != Action::Keep",
-                "@ && section.action != Action::Update",
-            )
-        ],
+        [Edit(WORK, "while ids.peek().is_some()", "@ && section.action != Action::Update")],
         AS_THEY_WERE,
-    ),
-    Bug(
-        "lost-cut-is-served",
-        "A replica that does not hold a cut answers with its present rows.",
-        [
-            Edit(f"{REPLICA}/read/cuts.rs", "None => Err(CutFate::Unknown)", "None => Ok(())"),
-            Edit(
-                "crates/table/src/rows.rs",
-                "self.page(Some(index), from, max_bytes)",
-                "@.or_else(|| self.page(None, from, max_bytes))",
-            ),
-        ],
-        story("snapshots", "a_replica_that_was_being_built_at_a_cut_does_not_serve_it", "served wrongly"),
     ),
     Bug(
         "damaged-file-loaded",
         "A file of rows is loaded though it does not match its checksum.",
-        [Edit("crates/export/src/import.rs", "actual == *expected", "@ || true")],
+        [Edit("crates/export/src/load.rs", "actual == *expected", "@ || true")],
         PythonTest("tests/test_export.py", DAMAGED, "Imported|assert 'damaged' in"),
     ),
     Bug(
         "restore-drops-positions",
         "A restore brings back the rows, and not the writers' positions.",
-        [
-            Edit(
-                RESTORE,
-                "positions.of(shard, staged.tables())",
-                "positions.of(shard, staged.tables().take(0))",
-            )
-        ],
+        [Edit(STAGING, "self.positions.deal(range, tables)", "self.positions.deal(range, &tables[..0])")],
         PythonTest(
-            "tests/test_snapshots.py",
+            "tests/test_restore.py",
             "test_a_writer_goes_back_with_its_table_into_any_shards",
             "assert 0 == 10",
             native=True,
@@ -213,16 +195,8 @@ BUGS = [
     Bug(
         "claim-taken-for-the-winner",
         "A part that agrees with the claim goes on before the first part has a manifest.",
-        [Edit(PUBLISH, "if first == *part", "@ || ours.check(&holding).is_ok()")],
+        [Edit(PUBLISH, "if first == *part", "@ || ours.check::<T>(&holding).is_ok()")],
         RustTest(PUBLISH, "runs_of_two_steps_that_wake_in_any_order_finish_parts_of_one", "of two steps are"),
-    ),
-    Bug(
-        "cut-outgrows-its-room",
-        "Old rows are put aside whether there is room or not.",
-        [Edit("crates/table/src/cut.rs", "room.0.bound_bytes.load(Relaxed)", "@.saturating_mul(2)")],
-        RustTest(
-            "crates/table/tests/frozen.rs", "a_cut_is_lost_before_it_outgrows_its_room", "the cuts take"
-        ),
     ),
     Bug(
         "held-name-forgotten",
@@ -241,5 +215,33 @@ BUGS = [
             "a_full_shard_stops_the_writers_that_it_has_no_room_for_until_it_is_told_to_forget_them",
             "may count twice",
         ),
+    ),
+    Bug(
+        "spool-unchecked",
+        "A page of a cut is made from a spool whose bytes have changed on the disk.",
+        [Edit("crates/table/src/spool/run.rs", "== Some(it.checksum)", "@ || true")],
+        RustTest(
+            "crates/table/tests/frozen.rs",
+            "a_cut_is_lost_and_gives_all_back_if_its_disk_is_slow_or_full_or_errs",
+            "left == right",
+        ),
+    ),
+    Bug(
+        "cut-shows-later-rows",
+        "A row that is made after a cut passes for one that has not changed.",
+        [
+            Edit(
+                "crates/table/src/store/frozen.rs",
+                "frozen.records.replace(record, true)",
+                "frozen.records.replace(record, false)",
+            )
+        ],
+        AS_THEY_WERE,
+    ),
+    Bug(
+        "cut-takes-an-earlier-ones-rows",
+        "A cut takes rows from a shared spool that were put aside before it.",
+        [Edit("crates/table/src/spool/draft.rs", "it.newest_cut() >= index", "@ || true")],
+        AS_THEY_WERE,
     ),
 ]

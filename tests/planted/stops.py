@@ -1,8 +1,8 @@
 """Bugs in what an orderly stop leaves on the disk in memory mode."""
 
-from planted.bug import GROUP, Bug, Edit, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, story
 
-STOP = f"{GROUP}/stop.rs"
+STOP = f"{GROUP}/log.rs"
 
 BUGS = [
     Bug(
@@ -10,8 +10,8 @@ BUGS = [
         "What a stop has written stays valid after the start that read it.",
         [
             Edit(
-                f"{GROUP}/journal.rs",
-                "let cleared = clear_record(cx, self.shard);",
+                f"{REPLICA}/storage/mod.rs",
+                "let cleared = given_up.clear_record(out, disk, self.shard);",
                 "let cleared = self.journal.last_write();",
             )
         ],
@@ -20,7 +20,7 @@ BUGS = [
     Bug(
         "stop-file-cleared-late",
         "A replica enters its group before the disk has forgotten its last stop.",
-        [Edit(STOP, "!cx.saving && self.is_meta_synced(cx)", "!cx.saving")],
+        [Edit(STOP, "!cx.saving && self.view(cx).is_meta_synced()", "!cx.saving")],
         story(
             "stops",
             "a_start_waits_for_the_disk_to_forget_the_stop_for_longer_than_for_the_catalog",
@@ -46,7 +46,7 @@ BUGS = [
     Bug(
         "stop-file-cleared-alone",
         "A replica gives up what its stop has written before it hears a majority.",
-        [Edit(STOP, "if !self.hears_majority(cx)", "@ && false")],
+        [Edit(STOP, "if !self.view(cx).hears_majority()", "@ && false")],
         story("stops", "a_crash_of_each_node_while_it_is_alone_loses_nothing", "a voter does not catch up"),
     ),
     Bug(

@@ -1,6 +1,6 @@
 """Bugs in the log's files, and bugs that make the rows of two replicas differ."""
 
-from planted.bug import GROUP, Bug, Edit, RustTest, Seeds
+from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
@@ -32,7 +32,7 @@ BUGS = [
         "A checkpoint's file is used again while a power cut could still bring its name back.",
         [
             Edit(
-                "crates/store/src/checkpoint.rs",
+                "crates/store/src/checkpoint/mod.rs",
                 "if ok {\n                        self.disk.sync(&self.folder)?;",
                 "if ok {",
             )
@@ -60,12 +60,9 @@ BUGS = [
         "Each replica reads the shard's age off its own clock, and not from the log.",
         [
             Edit(
-                f"{GROUP}/state.rs",
+                f"{REPLICA}/machine/apply.rs",
                 "sweep: *sweep",
-                """sweep: embedps_table::Sweep {
-                    age_s: (cx.now - embedps_protocol::Time::default()).as_secs() as u32,
-                    ..*sweep
-                }""",
+                "sweep: embedps_table::Sweep { age_s: (step.env.now.as_nanos() >> 30) as u32, ..*sweep }",
             )
         ],
         Seeds("replicas differ"),
@@ -75,31 +72,18 @@ BUGS = [
         "The code for wide vectors rounds once where the plain code rounds twice.",
         [
             Edit(
-                f"{TABLE}/cpu.rs",
-                "pub(crate) const CACHE_LINE_BYTES",
-                "thread_local!(pub(crate) static WIDE: std::cell::Cell<bool> = false.into()); @",
-            ),
-            Edit(
-                f"{TABLE}/cpu.rs",
-                "pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {",
-                "@ let work = || (WIDE.set(true), work(), WIDE.set(false)).1;",
-            ),
-            Edit(
-                f"{TABLE}/optimizer.rs",
-                "*w - rate * g)",
-                "if crate::cpu::WIDE.get() { g.mul_add(-rate, *w) } else { *w - rate * g })",
-            ),
+                "crates/table/src/optimizer.rs",
+                "weights[at] - self.lr * f32::from_le_bytes(gradient[at])",
+                """if crate::cpu::WIDEST.get() == crate::cpu::Vectors::Baseline { @ }
+                else { f32::from_le_bytes(gradient[at]).mul_add(-self.lr, weights[at]) }""",
+            )
         ],
-        RustTest(
-            f"{TABLE}/optimizer.rs",
-            "rows_stay_finite_and_are_the_same_with_and_without_wide_vectors",
-            r"left == right",
-        ),
+        RustTest(f"{TABLE}/replay.rs", "every_loop_gives_the_bits_of_earlier_releases", "Avx2, 1 stripes"),
     ),
     Bug(
         "stripes-out-of-order",
         "A push visits a stripe before an earlier one has.",
-        [Edit(LINE, "begun.stripes & !taken", "begun.stripes")],
+        [Edit(LINE, "BegunJob::next_stripes) & !taken", "BegunJob::next_stripes)")],
         RustTest(LINE, "the_results_are_those_of_one_thread_without_stripes", "the results differ"),
     ),
     Bug(
@@ -125,7 +109,7 @@ BUGS = [
                 """@ let key = (&raw const *self.stores[0], slot.id);
                 let state = STATES.with_borrow(|states| states.get(&key).copied());
                 let mut slot = slot.clone();
-                slot.state = state.unwrap_or(slot.state);""",
+                slot.state = state.unwrap_or(slot.state); let slot = &slot;""",
             ),
         ],
         Seeds("replicas differ"),
@@ -133,24 +117,12 @@ BUGS = [
     Bug(
         "rounds-by-own-dice",
         "Each replica throws dice of its own to round a float16 weight.",
-        [
-            Edit(
-                f"{TABLE}/store/mod.rs",
-                "stored, at.index, slot.id)",
-                "stored, at.index ^ (&raw const self.spec).addr() as u64, slot.id)",
-            )
-        ],
+        [Edit("crates/table/src/store/update.rs", "at.index", "@ ^ (&raw const *spec).addr() as u64")],
         RustTest(
             "crates/table/tests/float16.rs",
             "a_copy_under_writes_and_an_import_of_an_export_equal_their_source",
             "left == right",
         ),
-    ),
-    Bug(
-        "rounds-by-stripe",
-        "The rounding of a float16 weight depends on where its row lies, and so on the node's stripes.",
-        [Edit(f"{TABLE}/store/mod.rs", "stored, at.index, slot.id)", "stored, at.index, row.into())")],
-        Seeds("replicas differ"),
     ),
     Bug(
         "packs-too-wide",
@@ -189,5 +161,15 @@ BUGS = [
         "A mark is kept on a disk, and so can be restored with the log that it vouches for.",
         [Edit("crates/store/src/mark.rs", "if !IN_MEMORY.contains(", "if false && !IN_MEMORY.contains(")],
         RustTest("crates/store/src/tests/trust.rs", "a_mark_on_a_disk_proves_nothing", "vouches for itself"),
+    ),
+    Bug(
+        "state-rounds-to-nearest",
+        "A sum in bfloat16 stops growing once its terms are small beside it.",
+        [Edit("crates/table/src/state.rs", "noise.bits(at, u16::BITS)", "0x8000")],
+        RustTest(
+            "crates/table/tests/float16.rs",
+            "bfloat16_sums_neither_stall_nor_underflow_and_the_weights_follow_those_of_float32",
+            "sums.0",
+        ),
     ),
 ]

@@ -2,15 +2,20 @@
 
 from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest
 
-ROLE = "crates/protocol/src/role.rs"
+ACCESS = "crates/protocol/src/access/mod.rs"
+PREFIX = "crates/protocol/src/access/prefix.rs"
+ROLE = "crates/protocol/src/access/role.rs"
+PREFIX_TESTS = "crates/protocol/tests/access.rs"
+HANDSHAKE_TESTS = "crates/net/src/handshake/tests.rs"
+OWN_CLAIM = "a_token_proves_only_its_own_claim_and_terms"
 HANDSHAKE = "crates/net/src/handshake.rs"
 SOURCES = "crates/net/src/sources.rs"
-CALLERS = '&[b"caller", &theirs, &ours, &claim, binding]'
+CALLERS = '&[b"caller", &hello, &greeting, binding]'
 ROLES = "a_reader_writes_to_no_log_and_a_trainer_takes_no_rows_or_batches_away"
 
 
 def needs(op: str, role: str) -> Edit:
-    return Edit(ROLE, "Role {\n        match self {", f"@ Self::{op} => Role::{role},")
+    return Edit(ROLE, "Kind {\n        match self {", f"@ Self::{op} => Kind::Work(Role::{role}),")
 
 
 HOSTILE = "tests/test_hostile_tokens.py"
@@ -19,7 +24,7 @@ BUGS = [
     Bug(
         "crowds-unbounded",
         "A leader logs pushes whose rows no piece can part, however many those are.",
-        [Edit(f"{REPLICA}/group/room.rs", "if self.may_overcrowd(crowding)", "@ && false")],
+        [Edit(f"{REPLICA}/leader/room.rs", "if self.may_overcrowd(view, crowding)", "@ && false")],
         PythonTest(
             HOSTILE,
             "test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved",
@@ -47,7 +52,7 @@ BUGS = [
     Bug(
         "roles-not-checked",
         "A node carries out whatever an admitted client asks.",
-        [Edit("crates/node/src/clients.rs", "guest.role >= needed", "@ || true")],
+        [Edit(ACCESS, "if self.role < needed", "@ && false")],
         PythonTest(
             "tests/test_security.py", "test_each_token_does_what_its_role_allows_and_no_more", "DID NOT RAISE"
         ),
@@ -58,11 +63,11 @@ BUGS = [
         [
             Edit(
                 HANDSHAKE,
-                "if held.accepts(",
-                f"if secret.held_by(Role::Read).accepts({CALLERS}, &proof) || held.accepts(",
+                f"held.accepts({CALLERS}, &proof)",
+                f"(@ || secret.held_by(Role::Read, text).accepts({CALLERS}, &proof))",
             )
         ],
-        RustTest(HANDSHAKE, "a_token_proves_only_its_own_claim", "a read token is misjudged"),
+        RustTest(HANDSHAKE_TESTS, OWN_CLAIM, "left == right"),
     ),
     Bug(
         "reader-takes-cuts",
@@ -111,5 +116,31 @@ BUGS = [
             "test_a_bad_renewal_changes_nothing_and_is_reported",
             "Expired|has expired",
         ),
+    ),
+    Bug(
+        "pushes-outside-its-prefix",
+        "A team's token may push to another's table.",
+        [Edit(PREFIX, "!self.prefix.has(*id, self.tables)", "@ && false")],
+        RustTest(
+            PREFIX_TESTS,
+            "a_push_that_names_any_table_outside_reaches_the_log_without_its_rows",
+            "left == right",
+        ),
+    ),
+    Bug(
+        "reads-outside-its-prefix",
+        "A team's token may read another's table by its ID.",
+        [Edit(PREFIX, "if self.prefix.has(id, self.tables)", "@ || true")],
+        PythonTest("tests/test_teams.py", "test_a_table_outside_cannot_be_reached_by_its_id", "raw.REFUSED"),
+    ),
+    Bug(
+        "map-shows-all-names",
+        "A team's token is told of all tables.",
+        [
+            Edit(
+                "crates/protocol/src/access/redaction.rs", "retain_mut(|table| self.shows(table)", "@ || true"
+            )
+        ],
+        RustTest(PREFIX_TESTS, "no_form_of_the_map_shows_a_name_outside", "ClusterMap"),
     ),
 ]

@@ -53,7 +53,13 @@ BUGS = [
     Bug(
         "batch-read-late",
         "The thread that sends a backward pass's gradients asks which batch it is.",
-        [Edit(PUSHING, "batch=batch)", "batch=connection.batches.number(_callers.threads(), []))")],
+        [
+            Edit(
+                PUSHING,
+                "as_batch(self._batch)",
+                "as_batch(self._connection.batches.number(_callers.threads(), []))",
+            )
+        ],
         PythonTest(
             "tests/test_torch_writers.py",
             "test_batches_count_once_from_backward",
@@ -73,17 +79,9 @@ BUGS = [
         PythonTest(FLUSHES, "test_tasks_that_share_a_thread_keep_their_own_batch_numbers", "any of several"),
     ),
     Bug(
-        "number-of-another-thread",
-        "A pass that ends on a thread of autograd's is taken for that of another thread in `backward()`.",
-        [Edit("python/embedps/torch/_makers.py", "if _reaches(calls", "if not _reaches(calls")],
-        PythonTest(
-            FLUSHES, "test_a_pass_takes_no_number_from_another_thread_that_is_in_backward", "another's number"
-        ),
-    ),
-    Bug(
         "unsent-batch-passed",
         "A client forgets the number of a batch that it could not send from the background.",
-        [Edit(PUSHING, "give_up(keys, batch,", "give_up(keys, None,")],
+        [Edit(PUSHING, "give_up(keys, self._batch,", "give_up(keys, None,")],
         PythonTest(FLUSHES, "test_no_batch_overtakes_one_that_could_not_be_sent", "has been overtaken"),
     ),
     Bug(
@@ -122,8 +120,8 @@ BUGS = [
         [
             Edit(
                 "crates/client/src/plan/push.rs",
-                ".map(ShardId).map(part)",
-                "@.filter(|(_, it)| !it.is_empty())",
+                ".shard_ids().map(part)",
+                "@.filter(|(_, it)| !it.to_bytes().is_empty())",
             )
         ],
         RustTest(STORIES, "a_batch_goes_to_the_shards_that_get_none_of_its_rows_too", "is left out"),
@@ -145,9 +143,9 @@ BUGS = [
         "A copy has the rows, and not the writers' positions.",
         [
             Edit(
-                f"{REPLICA}/group/copy.rs",
-                "self.state.encode()",
-                "{ let mut state = self.state.clone(); state.writers = Default::default(); state }.encode()",
+                f"{REPLICA}/transfer/source.rs",
+                "view.machine.state().encode()",
+                "{ let mut it = view.machine.state().clone(); it.writers = <_>::default(); it.encode() }",
             )
         ],
         Seeds("a resume falls short", MODE),

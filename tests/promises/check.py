@@ -9,6 +9,9 @@ The program is $EMBEDPS_PROGRAM, or target/release/embedps. It needs unshare, ns
 scenarios loop and tun devices, cc, curl, openssl, prlimit and PyTorch. Nothing leaves a scenario's namespaces
 or outlives them. The record and the logs of a run that breaks a promise are kept. Exits with 1 if a promise
 is broken in a way that known.py does not list, and with 2 if a scenario could not be carried out.
+
+The scenarios `upgrade*` also need the release before. It is built from its commit, unless $EMBEDPS_EARLIER
+names a folder that has its program as `embedps`, and its package in `python/`.
 """
 
 import argparse
@@ -30,6 +33,7 @@ import doctored
 from known import KNOWN, PROMISES
 from oracle import Oracle
 from record import Reader
+from releases import build_earlier
 from run import Run
 from scenarios import SCENARIOS
 
@@ -67,7 +71,7 @@ def outside(name: str, seed: int, top: Path, keep: bool):
     environment = {
         key: value
         for key, value in os.environ.items()
-        if not key.startswith("EMBEDPS_") or key in ("EMBEDPS_PROGRAM", "EMBEDPS_LOG")
+        if not key.startswith("EMBEDPS_") or key in ("EMBEDPS_PROGRAM", "EMBEDPS_EARLIER", "EMBEDPS_LOG")
     }
     with open(folder / "scenario.log", "w") as log:
         try:
@@ -129,6 +133,8 @@ def main() -> int:
     ]
     if not names:
         parser.error("no such scenario")
+    if any(name.startswith("upgrade") for name in names):
+        build_earlier()
     top = Path(tempfile.mkdtemp(prefix="promises-"))
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(

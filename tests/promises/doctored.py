@@ -222,6 +222,36 @@ CASES = {
 }
 
 
+def before_a_split(events: list[dict]) -> list[dict]:
+    """The same record, as if both shards had been shard 0 until the last read."""
+    result = []
+    for e in events:
+        if e["kind"] == "start":
+            e = {**e, "splits": True}
+        elif e["kind"] in ("sent", "read") and e.get("source") != "final":
+            e = {**e, "shards": e["shards"] * 0}
+        elif e["kind"] == "outcome":
+            keys, ends = keys_of(e["number"]), ("saved", "refused", "in_doubt")
+            by_end = {how: keys[np.isin(keys % 2, e[how])] for how in ends if e["text"]}
+            e = {**e, "keys": by_end, **{how: [0] * bool(e[how]) for how in ends}}
+        result.append(e)
+    return result
+
+
+# A promise of service is judged by the shards of its own time.
+for title, (broken, events) in list(CASES.items()):
+    if not any(e["kind"] == "serves" for e in events):
+        has_final = any(e.get("source") == "final" for e in events)
+        if has_final or {3, 8, 32, 37} & set(broken):
+            ending = [] if has_final or 30 in broken else [final(0, 1, 2)]
+            CASES[f"{title}, before a split"] = broken, before_a_split(events + ending)
+
+CASES["a push fails on a shard that has none of its keys"] = (
+    [9],
+    before_a_split([*record(), *push(3, 4, saved=[], refused=[7], text="full"), final(0, 1, 2)]),
+)
+
+
 def main() -> int:
     wrong = 0
     for name, (expected, events) in CASES.items():

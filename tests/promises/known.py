@@ -8,6 +8,7 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
+    ("Altering a lifetime can restart every rebuild", [15], ["alter-beside-rebuild"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 
@@ -81,4 +82,11 @@ PROMISES = {
     67: "snapshots keep ages, ranks and counts",
     68: "prefixes, expiring tokens and quotas",
     69: "rolling upgrades",
+    70: "every promise holds across a split",
+    71: "a split goes on through faults",
+    72: "pushes through entry nodes",
+    73: "a snapshot of a full node",
+    74: "restores in parts, and many tables in a file",
+    75: "nothing of a level before or below it",
+    76: "bfloat16 state",
 }

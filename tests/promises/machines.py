@@ -24,8 +24,9 @@ from typing import ClassVar
 import numpy as np
 
 from record import Writer, now
+from releases import CURRENT, Release
 
-PROGRAM = os.path.abspath(os.environ.get("EMBEDPS_PROGRAM", "target/release/embedps"))
+PROGRAM = CURRENT.program
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
 MIB = 1 << 20
@@ -187,12 +188,13 @@ class Node:
         descriptors: int | None = None,
         environment: dict[str, str] | None = None,
         zone: str | None = None,
+        release: Release = CURRENT,
     ):
         self.name, self.record, self.machine = f"n{next(Node.numbers)}", record, Machine()
         self.seed, self.join = f"{self.machine.ip}:7400", None
         self.address = f"{self.name}.test:7400" if named else self.seed
         self.limits = ["prlimit", f"--nofile={descriptors}"] if descriptors else []
-        self.environment = environment or {}
+        self.environment, self.release = environment or {}, release
         self.disk, self.marks, self.log = (
             folder / "disks" / self.name,
             folder / "marks" / self.name,
@@ -239,7 +241,7 @@ class Node:
                     *self.machine.inside,
                     *self.clock,
                     *self.limits,
-                    PROGRAM,
+                    self.release.program,
                     "serve",
                     "--listen",
                     self.seed,
@@ -473,6 +475,7 @@ class Cluster:
             Node(folder, record, **{**options, **dict(enumerate(each)).get(n, {})}) for n in range(nodes)
         ]
         self.seeds = ",".join(node.seed for node in self.nodes[:3])
+        self.release = self.nodes[0].release  # of the operator's commands
         for node in self.nodes:
             node.join = self.seeds
             node.start()
@@ -504,8 +507,8 @@ class Cluster:
         node.start()
         return node
 
-    def command(self, *words, limit=120) -> subprocess.CompletedProcess:
-        command = [PROGRAM, *map(str, words), "--address", self.address]
+    def command(self, *words, limit=120, release=None) -> subprocess.CompletedProcess:
+        command = [(release or self.release).program, *map(str, words), "--address", self.address]
         try:
             return subprocess.run(
                 command,

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from record import RECEIPTS, amount
+from relabel import in_final_shards
 
 FRESH = 0.2
 OVERTAKES = "earlier batch was not saved"
@@ -58,7 +59,8 @@ class Oracle:
     def __init__(self, events: list[dict]):
         self.events, self.verdict = sorted(events, key=lambda e: e["t"]), Verdict()
         self.of = defaultdict(list)
-        for event in self.events:
+        has_splits = any(e.get("splits") for e in self.events)
+        for event in in_final_shards(self.events) if has_splits else self.events:
             self.of[event["kind"]].append(event)
         self.start = self.of["start"][0]  # names the promises that the scenario is about, and what it allows
         self.safe = [*self.start["safe"], *([5] if self.of["fault"] else [])]
@@ -89,6 +91,12 @@ class Oracle:
         self.verdict.figures.update(
             reads=len(self.of["read"]), pushes=len(self.outcomes), faults=len(self.of["fault"])
         )
+        if waits := [e["wait"] * 1000 for e in self.of["step"]]:
+            self.verdict.figures.update(
+                steps=len(waits),
+                p99_step_ms=round(np.percentile(waits, 99)),
+                longest_step_ms=round(max(waits)),
+            )
         return self.verdict
 
     def at(self, t: float) -> str:

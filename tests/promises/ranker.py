@@ -5,7 +5,6 @@ import subprocess
 
 import numpy as np
 
-from machines import PROGRAM
 from record import now
 from run import Run, holding
 from steps import note_lookup
@@ -24,7 +23,7 @@ class Ranker:
         self.run, self.worker, self.answered_at = run, run.visitor(role="read"), 0.0
         assert any(self.worker.connect() for _ in range(4))
         with open(run.folder / "gateway.log", "a") as log:
-            command = [PROGRAM, "gateway", "--listen", ADDRESS, "--address", run.cluster.address]
+            command = [run.release.program, "gateway", "--listen", ADDRESS, "--address", run.cluster.address]
             self.gateway = subprocess.Popen(command, stdout=log, stderr=log, env=holding(run.tokens["read"]))
 
     def look_up(self, step: int) -> None:

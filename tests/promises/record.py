@@ -5,6 +5,7 @@ call      who, call, what, timeout           a call begins
 return    who, call, error                   it has ended; `error` is the name of its exception, or None
 sent      who, column, table, number, op, keys, shards, batch
 outcome   who, column, number, saved, refused, in_doubt, text        shards, by what became of the push
+          `keys` has the same by keys, if shards are split and the outcome is not that of the whole push
 read      who, table, source, began, ended, lag, keys, shards, rows
           `rows` has the columns, then the padding's least and most
 took      who, column                        connect(writer=...) has returned
@@ -18,6 +19,7 @@ differ    who, shards, text                  their rows differ from those of a r
 warned    who                                the process got the warning PushesLost
 restore   began, generation, result          "done", "nothing" or "unknown"
 restored  who, began, values, stray          the distinct values in one pull of the restored tables
+step      who, began, wait                   only for the figures, since a busy machine decides it
 fact      promises, holds, text              what needs no history to be judged
 fault     text
 """

@@ -15,9 +15,10 @@ from pathlib import Path
 import numpy as np
 
 import embedps
-from machines import PROGRAM, Cluster, Machine, Network, sh, terminate
+from machines import Cluster, Machine, Network, sh, terminate
 from oracle import unserved
 from record import Reader, Writer, now
+from releases import CURRENT
 from workers import Worker
 
 SERVE_S, HEAL_S = 40, 90  # far above what the documents say, so that a busy machine breaks no promise
@@ -33,7 +34,7 @@ def holding(token: str | Path) -> dict[str, str]:
 class Process:
     """One process of workers.py, on a machine of its own."""
 
-    def __init__(self, run: "Run", name: str, settings: dict, token: str | Path, only=None):
+    def __init__(self, run: "Run", name: str, settings: dict, token: str | Path, only=None, release=CURRENT):
         self.run, self.name, self.settings, self.machine, self.frozen = run, name, settings, Machine(), None
         self.clients = [f"{name}/{index}" for index in range(settings.get("clients", 1))]
         self.trains = settings.get("role", "train") == "train" and not {"shards", "steps"} & set(
@@ -49,11 +50,11 @@ class Process:
                     sys.executable,
                     Path(__file__).with_name(settings.get("program", "workers.py")),
                     run.folder,
-                    json.dumps({"name": name, **settings}),
+                    json.dumps({"name": name, "version": release.version(), **settings}),
                 ],
                 stdout=log,
                 stderr=log,
-                env=holding(token),
+                env=holding(token) | release.environment,
             )
 
     def __repr__(self) -> str:
@@ -72,7 +73,9 @@ class Process:
     def kill(self) -> None:
         self.run.record.note("excused", who=self.name, began=self.frozen or now(), until=math.inf)
         self.run.record.fact(
-            [18], self.process.poll() in (None, 0), f"{self} has failed: {self.log.read_text()[-600:]}"
+            [18],
+            self.process.poll() in (None, 0),
+            f"{self} has failed with {self.process.returncode}: {self.log.read_text()[-600:]}",
         )
         self.process.kill()
         self.process.wait()
@@ -80,19 +83,21 @@ class Process:
 
 
 class Run:
-    def __init__(self, folder: Path, seed: int, safe=(), live=(), may_fail=()):
+    def __init__(self, folder: Path, seed: int, safe=(), live=(), may_fail=(), splits=False, release=CURRENT):
         """`safe` and `live` are further promises that a wrong answer, or a lack of answers, breaks in this
-        scenario."""
+        scenario. Nodes, workers and tokens begin as those of `release`."""
         random.seed(seed)
         self.folder, self.rng, self.live = folder, random.Random(seed), list(live)
         self.record, self.reader = Writer(folder, "scenario"), Reader(folder)
-        self.record.note("start", safe=list(safe), may_fail=list(may_fail))
+        self.record.note("start", safe=list(safe), may_fail=list(may_fail), splits=splits)
+        self.splits, self.release = splits, release
+        self.defaults = {}  # settings of every worker
         self.fact, self.network = self.record.fact, Network(self.record)
         self.workers, self.numbers, self.next_column, self.cluster = [], itertools.count(), 0, None
         (folder / "marks").mkdir()
         sh("mount", "-t", "tmpfs", "none", folder / "marks")
         self.tokens = {
-            role: subprocess.check_output([PROGRAM, "token", "--role", role], text=True).strip()
+            role: subprocess.check_output([release.program, "token", "--role", role], text=True).strip()
             for role in ("train", "read")
         }
 
@@ -102,7 +107,8 @@ class Run:
             load = {}
         if tls:
             self.use_tls()
-        self.cluster, self.columns = Cluster(self.folder, self.record, **cluster), columns
+        self.cluster = Cluster(self.folder, self.record, release=self.release, **cluster)
+        self.columns = columns
         with embedps.connect(self.cluster.address, timeout=30) as client:
             for name in ("sum", "life"):
                 client.table(name, dim=dim)
@@ -137,18 +143,21 @@ class Run:
             "address": self.cluster.address,
             "columns": self.columns,
             "shard_count": len(self.cluster.shards),
+            "splits": self.splits,
+            **self.defaults,
             **settings,
         }
 
-    def worker(self, only=None, **settings) -> Process:
+    def worker(self, only=None, release=None, **settings) -> Process:
         role = settings.get("role", "train")
         token = (
             os.environ["EMBEDPS_TOKEN"]
-            if role in ("catalog", "optimizers")
+            if role in ("catalog", "optimizers", "late_clone")
             else self.tokens["read" if role in ("read", "scan", "changes", "copy") else "train"]
         )
+        name = f"{role}{next(self.numbers)}"
         self.workers.append(
-            Process(self, f"{role}{next(self.numbers)}", self.settings(**settings), token, only)
+            Process(self, name, self.settings(**settings), token, only, release or self.release)
         )
         return self.workers[-1]
 
@@ -240,13 +249,14 @@ class Run:
                 )
             worker.kill()
 
-    def read_everything(self, source="final", **settings) -> None:
+    def read_everything(self, source="final", tables=(), **settings) -> None:
         time.sleep(0.25)
+        kinds = ("sent", "read") if self.splits else ("sent",)  # relabel.py needs every key's shard
         reader, sent = (
             self.visitor(role="read", timeout=SERVE_S, **settings),
-            [e for e in self.reader.read() if e["kind"] == "sent"],
+            [e for e in self.reader.read() if e["kind"] in kinds],
         )
-        tables = {e["table"] for e in sent}
+        tables = tables or {e["table"] for e in sent}
         answered = any(reader.connect(("sum", "life", *tables)) for _ in range(4))
         for table in tables if answered else ():
             answered &= reader.pull(

@@ -41,10 +41,23 @@ DEFAULTS = {
     "available": False,
     "pulls": True,
     "receipts": True,  # each takes a new row; without them, only the sums tell how often a push was applied
+    "splits": False,  # whether the shards change
+    "spread": 12,  # the receipts of a push if they do; only very many reach every shard for certain
     "window": 16,
     "writer": None,
     "steps": math.inf,
+    "prefix": "",  # of the tables of the role `optimizers`
+    "tolerance": 0,  # by what share of the mean weight their rows may differ
 }
+STATEFUL = [
+    {"optimizer": embedps.Adam(lr=0.1), "init": embedps.Normal(0, 1), "wire": "bfloat16"},
+    {"optimizer": embedps.FTRL(lr=0.1, l1=0.1)},
+    {
+        "optimizer": embedps.RowwiseAdagrad(lr=0.1),
+        "wire": "int8",
+        "lifetime": embedps.Lifetime(admit_after=2),
+    },
+]
 
 
 class Worker:
@@ -57,7 +70,7 @@ class Worker:
             {},
             False,
         )
-        self.client, self.open = None, {}
+        self.client, self.open, self.pushed = None, {}, {}
 
     def note(self, kind: str, **fields) -> None:
         self.record.note(kind, who=self.who, **fields)
@@ -154,7 +167,10 @@ class Worker:
         table, large = self.open[name], self.large and number % self.every == 0
         op = str(rng.choice(["push", "assign", "delete"], p=[0.6, 0.2, 0.2])) if name == "life" else "push"
         keys = np.unique(self.keys(name, self.large if large else self.rows, rng, large, self.column))
-        if op != "delete" and self.receipts:  # one receipt for each shard that it touches
+        if op != "delete" and self.splits:  # a batch must be the same whatever the shards are
+            first = RECEIPTS + (self.column << 30) + number * self.spread
+            keys = np.concatenate([keys, first + np.arange(self.spread)])
+        elif op != "delete" and self.receipts:  # one receipt for each shard that it touches
             fresh = (
                 RECEIPTS
                 + (self.column << 30)
@@ -169,6 +185,8 @@ class Worker:
 
     def note_sent(self, number: int, name: str, op: str, keys: np.ndarray) -> np.ndarray:
         """Returns the keys' shards."""
+        if self.splits:
+            self.pushed[number] = self.open[name], keys
         shards = self.open[name].shard_of(keys).astype(np.int16)
         self.note(
             "sent",
@@ -194,9 +212,9 @@ class Worker:
             handle = self.call(table.assign, keys, rows, **batch)
         elif self.available:
             if not failed(handle := self.call(table.push_available, keys, -rows)):
-                handle, left_out = handle[0], set(shards[~handle[1]].tolist())
-                if left_out:
-                    self.note_outcome(number, refused=left_out, text="not sent")
+                handle, ok = handle
+                if left_out := set(shards[~ok].tolist()):
+                    self.note_outcome(number, refused=left_out, text="not sent", keys={"refused": keys[~ok]})
                 touched -= left_out
         else:  # the first keys come twice, with half each
             rows[:4] /= 2
@@ -209,7 +227,7 @@ class Worker:
             self.pending[number] = handle, touched
         return name, keys, handle
 
-    def note_outcome(self, number: int, saved=(), refused=(), in_doubt=(), text="") -> None:
+    def note_outcome(self, number: int, saved=(), refused=(), in_doubt=(), text="", keys=None) -> None:
         self.note(
             "outcome",
             column=self.column,
@@ -218,7 +236,15 @@ class Worker:
             refused=list(refused),
             in_doubt=list(in_doubt),
             text=text,
+            keys=keys or {},
         )
+
+    def keys_by_outcome(self, number: int, error: embedps.PushError) -> dict[str, np.ndarray]:
+        table, keys = self.pushed[number]
+        shards = table.shard_of(keys)
+        return {
+            how: keys[np.isin(shards, list(getattr(error, how)))] for how in ("saved", "refused", "in_doubt")
+        }
 
     def collect(self, seconds: float = 0) -> None:
         """Notes the pushes that have ended, as soon as they do, for so long."""
@@ -229,7 +255,10 @@ class Worker:
                     del self.pending[number]
                     if error := handle.exception():
                         self.failed = error
-                        self.note_outcome(number, error.saved, error.refused, error.in_doubt, repr(error))
+                        keys = self.keys_by_outcome(number, error) if self.splits else None
+                        self.note_outcome(
+                            number, error.saved, error.refused, error.in_doubt, repr(error), keys
+                        )
                     else:
                         self.note_outcome(number, touched)
             if (left := deadline - now()) <= 0:
@@ -316,6 +345,21 @@ class Worker:
         while self.going():
             self.pull("sum", self.keys("sum", self.large, self.rng, evenly=True))
             time.sleep(self.pause)
+
+    def timed(self) -> None:
+        """As in `embedps bench`, a step waits from when it is due until it has its rows, and in `push`."""
+        table, due = self.client.table("model"), now()
+        gradients = self.rng.standard_normal((self.rows, table.dim), np.float32)
+        while self.going():
+            keys, due = self.keys("model", self.rows, self.rng), due + self.pause
+            time.sleep(max(0, due - now()))
+            table.pull(keys, timeout=40)
+            pulled = now()
+            time.sleep(self.pause / 2)
+            computed = now()
+            table.push(keys, gradients, timeout=40)
+            self.note("step", began=due, wait=pulled - due + now() - computed)
+        self.client.close()
 
     def note_whole(self, name: str, ids, rows, began: float, ended: float, source: str) -> None:
         """A read of a whole table. Keys that it lacks are zeros."""
@@ -407,15 +451,6 @@ class Worker:
     def optimizers(self) -> None:
         """Trains tables that have state and rounding, and changes their rates. Then again without faults: the
         bits must be the same."""
-        kinds = [
-            {"optimizer": embedps.Adam(lr=0.1), "init": embedps.Normal(0, 1), "wire": "bfloat16"},
-            {"optimizer": embedps.FTRL(lr=0.1, l1=0.1)},
-            {
-                "optimizer": embedps.RowwiseAdagrad(lr=0.1),
-                "wire": "int8",
-                "lifetime": embedps.Lifetime(admit_after=2),
-            },
-        ]
 
         def insist(function, *arguments, **named):
             while failed(result := self.call(function, *arguments, **named)):
@@ -424,7 +459,8 @@ class Worker:
 
         def train(name: str, steps, pause: float):
             tables = [
-                insist(self.client.table, f"{name}{n}", 8, seed=1, **kind) for n, kind in enumerate(kinds)
+                insist(self.client.table, f"{self.prefix}{name}{n}", 8, seed=1, **kind)
+                for n, kind in enumerate(STATEFUL)
             ]
             for step in steps:
                 rng = np.random.default_rng(step)
@@ -446,12 +482,20 @@ class Worker:
             itertools.takewhile(lambda step: step == 0 or self.going(), itertools.count()),
             self.pause,
         )
-        differ = (train("again", range(count), 0)[1] != rows).any(axis=2)
+        errors = np.abs(train("again", range(count), 0)[1] - rows).mean(axis=2, dtype=np.float64)
+        differ = ~(errors <= self.tolerance * np.abs(rows).mean(axis=(1, 2))[:, None])
         self.note(
             "differ",
             shards=set(self.open["sum"].shard_of(np.flatnonzero(differ.any(axis=0))).tolist()),
             text=f"after {count} steps, {differ.sum(axis=1)} rows of Adam, FTRL and Adagrad differ from "
             "a run without faults",
+        )
+
+    def late_clone(self) -> None:
+        """A worker below the cluster's level cannot clone. No wait would help, so it must be told at once."""
+        got = self.call(self.client.clone_table, "sum", "late", timeout=86_400)
+        self.record.fact(
+            [75], "use the release that the nodes run" in str(got), f"an old clone gives {got!r}"
         )
 
     def sessions(self) -> None:
@@ -546,6 +590,7 @@ def side_by_side(functions) -> None:
 
 def main(folder: Path, settings: dict, kind: type[Worker] = Worker) -> None:
     name = settings.pop("name")
+    assert embedps.__version__ == settings.pop("version"), f"{embedps.__file__} is of another release"
     record, show = Writer(folder, name), warnings.showwarning
 
     def warn(message, category, *rest) -> None:

@@ -51,7 +51,7 @@ impl From<Op> for Question {
 }
 
 pub(crate) struct Links {
-    credentials: Credentials,
+    pub(crate) credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
     peers: Mutex<BTreeMap<Address, Arc<Peer>>>,
     /// The least time that a connection has taken to be made. It tells how far away the cluster is.
@@ -150,7 +150,8 @@ impl Links {
             *lock(&peer.silent_since) = None;
         };
         let asking = async {
-            let is_large = matches!(&question.op, Op::Changes { query, .. } if query.max_bytes > 0 || !query.to_check.is_empty());
+            let is_large = matches!(&question.op, Op::Changes { queries, .. }
+                if queries.iter().any(|it| it.max_bytes > 0 || !it.to_check.is_empty()));
             let turns = if is_large { &peer.turns } else { &peer.small_turns };
             let mut waiting = pin!(turns.acquire());
             let _turn = loop {
@@ -288,6 +289,9 @@ impl Links {
         hear: &impl Fn(Sign),
     ) -> Result<Response, Error> {
         let id = request.id;
+        if let Some(refusal) = link.pass.access.levels.refuse_for(node, &request.op) {
+            return Ok(Response::bare(id, Ok(refusal)));
+        }
         link.writer.write(request).await?;
         loop {
             let arrived_bytes = link.reader.arrived_bytes();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, Op, ShardId, WorkerMap};
+use embedps_protocol::{Address, Answer, ClusterMap, CutStep, Decline, Op, ShardId, WorkerMap};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
@@ -94,6 +94,13 @@ impl<'a> Caller<'a> {
         let late_after = if matches!(op, Op::Scan { .. }) { PAGE_LATE_AFTER } else { LATE_AFTER };
         // A silent minority must not use up the time of the others.
         let late_after = late_after.min(self.limit / 4);
+        // A cut keeps the range that its shard had.
+        let needs_range = !matches!(
+            op,
+            Op::Scan { cut: Some(_), .. }
+                | Op::CutWriters { .. }
+                | Op::Cut { step: CutStep::Advance { .. }, .. }
+        );
         let question = Question::new(&self.map.ranges, op.clone());
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         let mut maps = FuturesUnordered::new();
@@ -150,8 +157,10 @@ impl<'a> Caller<'a> {
                             _ => continue,
                         },
                         Some(map) = maps.next() => {
-                            // A caller that goes through the shards would miss the rows that a split has taken from this one.
-                            if let Some(map) = map && map.version > self.map.version && map.ranges.of(shard) == self.map.ranges.of(shard) {
+                            if let Some(map) = map.filter(|map| map.version > self.map.version) {
+                                if needs_range && map.ranges.of(shard) != self.map.ranges.of(shard) {
+                                    return Err(Error::Split { shard, map });
+                                }
                                 self.map = map;
                             }
                             continue;

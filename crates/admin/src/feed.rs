@@ -1,4 +1,4 @@
-//! Reads the changes of one shard's part of a table, from whichever of its voters has them.
+//! Reads the changes of one shard's part of some tables, from whichever of its voters has them.
 //!
 //! Each answer comes with a claim for the state that it was read from, and the next request shows that claim. So no page
 //! is older by the shard's log than the one before, whoever gives it. The claim also tells when `recover` has cut the log
@@ -14,7 +14,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Answer, ClaimFate, Decline, Op, ShardId, SignedClaim, WorkerMap};
+use embedps_protocol::{
+    Address, Answer, Claim, ClaimFate, Decline, Epoch, Op, ShardId, SignedClaim, WorkerMap,
+};
 use embedps_table::{Bookmark, ChangePage, ChangeQuery, TableId, Wire};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -34,7 +36,10 @@ const SEARCH_TIME: Duration = Duration::from_secs(3);
 /// A replica keeps changes only once it has been asked. So with one read in so many the others are asked too.
 const READS_PER_REMINDER: u8 = 8;
 
-/// A reader's place in one shard. The default has read nothing.
+/// In one request. A replica takes only a few dozen.
+const MAX_CLAIMS: usize = 32;
+
+/// A reader's place in one shard's part of a table. The default has read nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
     /// Of the newest state that it has read.
@@ -50,6 +55,8 @@ pub struct Feed {
 #[allow(missing_docs)]
 pub struct FeedRequest {
     pub shard: ShardId,
+    /// Of the range that the reader takes the shard to own. With another, the read fails with [`Error::Split`].
+    pub epoch: Epoch,
     pub table: TableId,
     pub wire: Wire,
     pub max_bytes: u32,
@@ -77,13 +84,27 @@ impl Feed {
 
     /// The next page. It fails after `patience` unless one is on its way. `map` gives the newest that the caller knows.
     pub async fn read(
-        mut self,
+        self,
         admin: &Arc<Admin>,
         map: impl Fn() -> Arc<WorkerMap>,
         request: &FeedRequest,
         patience: Duration,
     ) -> Result<FeedPage, Error> {
-        let (shard, links, began) = (request.shard, &admin.links, Instant::now());
+        let pages = Self::read_many(admin, map, vec![(self, request)], patience).await?;
+        Ok(pages.into_iter().flatten().next().expect("there is at least one"))
+    }
+
+    /// As [`Self::read`], with one request for several tables of one shard. At least one gets its page. Ask again for those that
+    /// get none, or that are beyond the end of the result.
+    pub async fn read_many(
+        admin: &Arc<Admin>,
+        map: impl Fn() -> Arc<WorkerMap>,
+        mut feeds: Vec<(Self, &FeedRequest)>,
+        patience: Duration,
+    ) -> Result<Vec<Option<FeedPage>>, Error> {
+        feeds.truncate(count_fitting(&feeds));
+        let (&FeedRequest { shard, epoch, .. }, links, began) = (feeds[0].1, &admin.links, Instant::now());
+        let is_exact = feeds.iter().any(|(_, request)| request.is_exact);
         // It doubles whenever it runs out, since the link may be slow rather than the voter.
         let mut silence = QUICK;
         let mut barrier = None;
@@ -94,14 +115,17 @@ impl Feed {
             let mut may_ask = true;
             loop {
                 let map = map();
+                if map.ranges.epoch(shard) != epoch {
+                    return Err(Error::Split { shard, map });
+                }
                 let voters = map.location(shard).map_or(Vec::new(), |location| location.voters.to_vec());
-                if request.is_exact && barrier.is_none() {
+                if is_exact && barrier.is_none() {
                     let patience = patience.saturating_sub(began.elapsed()).min(QUICK);
                     let found = barrier_of(admin, &map, shard, &voters, patience).await;
                     barrier = found.map_err(|whys| excuses = whys).ok();
                 }
-                let order = if barrier.is_some() == request.is_exact {
-                    self.order(admin, shard, &voters)
+                let order = if barrier.is_some() == is_exact {
+                    feeds[0].0.order(admin, shard, &voters)
                 } else {
                     Vec::new()
                 };
@@ -114,10 +138,11 @@ impl Feed {
                         }
                         late_after = links.silence_of(node).map_or(LATE_AFTER, |_| LATE_AGAIN_AFTER);
                         awaited.insert(node.clone(), pulse.clone());
-                        let (claims, query) =
-                            (self.seen.into_iter().chain(barrier).collect(), self.query(request));
-                        let op =
-                            Question::new(&map.ranges, Op::Changes { shard, claims, query: query.into() });
+                        let mut claims = Vec::new();
+                        feeds.iter().for_each(|(feed, _)| add_claim(&mut claims, feed.seen));
+                        let claims = claims.into_iter().chain(barrier).collect();
+                        let queries = feeds.iter().map(|(feed, request)| feed.query(request)).collect();
+                        let op = Question::new(&map.ranges, Op::Changes { shard, claims, queries });
                         let (node, cluster, pulse) = (node.clone(), map.cluster, pulse.clone());
                         requests.push(async move {
                             (links.ask_in_turn((&node, cluster), (op, false), &pulse, silence).await, node)
@@ -130,8 +155,8 @@ impl Feed {
                             awaited.values().any(|it: &Arc<Pulse>| it.last().elapsed() < LATE_AGAIN_AFTER);
                         if (voters.iter().all(is_no_hope) || Instant::now() >= first_miss + search_time)
                             && !is_arriving
-                            && self.bookmark.take().is_some()
                         {
+                            feeds.iter_mut().for_each(|(feed, _)| feed.bookmark = None);
                             continue 'question;
                         }
                     }
@@ -146,40 +171,56 @@ impl Feed {
                         };
                         awaited.remove(&node);
                         match reply {
-                            Ok(Ok(Answer::Changes { claim, page: Some(page) })) => {
-                                let begins = self.bookmark.is_none();
-                                if begins || self.reads.is_multiple_of(READS_PER_REMINDER) {
-                                    remind(
-                                        admin,
-                                        &map,
-                                        request,
-                                        voters.iter().filter(|other| **other != node),
-                                    );
-                                }
-                                (self.seen, self.bookmark) = (Some(claim), Some(page.next));
-                                self.reads = self.reads.wrapping_add(1);
-                                self.turn_to(&node, shard, &voters);
-                                return Ok(FeedPage { page: *page, begins, feed: self });
+                            Ok(Ok(Answer::Changes { claim, pages }))
+                                if pages.iter().take(feeds.len()).any(Option::is_some) =>
+                            {
+                                let answered = feeds.iter().zip(&pages).filter(|(_, page)| page.is_some());
+                                let due = answered.filter(|((feed, _), _)| feed.is_reminder_due());
+                                let due = Vec::from_iter(due.map(|((_, request), _)| *request));
+                                remind(admin, &map, &due, voters.iter().filter(|other| **other != node));
+                                let read = |((mut feed, _), page): ((Self, _), Option<ChangePage>)| {
+                                    let (page, begins) = (page?, feed.bookmark.is_none());
+                                    (feed.seen, feed.bookmark) = (Some(claim), Some(page.next));
+                                    feed.reads = feed.reads.wrapping_add(1);
+                                    feed.turn_to(&node, shard, &voters);
+                                    Some(FeedPage { page, begins, feed })
+                                };
+                                return Ok(feeds.into_iter().zip(pages).map(read).collect());
                             }
-                            Ok(Ok(Answer::Changes { page: None, .. })) if self.bookmark.is_some() => {
+                            Ok(Ok(Answer::Changes { pages, .. }))
+                                if pages.len() == feeds.len()
+                                    && feeds.iter().all(|(feed, _)| feed.bookmark.is_some()) =>
+                            {
                                 first_miss.get_or_insert_with(Instant::now);
-                                self.turn_to(&node, shard, &voters);
+                                feeds[0].0.turn_to(&node, shard, &voters);
                                 missed.insert(node.clone());
                             }
                             Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                             Ok(Err(Decline::Outdated(old, fate)))
-                                if self.seen.is_some_and(|it| it.claim == old) =>
+                                if feeds.iter().any(|(feed, _)| feed.has_seen(old)) =>
                             {
-                                match fate {
-                                    ClaimFate::Renewed(claim) => self.seen = Some(claim),
-                                    ClaimFate::Lost | ClaimFate::Unknown => {
-                                        (self.seen, self.bookmark) = (None, None)
+                                for (feed, _) in feeds.iter_mut().filter(|(feed, _)| feed.has_seen(old)) {
+                                    match fate {
+                                        ClaimFate::Renewed(claim) => feed.seen = Some(claim),
+                                        ClaimFate::Lost | ClaimFate::Unknown => {
+                                            (feed.seen, feed.bookmark) = (None, None)
+                                        }
                                     }
                                 }
                                 continue 'question;
                             }
-                            Ok(Err(Decline::LacksPush)) if self.seen.is_some() => {
-                                (self.seen, self.bookmark) = (None, None);
+                            Ok(Err(Decline::LacksPush))
+                                if feeds.iter().any(|(feed, _)| feed.seen.is_some()) =>
+                            {
+                                // It does not say which claim it lacks.
+                                let alike =
+                                    feeds.iter().take_while(|(feed, _)| feed.seen == feeds[0].0.seen).count();
+                                if alike == feeds.len() {
+                                    feeds
+                                        .iter_mut()
+                                        .for_each(|(feed, _)| (feed.seen, feed.bookmark) = (None, None));
+                                }
+                                feeds.truncate(alike);
                                 continue 'question;
                             }
                             other @ Ok(Err(Decline::Outdated(..) | Decline::LacksPush))
@@ -218,6 +259,14 @@ impl Feed {
         }
     }
 
+    fn has_seen(&self, claim: Claim) -> bool {
+        self.seen.is_some_and(|seen| seen.claim == claim)
+    }
+
+    fn is_reminder_due(&self) -> bool {
+        self.bookmark.is_none() || self.reads.is_multiple_of(READS_PER_REMINDER)
+    }
+
     /// In which to ask the voters.
     fn order<'a>(&self, admin: &Admin, shard: ShardId, voters: &'a [Address]) -> Vec<&'a Address> {
         let first = (shard.0 as usize + usize::from(self.turn)) % voters.len().max(1);
@@ -234,6 +283,27 @@ impl Feed {
     fn query(&self, request: &FeedRequest) -> ChangeQuery {
         let FeedRequest { table, wire, max_bytes, .. } = *request;
         ChangeQuery { table, after: self.bookmark, wire, max_bytes, to_check: request.to_check.clone() }
+    }
+}
+
+/// How many of the first feeds go into one request.
+fn count_fitting(feeds: &[(Feed, &FeedRequest)]) -> usize {
+    let (mut claims, mut checked_bytes) = (Vec::new(), 0);
+    let fits = |(feed, request): &&(Feed, &FeedRequest)| {
+        add_claim(&mut claims, feed.seen);
+        checked_bytes += request.to_check.len();
+        claims.len() <= MAX_CLAIMS
+            && checked_bytes <= Op::MAX_CHECKED_BYTES
+            && request.epoch == feeds[0].1.epoch
+    };
+    feeds.iter().take(Op::MAX_READ_TABLES).take_while(fits).count().max(1)
+}
+
+/// Keeps only the claims that no other covers.
+fn add_claim(claims: &mut Vec<SignedClaim>, new: Option<SignedClaim>) {
+    if let Some(new) = new.filter(|new| claims.iter().all(|old| !old.claim.covers(&new.claim))) {
+        claims.retain(|old| !new.claim.covers(&old.claim));
+        claims.push(new);
     }
 }
 
@@ -301,17 +371,24 @@ async fn barrier_of(
     Err(excuses)
 }
 
-/// Has these voters keep the table's changes, by asking for the smallest page there is.
+/// Has these voters keep the tables' changes, by asking for the smallest page there is.
 fn remind<'a>(
     admin: &Arc<Admin>,
     map: &WorkerMap,
-    &FeedRequest { shard, table, wire, .. }: &FeedRequest,
+    requests: &[&FeedRequest],
     voters: impl Iterator<Item = &'a Address>,
 ) {
+    let Some(&&FeedRequest { shard, .. }) = requests.first() else { return };
+    let query = |&&FeedRequest { table, wire, .. }: &&FeedRequest| ChangeQuery {
+        table,
+        after: None,
+        wire,
+        max_bytes: 0,
+        to_check: Bytes::new(),
+    };
     for node in voters {
-        let query = ChangeQuery { table, after: None, wire, max_bytes: 0, to_check: Bytes::new() };
-        let op =
-            Question::new(&map.ranges, Op::Changes { shard, claims: Arc::default(), query: query.into() });
+        let queries = requests.iter().map(query).collect();
+        let op = Question::new(&map.ranges, Op::Changes { shard, claims: Arc::default(), queries });
         let (admin, node, cluster) = (admin.clone(), node.clone(), map.cluster);
         tokio::spawn(async move {
             let pulse = Pulse::new();

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Durability, History, Impasse, Loss, Member, Membership, NodeState, Phase, Relic,
-    ReplicaReport, Settings, ShardId,
+    Address, ClusterMap, Durability, HashRange, History, Impasse, Loss, Member, Membership, NodeState, Phase,
+    Relic, ReplicaReport, Settings, ShardId,
 };
 
 use crate::Reports;
@@ -17,6 +17,8 @@ pub(crate) struct Group<'a> {
     pub(crate) id: ShardId,
     pub(crate) members: &'a Membership,
     pub(crate) target: &'a [Address],
+    /// What it owns and is not handing over.
+    pub(crate) kept_range: Option<HashRange>,
     /// How many voters it should have.
     pub(crate) wanted: usize,
     settings: Settings,
@@ -38,7 +40,12 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         let (members, target) = (&placement.members, &placement.target[..]);
         let settings = map.settings;
         let (replicas, relics, outdated) = Default::default();
-        groups.insert(id, Group { id, members, target, wanted, settings, replicas, relics, outdated });
+        let ceding = map.ranges.child_of(id).map(|(_, range)| range);
+        let kept_range = map.ranges.of(id).map(|own| ceding.and_then(|it| own.without(it)).unwrap_or(own));
+        groups.insert(
+            id,
+            Group { id, members, target, kept_range, wanted, settings, replicas, relics, outdated },
+        );
     }
     for (node, report) in reports {
         for replica in &report.replicas {

@@ -7,6 +7,7 @@
 mod ask;
 mod caller;
 mod catalog;
+mod disk_room;
 mod feed;
 mod group;
 mod histories;
@@ -14,6 +15,8 @@ mod init;
 mod lately;
 mod orders;
 mod outliers;
+mod ownership;
+mod pages;
 mod placement;
 mod plan;
 mod plan_text;
@@ -22,12 +25,15 @@ mod rates;
 mod recover;
 mod refill;
 mod remains;
+mod restart;
 mod restore;
 mod review;
 mod rewound;
 mod rival_maps;
 mod room;
 mod scan;
+mod shards;
+mod split;
 mod status;
 mod survey;
 mod text;
@@ -37,24 +43,29 @@ mod usage;
 mod verify;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, TwoClusters};
-use embedps_protocol::{Address, ClusterId, NodeReport, Refusal, ShardId};
+use embedps_protocol::{Address, ClusterId, NodeReport, Refusal, ShardId, WorkerMap};
 
 pub use embedps_protocol::Source;
 pub use feed::{Feed, FeedPage, FeedRequest};
 pub use histories::Histories;
 pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
-pub use plan::{Force, RecoveryOptions, RecoveryPlan, Restart};
+pub use pages::{PageRun, Pages};
+pub use plan::{Force, RecoveryOptions, RecoveryPlan};
 pub use rates::RateDispute;
 pub use refill::Backup;
 pub use remains::Remains;
+pub use restart::Restart;
 pub use restore::{Purpose, RENEWAL_PERIOD, Staged};
 pub use review::Review;
-pub use room::flight_rows;
+pub use room::flight_bytes;
 pub use scan::{CutLease, Scan};
+pub use shards::{Owner, ask_every_shard};
+pub use split::{ChildStatus, SplitStatus};
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 use survey::Silences;
 pub use survey::Survey;
@@ -86,6 +97,11 @@ impl Admin {
         Self { seeds: addresses, links: ask::Links::new(credentials) }
     }
 
+    /// Its token sees only the tables under this.
+    pub fn prefix(&self) -> Option<embedps_protocol::Prefix> {
+        self.links.credentials.prefix()
+    }
+
     /// Fails if one of the addresses now leads to another cluster than this one.
     pub async fn check_cluster(&self, cluster: ClusterId) -> Result<(), TwoClusters> {
         TwoClusters::check(cluster, &self.links.meet(&self.seeds).await)
@@ -115,10 +131,11 @@ pub enum Error {
     Refused(#[from] Refusal),
     #[error("{0}")]
     Invalid(String),
-    #[error(
-        "shard {shard} has given the snapshot up ({why}); take another, with more parts if memory was short"
-    )]
+    #[error("shard {shard} has given the snapshot up ({why}); mend that and take another")]
     CutLost { shard: ShardId, why: String },
+    /// With a map that shows it.
+    #[error("shard {shard} has meanwhile been split; try again")]
+    Split { shard: ShardId, map: Arc<WorkerMap> },
     #[error("gave up waiting for {what}: {why}")]
     TimedOut { what: &'static str, why: String },
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::ask::{SLOW, excuse};
 use crate::rewound::Rewound;
 use crate::text::group_names;
-use crate::{Admin, Backup, Error, RETRY_PAUSE, Restart, Review};
+use crate::{Admin, Backup, Error, RETRY_PAUSE, RecoveryPlan, Restart, Review};
 
 /// Each may take two seconds, while its node waits for word from the dead.
 const PARALLEL_ORDERS: usize = 128;
@@ -38,20 +38,27 @@ enum Wave {
 }
 
 impl Wave {
-    fn of(restart: &Restart, has_catalog: bool) -> Self {
-        let is_unseen = !matches!(restart.source, Source::Replica(_)) && !restart.given_up.is_empty();
+    fn of(restart: &Restart, map: &ClusterMap, has_catalog: bool) -> Self {
+        let needs_catalog = restart.undoes.is_some() || map.placement(restart.shard).is_none();
         match restart.shard {
             ShardId::CATALOG => Self::Catalog,
-            _ if has_catalog && is_unseen && !restart.forced => Self::Unseen,
+            _ if restart.source == Source::Snapshot => Self::Refilled,
+            _ if has_catalog && is_unseen(restart) && !needs_catalog => Self::Unseen,
             _ => Self::Rest,
         }
     }
+}
+
+fn is_unseen(Restart { shard, source, given_up, forced, .. }: &Restart) -> bool {
+    *shard != ShardId::CATALOG && !matches!(source, Source::Replica(_)) && !given_up.is_empty() && !forced
 }
 
 /// What all the orders of one run share.
 pub(crate) struct Orders<'a> {
     pub(crate) admin: &'a Admin,
     pub(crate) map: &'a Arc<ClusterMap>,
+    /// That map with the [splits that it lacks](crate::ownership).
+    pub(crate) settled: &'a ClusterMap,
     /// The one that is to begin, for each group.
     pub(crate) histories: &'a BTreeMap<ShardId, HistoryId>,
     pub(crate) backup: Option<&'a dyn Backup>,
@@ -60,27 +67,35 @@ pub(crate) struct Orders<'a> {
 }
 
 impl Orders<'_> {
-    /// Returns the restarts as they were carried out. The `closed` shards are only asked whether they object to a new catalog.
+    /// Returns the restarts as they were carried out. The plan's closed shards are only asked whether they object to a new
+    /// catalog, and its abandoned children whether they still run.
     pub(crate) async fn give(
         &self,
         restarts: Vec<Restart>,
-        closed: &[Restart],
+        plan: &RecoveryPlan,
         mut progress: impl FnMut(&str),
     ) -> Result<Vec<Restart>, Error> {
         let has_catalog = self.histories.contains_key(&ShardId::CATALOG);
-        let is_refilled = |it: &Restart| it.source == Source::Snapshot;
-        let waiting = closed.iter().chain(restarts.iter().filter(|it| is_refilled(it)));
-        let unseen: Vec<_> =
-            waiting.filter(|it| Wave::of(it, has_catalog) == Wave::Unseen).cloned().collect();
-        self.tell_all(&unseen, OrderStep::Ask).await?;
+        let wave_of = |it: &Restart| Wave::of(it, self.map, has_catalog);
+        let waiting = plan.closed.iter().chain(restarts.iter().filter(|it| wave_of(it) != Wave::Unseen));
+        let unseen =
+            waiting.filter(|it| has_catalog && is_unseen(it) && self.map.placement(it.shard).is_some());
+        self.tell_all(&Vec::from_iter(unseen.chain(&plan.abandoned).cloned()), OrderStep::Ask, self.map)
+            .await?;
         let mut done = Vec::new();
         for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest, Wave::Refilled] {
-            let wave_of = |it| if is_refilled(it) { Wave::Refilled } else { Wave::of(it, has_catalog) };
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
             let mut rewound = Rewound::default();
             if let (Wave::Refilled, Some(first), Some(backup)) = (wave, restarts.first(), self.backup) {
-                rewound = Rewound::find(self.admin, self.map, &first.all_tables(self.map), backup, &restarts)
-                    .await?;
+                rewound = Rewound::find(
+                    self.admin,
+                    self.map,
+                    self.settled,
+                    &first.all_tables(self.map),
+                    backup,
+                    &restarts,
+                )
+                .await?;
                 rewound.text().iter().for_each(|text| progress(text));
                 progress("loading the snapshot");
             }
@@ -122,16 +137,28 @@ impl Orders<'_> {
                         running.push(*better);
                     }
                     Review::StopAgain(_) => outcome = outcome.and(fail("its replicas keep changing;".into())),
+                    Review::RuleOut(leader, op) if has_time => {
+                        progress(&format!("calling off the split of {group}"));
+                        _ = self
+                            .admin
+                            .links
+                            .ask(&leader, Some(self.map.cluster), op, self.admin.links.quick())
+                            .await;
+                        stopped.push((restart, since));
+                    }
+                    Review::RuleOut(leader, _) => {
+                        outcome = outcome.and(fail(format!(
+                            "{leader} does not call its split off; see `embedps status`, and"
+                        )))
+                    }
                     Review::Wait(_) if has_time && since.elapsed() < MAX_SILENCE => {
                         stopped.push((restart, since))
                     }
-                    Review::Wait(why) => {
-                        outcome = outcome.and(fail(format!("{why}. Wait for that node if you can, and")))
-                    }
+                    Review::Wait(why) => outcome = outcome.and(fail(format!("{why}. Wait if you can, and"))),
                     Review::Abandon(why) => outcome = outcome.and(fail(why + ";")),
                 }
             }
-            outcome = outcome.and(self.tell_all(&ready, OrderStep::Begin).await);
+            outcome = outcome.and(self.tell_all(&ready, OrderStep::Begin, &survey.map).await);
             done.extend(ready);
             if !stopped.is_empty() {
                 sleep(RETRY_PAUSE).await;
@@ -141,7 +168,7 @@ impl Orders<'_> {
 
     /// Stops the groups, and loads those that come from a snapshot.
     async fn prepare_each(&self, restarts: &[Restart], rewound: &Rewound) -> Vec<Result<(), Error>> {
-        let (stops, began) = (self.tell_each(restarts, OrderStep::Stop).await, Instant::now());
+        let (stops, began) = (self.tell_each(restarts, OrderStep::Stop, self.map).await, Instant::now());
         let refills = stream::iter(restarts.iter().zip(stops)).map(async |(restart, stop)| match stop {
             Ok(()) if restart.source == Source::Snapshot => self.refill(restart, rewound).await,
             stop => stop,
@@ -151,19 +178,32 @@ impl Orders<'_> {
         results
     }
 
-    async fn tell_all(&self, restarts: &[Restart], step: OrderStep) -> Result<(), Error> {
-        self.tell_each(restarts, step).await.into_iter().collect()
+    async fn tell_all(
+        &self,
+        restarts: &[Restart],
+        step: OrderStep,
+        newest: &Arc<ClusterMap>,
+    ) -> Result<(), Error> {
+        self.tell_each(restarts, step, newest).await.into_iter().collect()
     }
 
-    async fn tell_each(&self, restarts: &[Restart], step: OrderStep) -> Vec<Result<(), Error>> {
-        let orders: Vec<_> = restarts.iter().map(|restart| self.tell(restart, step)).collect();
+    async fn tell_each(
+        &self,
+        restarts: &[Restart],
+        step: OrderStep,
+        newest: &Arc<ClusterMap>,
+    ) -> Vec<Result<(), Error>> {
+        let orders: Vec<_> = restarts
+            .iter()
+            .map(|restart| self.tell(restart, step, restart.map_for_order(self.map, newest)))
+            .collect();
         stream::iter(orders).buffered(PARALLEL_ORDERS).collect().await
     }
 
     /// Repeats the order until its node has taken that step.
-    async fn tell(&self, restart: &Restart, step: OrderStep) -> Result<(), Error> {
+    async fn tell(&self, restart: &Restart, step: OrderStep, map: &Arc<ClusterMap>) -> Result<(), Error> {
         let random = self.histories.get(&restart.shard).map_or_else(embedps_net::random, |history| history.0);
-        let (op, mut heard) = (restart.step(step, random, self.map.clone()), Instant::now());
+        let (op, mut heard) = (restart.step(step, random, map.clone()), Instant::now());
         loop {
             let reply = self.admin.links.ask(&restart.node, Some(self.map.cluster), op.clone(), SLOW).await;
             match reply {

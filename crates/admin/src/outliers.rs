@@ -117,9 +117,11 @@ fn slow_nodes(nodes: &mut [NodeStatus]) -> Vec<Outlier> {
 }
 
 fn hot_shards(shards: &mut [GroupStatus]) -> Vec<Outlier> {
-    let usual = median(shards.iter().filter(|shard| shard.serving).map(|shard| shard.load.rows_per_s()));
+    // Splits leave shards of unequal sizes.
+    let usual_for_all =
+        median(shards.iter().filter(|it| it.serving).map(|it| it.load.rows_per_s() / it.share));
     let judge = |shard: &mut GroupStatus| {
-        let load = shard.load.rows_per_s();
+        let (load, usual) = (shard.load.rows_per_s(), usual_for_all * shard.share);
         shard.hot = shard.serving && load >= MIN_HOT_ROWS_PER_S.max(FACTOR * usual);
         shard.hot.then(|| {
             let warning = format!(

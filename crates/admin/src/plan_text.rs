@@ -28,6 +28,25 @@ impl RecoveryPlan {
             )
         })
     }
+
+    fn split_text(&self, restart: &Restart) -> Option<String> {
+        if let Some(found) = &restart.found {
+            let listed = found.ranges.tenures().len() - found.placements.len();
+            let shards =
+                group_names(&Vec::from_iter(found.ranges.owners().filter(|it| it.0 as usize >= listed)));
+            return Some(format!("The newest map is from before a split, so the catalog takes in {shards}."));
+        }
+        let (parent, child) = (restart.shard, restart.undoes?);
+        let risk = match self.abandoned.iter().any(|it| it.shard == child) {
+            true => {
+                "\n    MAY LOSE: pushes that it has acknowledged, if only its lost replicas knew that the split had ended."
+            }
+            false => "",
+        };
+        Some(format!(
+            "Shard {parent} was being split. It keeps its whole range, and the new shard {child} is deleted.{risk}"
+        ))
+    }
 }
 
 impl Restart {
@@ -35,6 +54,7 @@ impl Restart {
     fn counts(&self) -> String {
         let count = |it: &Remains| {
             let kind = match it.source {
+                _ if it.is_partial => " (only a part of the rows)",
                 Source::Relic(_) => " (checkpoint)",
                 Source::DamagedRelic(_) => " (damaged checkpoint)",
                 Source::Replica(_) | Source::Nothing | Source::Snapshot => "",
@@ -51,6 +71,12 @@ impl Restart {
 
     fn consequence(&self) -> String {
         let (node, missing) = (&self.node, listed(&self.missing));
+        if self.source != Source::Snapshot && self.remains.first().is_some_and(|it| it.is_partial) {
+            return format!(
+                "start anew on {node}, from A PART of the rows: what is left is from before a split had ended.\n    \
+                 LOSES: every other row, however old, and every push since."
+            );
+        }
         if let Some(intact) =
             self.intact.as_ref().filter(|_| !self.alive && !self.alone && !self.missing.is_empty())
         {
@@ -132,6 +158,10 @@ impl fmt::Display for RecoveryPlan {
                 alike.entry(restart.consequence()).or_default().push(restart.shard);
             }
             alike.iter().try_for_each(|(what, ids)| writeln!(f, "  {}: {what}", group_names(ids)))?;
+            self.restarts
+                .iter()
+                .flat_map(|it| self.split_text(it))
+                .try_for_each(|text| writeln!(f, "{text}"))?;
             if !self.kept_tables.is_empty() {
                 let names = self.kept_tables.join(", ");
                 writeln!(

@@ -32,6 +32,17 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         })
         .collect();
     problems.extend(causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))));
+    let is_short = |group: &&Group| {
+        let own = group.foremost().filter(|it| it.fresh).and_then(|it| it.tenancy?.range());
+        own.zip(group.kept_range).is_some_and(|(own, listed)| own.last < listed.last)
+    };
+    let short = Vec::from_iter(groups.values().filter(is_short).map(|group| group.id));
+    if !short.is_empty() {
+        problems.push(format!(
+            "{}: split in a way that the map has lost, so some IDs are not served. Only `embedps recover` helps",
+            group_names(&short)
+        ));
+    }
     let settings = &map.settings;
     let down = BTreeSet::from_iter(nodes.iter().filter(|node| !node.up).map(|node| &node.address));
     let otherwise = match map.repairs_paused {
@@ -67,7 +78,8 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
     );
     note(
         &|node| node.copy_lacks_room,
-        "a new replica waits, because the disk has no room for its checkpoint. Free some space, or replace the node",
+        "a replica has no room for its checkpoint on the disk, so a move waits, and in memory mode a crash can lose more. Free \
+         some space, or replace the node",
     );
     note(
         &|node| node.unreadable,

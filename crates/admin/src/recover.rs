@@ -16,6 +16,7 @@ use crate::ask::SLOW;
 use crate::caller::Caller;
 use crate::group::groups;
 use crate::orders::{AGAIN, Orders, announce_choice};
+use crate::ownership::settle;
 use crate::plan::has_failed_since;
 use crate::text::group_names;
 use crate::{
@@ -113,7 +114,7 @@ impl Admin {
         deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
     ) -> Result<(Arc<ClusterMap>, Vec<Restart>, BTreeMap<ShardId, HistoryId>), Error> {
-        let (map, restarts) = self.look_again(plan, options).await?;
+        let (Survey { map, reports, .. }, restarts) = self.look_again(plan, options).await?;
         for (now, accepted) in restarts.iter().zip(&plan.restarts) {
             announce_choice(now, accepted, &mut progress);
         }
@@ -121,8 +122,9 @@ impl Admin {
             restarts.iter().map(|it| (it.shard, HistoryId(embedps_net::random().max(1)))).collect();
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
-        let orders = Orders { admin: self, map: &map, histories: &begun, backup, deadline };
-        let restarts = orders.give(restarts, &plan.closed, progress).await?;
+        let settled = &settle(&map, &reports).into_owned();
+        let orders = Orders { admin: self, map: &map, settled, histories: &begun, backup, deadline };
+        let restarts = orders.give(restarts, plan, progress).await?;
         Ok((map, restarts, begun))
     }
 
@@ -131,7 +133,7 @@ impl Admin {
         &self,
         plan: &RecoveryPlan,
         options: &RecoveryOptions,
-    ) -> Result<(Arc<ClusterMap>, Vec<Restart>), Error> {
+    ) -> Result<(Survey, Vec<Restart>), Error> {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
         let options = RecoveryOptions { force, ..options.clone() };
         let survey = self.survey().await?;
@@ -153,7 +155,7 @@ impl Admin {
             let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
             return Err(Error::Invalid(why.into()));
         }
-        Ok((survey.map, present.restarts))
+        Ok((survey, present.restarts))
     }
 
     /// Gives up the `dead`, and waits until each group serves in the history that has been `begun` for it.
@@ -263,7 +265,7 @@ impl Admin {
 
 /// The groups check for themselves too, but a node with the wrong secret is turned away just as this command is.
 fn spare_the_living(plan: &RecoveryPlan, silences: &Silences) -> Result<(), Error> {
-    let concerned = plan.restarts.iter().chain(&plan.closed);
+    let concerned = plan.restarts.iter().chain(&plan.closed).chain(&plan.abandoned);
     let mut given_up = concerned.filter(|restart| !restart.forced).flat_map(|restart| &restart.given_up);
     match given_up.find_map(|node| silences.get_key_value(node).filter(|(_, silence)| silence.turned_away)) {
         None => Ok(()),

@@ -75,11 +75,11 @@ impl Orders<'_> {
             ))
         };
         let backup = self.backup.ok_or_else(|| fail("no snapshot is given".into()))?;
-        let mut writers = backup.writers(self.map, &tables, shard);
+        let mut writers = backup.writers(self.settled, &tables, shard);
         rewound.stop(&mut writers);
         let writers = writers.chunks(WRITERS_PER_REQUEST).map(|it| Ok(FillContent::Writers(it.into())));
         let contents = stream::iter(writers)
-            .chain(backup.rows(self.map, &tables, shard))
+            .chain(backup.rows(self.settled, &tables, shard))
             .chain(stream::iter([Ok(FillContent::End)]));
         let (replica, mut parcels) = (ReplicaId(self.histories[&shard].0), stream::iter(0..).zip(contents));
         while let Some((number, content)) = parcels.next().await {

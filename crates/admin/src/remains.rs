@@ -8,7 +8,7 @@
 //! checkpoint give way to a log of a later term, as in an election, unless the group has halted. Committed pushes never do: a later
 //! term lacks them only if a majority has lost them.
 
-use embedps_protocol::{Address, History, Position, ShardId, Source};
+use embedps_protocol::{Address, History, Position, ShardId, Source, Tenancy};
 
 use crate::group::Group;
 
@@ -23,6 +23,8 @@ pub struct Remains {
     pub pushes: u64,
     /// Whether it may hold acknowledged pushes that the best lacks.
     pub is_apart: bool,
+    /// Whether it is from a time when a split had not given the shard all rows of its present range.
+    pub is_partial: bool,
 }
 
 struct Candidate<'a> {
@@ -34,6 +36,7 @@ struct Candidate<'a> {
     updates: u64,
     /// Whether all that it has applied was surely committed.
     is_committed: bool,
+    is_partial: bool,
 }
 
 impl Candidate<'_> {
@@ -60,7 +63,7 @@ impl Candidate<'_> {
     }
 
     fn is_sound(&self) -> bool {
-        !matches!(self.source, Source::DamagedRelic(_))
+        !matches!(self.source, Source::DamagedRelic(_)) && !self.is_partial
     }
 }
 
@@ -92,6 +95,7 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         source: it.source,
         pushes: pushes(it),
         is_apart: is_apart(it),
+        is_partial: it.is_partial,
     };
     ranked.into_iter().rev().map(describe).collect()
 }
@@ -99,6 +103,7 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
 /// Whether starting from the best of these would put initial values in the place of rows that a shard may have had.
 pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
     let has_rows = |best: &Remains| match best.source {
+        _ if best.is_partial => false,
         Source::Replica(_) => true,
         Source::Relic(_) => best.pushes > 0,
         Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
@@ -107,6 +112,8 @@ pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
 }
 
 fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
+    let is_partial =
+        |own: Option<Tenancy>| own.zip(group.kept_range).is_some_and(|(own, range)| !own.has_rows_of(range));
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
     let replicas = whole().map(|&(node, replica)| Candidate {
         node,
@@ -116,6 +123,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         applied: replica.applied,
         updates: replica.updates,
         is_committed: !replica.retiring,
+        is_partial: is_partial(replica.tenancy),
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
     let relics = relics.map(|&(node, relic)| Candidate {
@@ -130,6 +138,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         applied: relic.position.index,
         updates: relic.updates,
         is_committed: relic.is_committed,
+        is_partial: is_partial(relic.tenancy),
     });
     replicas.chain(relics).collect()
 }

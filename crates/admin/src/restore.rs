@@ -1,22 +1,22 @@
 //! The catalog's and the shards' side of a restore. See [`RestoreStep`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    ClusterMap, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, WorkerMap, WriterOp, WriterState,
-    load_limit_bytes,
+    ClusterMap, HashRange, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap, WriterOp,
+    WriterState, load_limit_bytes,
 };
-use embedps_table::{Rate, Table, TableId, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::SLOW;
 use crate::caller::{Caller, routes};
 use crate::scan::writer_page;
-use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS};
+use crate::{Admin, Error, Histories, MIN_PATIENCE, Owner, PARALLEL_REQUESTS, ask_every_shard};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
@@ -51,16 +51,20 @@ impl Purpose {
 
     /// What helps first if the rows do not fit.
     pub fn make_room(self) -> &'static str {
-        if self == Self::Clone { "drop another table" } else { "drop the old tables first" }
+        if self == Self::Clone {
+            "drop another table"
+        } else {
+            "drop the old tables first (--drop-first does so once it has checked the snapshot)"
+        }
     }
 }
 
 /// Tables that are being loaded, and that no client sees.
 pub struct Staged<'a> {
-    admin: &'a Admin,
+    pub(crate) admin: &'a Admin,
     key: u64,
-    purpose: Purpose,
-    map: Arc<ClusterMap>,
+    pub(crate) purpose: Purpose,
+    pub(crate) map: Arc<ClusterMap>,
     routes: Arc<WorkerMap>,
     /// Before anything was loaded.
     histories: Histories,
@@ -69,12 +73,14 @@ pub struct Staged<'a> {
 
 impl Admin {
     /// Stages empty tables with these names, definitions and learning rates. That ends any other restore of one of them.
-    /// `known` is any map of the cluster.
+    /// But if one has staged a table with the name `shared`, this joins that restore instead. `known` is any map of the cluster.
+    /// Each definition is [fitted](TableSpec::fitted_to) to that of the table which it is to replace.
     pub async fn stage(
         &self,
         known: Arc<WorkerMap>,
         purpose: Purpose,
         tables: Vec<(String, TableSpec, Rate)>,
+        shared: Option<&str>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
         let map = self.latest_map_within(self.map_behind(&known, patience).await?, patience).await?;
@@ -83,11 +89,20 @@ impl Admin {
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
         let mut staged = Staged { admin: self, key, purpose, map, routes, histories, patience };
         while staged.tables().next().is_none() {
+            let joined = staged.map.tables.tables.iter().filter(|table| Some(&*table.name) == shared);
+            if let Some(key) = joined.filter_map(|table| table.staged).next() {
+                return Ok(Staged { key, ..staged });
+            }
             if Instant::now() > deadline {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
             }
             let tables_version = staged.map.tables.version;
-            staged.tell(RestoreStep::Begin { key, tables_version, tables: tables.clone() }).await?;
+            let old = BTreeMap::from_iter(staged.map.tables.visible().map(|it| (&it.name, &it.spec)));
+            let fit = |(name, spec, rate): &(String, TableSpec, Rate)| {
+                (name.clone(), old.get(name).map_or(*spec, |old| spec.fitted_to(old)), *rate)
+            };
+            let tables = tables.iter().map(fit).collect();
+            staged.tell(RestoreStep::Begin { key, tables_version, tables }).await?;
             staged.map = self.latest_map_within(staged.map.clone(), patience).await?;
         }
         Ok(staged)
@@ -100,27 +115,59 @@ impl Staged<'_> {
         self.map.tables.staged_by(self.key)
     }
 
+    /// The tables that these are to replace.
+    pub fn replaced(&self) -> impl Iterator<Item = &Table> {
+        self.tables().filter_map(|table| self.map.tables.named(&table.name))
+    }
+
+    /// Drops the tables that these are to replace, and waits until every shard has.
+    pub async fn drop_replaced(&self) -> Result<(), Error> {
+        let drops = stream::iter(self.replaced()).map(|table| self.drop_table(table.id));
+        drops.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
+        self.await_version(self.latest_tables().await?.version).await
+    }
+
+    /// It may be one of these.
+    pub async fn drop_table(&self, id: TableId) -> Result<(), Error> {
+        self.ask_catalog(Op::DropTable { id }).await
+    }
+
+    /// All that the catalog now has, staged or not.
+    pub async fn latest_tables(&self) -> Result<TableSet, Error> {
+        Ok(self.admin.latest_map_within(self.map.clone(), self.patience).await?.tables.clone())
+    }
+
     /// What the table will reserve once it is in place, beyond so many rows and beyond what the one that it replaces does.
-    pub fn newly_reserved_bytes(&self, table: &Table, rows: u64) -> u64 {
+    pub fn newly_reserved_bytes(&self, table: &Table, rows: u64, after_drop: bool) -> u64 {
         let portions = || self.map.shard_ids().map(|shard| self.map.portion(shard));
         let bytes = |table: &Table| portions().map(|portion| table.spec.reserved_bytes(portion)).sum::<u64>();
         let beyond_rows = bytes(table).saturating_sub(rows.saturating_mul(table.spec.row_memory_bytes()));
-        beyond_rows.saturating_sub(self.map.tables.named(&table.name).map_or(0, bytes))
+        beyond_rows
+            .saturating_sub(self.map.tables.named(&table.name).filter(|_| !after_drop).map_or(0, bytes))
     }
 
     /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit,
-    /// if they are the cluster's own or no other table would suffer.
-    pub async fn check_room(&self, bytes: u64, is_own: bool) -> Result<(), Error> {
-        let may_fill = is_own || self.map.tables.visible().all(Table::has_reserved_room);
-        let gives_way = self.map.tables.is_replaced_by(self.key) || self.purpose == Purpose::Clone;
+    /// if they are the cluster's own or no other table would suffer. With `after_drop` it goes by how things will then be.
+    pub async fn check_room(&self, bytes: u64, is_own: bool, after_drop: bool) -> Result<(), Error> {
+        let gone = BTreeSet::from_iter(self.replaced().filter(|_| after_drop).map(|table| table.id));
+        let may_fill =
+            is_own || self.map.tables.visible().all(|it| it.has_reserved_room() || gone.contains(&it.id));
+        let gives_way =
+            (self.map.tables.is_replaced_by(self.key) && !after_drop) || self.purpose == Purpose::Clone;
         let limit = if may_fill && !gives_way { load_limit_bytes } else { identity };
-        let each_bytes = bytes / self.map.shards.len() as u64;
-        match self.admin.find_shortage(&self.map, limit, |_| each_bytes).await {
+        let each_bytes = |replica: &ReplicaReport| {
+            let freed = replica.tables.iter().filter(|(id, _)| gone.contains(id));
+            (
+                self.map.portion(replica.shard).of(bytes),
+                freed.map(|(_, it)| it.bytes + it.reserved_bytes).sum(),
+            )
+        };
+        match self.admin.find_shortage(&self.map, limit, each_bytes).await {
             None => Ok(()),
             Some(shortage) => Err(Error::Invalid(format!(
                 "{}; {}, add nodes or raise --memory-limit",
                 shortage.describe(self.purpose.source()),
-                self.purpose.make_room()
+                if after_drop { "restore fewer tables, drop others" } else { self.purpose.make_room() }
             ))),
         }
     }
@@ -129,16 +176,16 @@ impl Staged<'_> {
     /// [unlisted](WriterState::UNLISTED). Returns those tables. Without `has_memory`, no shard is given any position.
     pub async fn set_positions(
         &self,
-        of: impl Fn(ShardId) -> Vec<WriterState>,
+        of: &impl Fn(HashRange) -> Vec<WriterState>,
         has_memory: bool,
     ) -> Result<BTreeSet<TableId>, Error> {
-        let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
-            let mut caller = Caller::new(self.admin, self.routes.clone(), shard, self.patience);
+        let asks = ask_every_shard(&self.routes, |Owner { map, shard, range }| async move {
+            let mut caller = Caller::new(self.admin, map, shard, self.patience);
             let mut raise = async |writers| {
                 caller.insist(Op::Writers { shard, op: WriterOp::Raise { writers } }, writer_page).await
             };
             let (mut has_room, mut unlisted) = (has_memory, BTreeSet::new());
-            for writers in of(shard).chunks(WRITERS_PER_REQUEST) {
+            for writers in of(range).chunks(WRITERS_PER_REQUEST) {
                 if has_room {
                     match raise(writers.into()).await {
                         Ok(_) => continue,
@@ -153,7 +200,7 @@ impl Staged<'_> {
             }
             Ok(unlisted)
         });
-        asks.buffer_unordered(PARALLEL_REQUESTS).try_concat().await
+        Ok(asks.await?.into_iter().flat_map(|(_, unlisted)| unlisted).collect())
     }
 
     /// Fails if a shard has been recovered since the tables were staged, and so may have lost what it was given.
@@ -216,16 +263,16 @@ impl Staged<'_> {
     }
 
     async fn await_version(&self, tables_version: u64) -> Result<(), Error> {
-        let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
-            Caller::new(self.admin, self.routes.clone(), shard, self.patience)
-                .await_tables(tables_version)
-                .await
-        });
-        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
+        let ask =
+            |it: Owner| Caller::new(self.admin, it.map, it.shard, self.patience).await_tables(tables_version);
+        ask_every_shard(&self.routes, ask).await.map(drop)
     }
 
     async fn tell(&self, step: RestoreStep) -> Result<(), Error> {
-        let deadline = Instant::now() + self.patience;
-        self.admin.ask_catalog(self.map.clone(), Op::Restore(step), deadline).await.map(drop)
+        self.ask_catalog(Op::Restore(step)).await
+    }
+
+    async fn ask_catalog(&self, op: Op) -> Result<(), Error> {
+        self.admin.ask_catalog(self.map.clone(), op, Instant::now() + self.patience).await.map(drop)
     }
 }

@@ -3,13 +3,20 @@
 //! Until they stop, they may save pushes that the planned source lacks. Afterwards only that source's node can gain any. So a
 //! history begins only on a node that has had the others stop, and is then found to be the best. Nothing here gives up more
 //! than the operator has accepted.
+//!
+//! A parent that was splitting takes the whole range back only once the split is ruled out, in the child and then in the
+//! catalog. Otherwise a late message from a lost node could still open the child, or have the split recorded.
 
-use embedps_protocol::{Address, ClusterMap, Phase, Source};
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Address, ClusterMap, Op, Phase, ShardId, Source, SplitStep, Tenancy};
 
 use crate::group::{Group, groups};
-use crate::plan::restart;
+use crate::ownership::settle;
+use crate::plan::{is_alive, is_stuck};
 use crate::remains::lacks_rows;
-use crate::text::listed;
+use crate::restart::restart;
+use crate::text::{group_names, listed};
 use crate::{Remains, Reports, Restart};
 
 /// What follows from a look at a group that has been stopped.
@@ -19,6 +26,8 @@ pub enum Review {
     Begin,
     /// Another node is better, or there are more replicas to stop. This takes the restart's place, and is reviewed in its turn.
     StopAgain(Box<Restart>),
+    /// This request to a leader rules a split out. Whatever comes of it, the group is reviewed again.
+    RuleOut(Address, Op),
     /// Why it cannot be told yet.
     Wait(String),
     /// Why the operator must see a new plan.
@@ -32,52 +41,82 @@ impl Review {
         map: &ClusterMap,
         reports: &Reports,
     ) -> Vec<Self> {
+        let map = &*settle(map, reports);
         let groups = groups(map, reports);
-        stopped.into_iter().map(|restart| restart.review(map, &groups[&restart.shard], reports)).collect()
+        let review = |restart: &Restart| match groups.get(&restart.shard) {
+            Some(group) => restart
+                .review(map, group, reports)
+                .unwrap_or_else(|| restart.review_split(map, &groups, reports)),
+            None => Review::Abandon("the map does not have it".into()),
+        };
+        stopped.into_iter().map(review).collect()
     }
 }
 
 impl Restart {
-    fn review(&self, map: &ClusterMap, group: &Group, reports: &Reports) -> Review {
+    fn review_split(&self, map: &ClusterMap, groups: &BTreeMap<ShardId, Group>, reports: &Reports) -> Review {
+        let range = map.ranges.of(self.shard);
+        if range.map(|it| it.last) < self.range.map(|it| it.last) {
+            return match self.source {
+                Source::Snapshot => Review::Abandon("it has been split after all".into()),
+                _ => Review::StopAgain(Self { range, undoes: None, ..self.clone() }.into()),
+            };
+        }
+        let Some(child) = self.undoes.and_then(|it| groups.get(&it)) else { return Review::Begin };
+        let is_cancelled = child.voters().any(|(_, it)| it.tenancy == Some(Tenancy::Cancelled));
+        let (group, step) = match is_cancelled || (!is_alive(child) && is_stuck(child, &[child], reports)) {
+            true => (&groups[&ShardId::CATALOG], SplitStep::Renounce { child: child.id }),
+            false => (child, SplitStep::Cancel),
+        };
+        let op = Op::Split { shard: group.id, step: step.into(), payload: Default::default() };
+        match group.leader() {
+            Some(leader) => Review::RuleOut(leader.clone(), op),
+            None => Review::Wait(format!(
+                "its split cannot be called off while {} has no leader",
+                group_names(&[group.id])
+            )),
+        }
+    }
+
+    /// `None` if the source is the best.
+    fn review(&self, map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Review> {
         let counted_on = self.remains.iter().map(|it| &it.node).chain(&self.voters).chain([&self.node]);
         let mut silent = counted_on.filter(|&it| !reports.contains_key(it) && !self.given_up.contains(it));
         if let Some(node) = silent.next() {
-            return Review::Wait(format!("{node} has fallen silent, and may hold the last pushes"));
+            return Some(Review::Wait(format!("{node} has fallen silent, and may hold the last pushes")));
         }
         let loading = group.replicas.iter().filter(|(_, replica)| replica.phase == Phase::Loading);
         let loading: Vec<_> = loading.map(|(node, _)| node).collect();
         if !loading.is_empty() {
-            return Review::Wait(format!("it is being loaded on {}", listed(&loading)));
+            return Some(Review::Wait(format!("it is being loaded on {}", listed(&loading))));
         }
         let now = restart(map, group, reports).expect("its node has reported");
         if !now.replaces.iter().all(|history| self.replaces.contains(history)) {
-            return Review::Abandon("another `embedps recover` has started it anew".into());
+            return Some(Review::Abandon("another `embedps recover` has started it anew".into()));
         }
         if self.source == Source::Snapshot {
-            return match now.remains.first().filter(|_| !lacks_rows(self.shard, &now.remains)) {
-                Some(Remains { node, .. }) => Review::Abandon(format!("{node} has its rows after all")),
-                None => Review::Begin,
-            };
+            let found = now.remains.first().filter(|_| !lacks_rows(self.shard, &now.remains));
+            return found.map(|it| Review::Abandon(format!("{} has its rows after all", it.node)));
         }
         let own = now.remains.iter().find(|it| it.node == self.node);
         if !self.is_still_in(own) {
-            return Review::Abandon(format!("{} no longer has what the plan starts from", self.node));
+            return Some(Review::Abandon(format!("{} no longer has what the plan starts from", self.node)));
         }
         let reach = |it: &Remains| it.source.whole_through();
         let better = now.remains.first().filter(|best| reach(best) != own.and_then(reach));
         if let Some(Remains { node, .. }) = better.filter(|_| own.is_some_and(|it| it.is_apart)) {
-            return Review::Abandon(format!("{node} has more pushes, which may be of another history"));
+            return Some(Review::Abandon(format!("{node} has more pushes, which may be of another history")));
         }
         let is_stopped = |node: &Address| self.voters.contains(node);
         let given_up: Vec<_> =
             self.given_up.iter().filter(|&it| !reports.contains_key(it)).cloned().collect();
         if better.is_none() && given_up == self.given_up && now.voters.iter().all(is_stopped) {
-            return Review::Begin;
+            return None;
         }
         let (node, source) =
             better.map_or((self.node.clone(), self.source), |it| (it.node.clone(), it.source));
         let Self { remains, voters, .. } = now;
-        Review::StopAgain(Self { node, source, remains, voters, given_up, ..self.clone() }.into())
+        Some(Review::StopAgain(Self { node, source, remains, voters, given_up, ..self.clone() }.into()))
     }
 
     /// Whether the node's present remains are the source, or have gone on from it.

@@ -10,7 +10,7 @@ use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WriterOp, WriterState};
 use embedps_table::{TableId, TableSet};
 
 use crate::caller::{Caller, routes};
-use crate::group::groups;
+use crate::group::{Group, groups};
 use crate::orders::MAX_SILENCE;
 use crate::scan::writer_page;
 use crate::{Admin, Backup, Error, Restart};
@@ -25,6 +25,7 @@ impl Rewound {
     pub(crate) async fn find(
         admin: &Admin,
         map: &Arc<ClusterMap>,
+        settled: &ClusterMap,
         tables: &TableSet,
         backup: &dyn Backup,
         lost: &[Restart],
@@ -32,10 +33,11 @@ impl Rewound {
         let survey = admin.survey_from(map.clone()).await;
         let groups = groups(&survey.map, &survey.reports);
         let mut is_kept = BTreeMap::new();
-        let sound = map.shard_ids().filter(|shard| lost.iter().all(|it| it.shard != *shard));
-        let by_turn: BTreeSet<_> = sound.map(|shard| (!groups[&shard].is_fresh(), shard)).collect();
+        let sound = settled.shard_ids().filter(|shard| lost.iter().all(|it| it.shard != *shard));
+        let by_turn: BTreeSet<_> =
+            sound.map(|shard| (!groups.get(&shard).is_some_and(Group::is_fresh), shard)).collect();
         for (is_down, shard) in by_turn {
-            let then = positions(backup.writers(map, tables, shard));
+            let then = positions(backup.writers(settled, tables, shard));
             if then.keys().all(|key| is_kept.get(key).is_some_and(|is_kept| *is_kept || is_down)) {
                 continue;
             }

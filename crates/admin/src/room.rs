@@ -1,13 +1,14 @@
 //! Whether the rows of an import or a restore can fit on the nodes. It refuses only what cannot.
 
+use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, load_limit_bytes};
-use embedps_table::{TableId, TableSpec};
+use embedps_table::{Table, TableId, TableSpec};
 use tokio::time::sleep;
 
-use crate::{Admin, Error};
+use crate::{Admin, Error, Purpose};
 
 /// Within this, the rows of a dropped table are usually freed.
 const DROP_TIME: Duration = Duration::from_secs(3);
@@ -32,10 +33,9 @@ impl Shortage {
     }
 }
 
-/// How many of such a table's rows a load may have under way, so that on any node they leave others some room.
-pub fn flight_rows(map: &WorkerMap, spec: &TableSpec) -> usize {
-    let bytes = map.nodes.values().flatten().min().map_or(u64::MAX, |max_push_bytes| max_push_bytes / 2);
-    (bytes / spec.row_memory_bytes()) as usize
+/// How much memory the rows that a load has under way may take, so that on any node they leave others some room.
+pub fn flight_bytes(map: &WorkerMap) -> u64 {
+    map.nodes.values().flatten().min().map_or(u64::MAX, |max_push_bytes| max_push_bytes / 2)
 }
 
 impl Admin {
@@ -51,13 +51,12 @@ impl Admin {
             // The catalog has found room for all of that, or will be asked to.
             return Ok(());
         }
+        let Ok(whole) = self.map_behind(map, Duration::ZERO).await else { return Ok(()) };
         let needed_bytes = |replica: &ReplicaReport| {
             let held = existing.map_or(0, |table| replica.rows_of(table));
-            (rows / map.shards.len() as u64)
-                .saturating_sub(held)
-                .saturating_mul(spec.least_row_memory_bytes())
+            let new_rows = whole.portion(replica.shard).of(rows).saturating_sub(held);
+            (new_rows.saturating_mul(spec.least_row_memory_bytes()), 0)
         };
-        let Ok(whole) = self.map_behind(map, Duration::ZERO).await else { return Ok(()) };
         match self.find_shortage(&whole, load_limit_bytes, needed_bytes).await {
             None => Ok(()),
             Some(shortage) => Err(Error::Invalid(format!(
@@ -67,12 +66,38 @@ impl Admin {
         }
     }
 
-    /// A node that would pass the `limit` for its rows' usual one, if each of its replicas needed so many more bytes.
+    /// Creates an exported table, as a restore of no rows would, if its capacity fits only into the room that is kept for backups.
+    /// Otherwise, or if that fails, it leaves the table to be created as usual, which says what is wrong.
+    pub async fn create_in_full_cluster(
+        &self,
+        map: Arc<WorkerMap>,
+        name: &str,
+        spec: TableSpec,
+        patience: Duration,
+    ) {
+        let Ok(whole) = self.map_behind(&map, Duration::ZERO).await else { return };
+        let bytes =
+            |it: &ReplicaReport| (spec.count_bytes() + spec.reserved_bytes(whole.portion(it.shard)), 0);
+        let tables = vec![(name.into(), spec, Table::new(TableId(0), name.into(), spec).rate)];
+        if self.find_shortage(&whole, identity, bytes).await.is_some()
+            && self.find_shortage(&whole, load_limit_bytes, bytes).await.is_none()
+            && let Ok(mut staged) = self.stage(map, Purpose::Clone, tables, None, patience).await
+        {
+            let bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, 0, true)).sum();
+            match staged.check_disks_for_capacities(bytes, true).await {
+                Ok(()) => drop(staged.finish().await),
+                Err(_) => staged.abandon().await,
+            }
+        }
+    }
+
+    /// A node that would pass the `limit` for its rows' usual one, if each of its replicas needed so many more bytes, and gave
+    /// up so many.
     pub(crate) async fn find_shortage(
         &self,
         map: &Arc<ClusterMap>,
         limit: fn(u64) -> u64,
-        bytes: impl Fn(&ReplicaReport) -> u64,
+        bytes: impl Fn(&ReplicaReport) -> (u64, u64),
     ) -> Option<Shortage> {
         self.find_shortage_now(map, limit, &bytes).await?;
         // The nodes may have yet to hear that tables were dropped, or those of another restore.
@@ -84,12 +109,14 @@ impl Admin {
         &self,
         map: &Arc<ClusterMap>,
         limit: fn(u64) -> u64,
-        bytes: &impl Fn(&ReplicaReport) -> u64,
+        bytes: &impl Fn(&ReplicaReport) -> (u64, u64),
     ) -> Option<Shortage> {
         self.survey_from(map.clone()).await.reports.iter().find_map(|(node, report)| {
             let replicas = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG);
-            let needed_bytes = replicas.map(bytes).reduce(u64::saturating_add)?;
-            let free_bytes = limit(report.memory_limit_bytes).saturating_sub(report.row_bytes);
+            let (needed_bytes, freed_bytes) =
+                replicas.map(bytes).reduce(|sum, it| (sum.0.saturating_add(it.0), sum.1 + it.1))?;
+            let free_bytes =
+                limit(report.memory_limit_bytes).saturating_sub(report.row_bytes.saturating_sub(freed_bytes));
             (needed_bytes >= free_bytes).then(|| Shortage { node: node.clone(), needed_bytes, free_bytes })
         })
     }

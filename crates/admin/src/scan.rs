@@ -116,8 +116,14 @@ impl<'a> Scan<'a> {
 
     /// The bytes of the [`embedps_table::batch::Page`] that starts here.
     pub async fn page(&mut self, from: Cursor) -> Result<Bytes, Error> {
+        self.pages(from, &[]).await
+    }
+
+    /// As [`Self::page`], [followed](embedps_table::batch::Page::all) by the first pages of as many of these tables as fit.
+    pub async fn pages(&mut self, from: Cursor, then: &[TableId]) -> Result<Bytes, Error> {
+        let then = then[..then.len().min(Op::MAX_READ_TABLES - 1)].to_vec();
         let cut = self.is_cut.then_some(self.claim.claim.position.index);
-        let op = Op::Scan { shard: self.shard(), claims: [self.claim].into(), from, cut };
+        let op = Op::Scan { shard: self.shard(), claims: [self.claim].into(), from, then, cut };
         self.caller.insist(op, |answer| if let Answer::Rows(page) = answer { Some(page) } else { None }).await
     }
 }

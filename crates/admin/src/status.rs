@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{
     Address, ClusterMap, Counters, Durability, Level, Load, Member, NodeInfo, NodeReport, NodeState, Phase,
-    ReplicaReport, ShardId, Shortfall,
+    Ranges, ReplicaReport, ShardId, Shortfall,
 };
 use embedps_table::{Table, TableSpec, Tally, Usage};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
+use crate::split::{SplitStatus, decided_ranges};
 use crate::upgrade::active_level;
 use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, placement, problems};
 
@@ -39,7 +40,9 @@ pub struct Status {
     /// The repairs and drains that wait for memory.
     pub shortfall: Option<Shortfall>,
     pub nodes: Vec<NodeStatus>,
+    /// Those that own IDs. After a split that was given up, their numbers have gaps.
     pub shards: Vec<GroupStatus>,
+    pub split: Option<SplitStatus>,
     pub catalog: GroupStatus,
     pub tables: Vec<TableStatus>,
     /// The hottest first. `None` for a reader who may not see IDs.
@@ -96,6 +99,8 @@ pub struct NodeStatus {
 pub struct GroupStatus {
     #[serde(serialize_with = "number_or_name")]
     pub id: ShardId,
+    /// The part of all IDs that it owns, from 0 to 1.
+    pub share: f64,
     pub healthy: bool,
     /// Whether some replica answers pulls.
     pub serving: bool,
@@ -170,8 +175,12 @@ impl Status {
 
     /// As [`Self::assemble`], where it is known why some nodes gave no report.
     pub(crate) fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
-        let groups = groups(map, reports);
-        let mut shards: Vec<_> = groups.values().map(|group| GroupStatus::of(group, reports)).collect();
+        let mut groups = groups(map, reports);
+        let ranges = decided_ranges(map, &groups);
+        let split = SplitStatus::of(map, &ranges, &groups, reports);
+        groups.retain(|shard, _| ranges.parent_of(*shard).is_none());
+        let mut shards: Vec<_> =
+            groups.values().map(|group| GroupStatus::of(group, &ranges, reports)).collect();
         let healthy = shards.iter().all(|group| group.healthy);
         let catalog = shards.pop().expect("the catalog has the highest number");
 
@@ -226,6 +235,7 @@ impl Status {
             shortfall,
             nodes,
             shards,
+            split,
             catalog,
             tables: tables.collect(),
             hot_ids: Some(lately::hot_ids(map, reports)),
@@ -273,9 +283,10 @@ impl NodeStatus {
 }
 
 impl GroupStatus {
-    fn of(group: &Group, reports: &Reports) -> Self {
+    pub(crate) fn of(group: &Group, ranges: &Ranges, reports: &Reports) -> Self {
         Self {
             id: group.id,
+            share: ranges.of(group.id).map_or(0.0, |it| it.width() as f64 / 2f64.powi(64)),
             healthy: group.is_healthy(),
             serving: group.is_fresh(),
             takes_pushes: group.takes_pushes(reports),

@@ -13,12 +13,15 @@ use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
+use crate::group::groups;
 use crate::{Admin, Error, RETRY_PAUSE, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
 const PARALLEL_NODES: usize = 256;
 /// A map may take megabytes, and one is enough.
 const MAPS_AT_ONCE: usize = 6;
+/// A lead changes hands within this time, even among busy nodes.
+const HANDOVER_TIME: Duration = Duration::from_millis(500);
 
 /// The cluster as its nodes see it.
 #[derive(Clone, Debug)]
@@ -51,7 +54,23 @@ impl Survey {
 impl Admin {
     /// Asks every node, and judges what they say.
     pub async fn status(&self) -> Result<Status, Error> {
-        Ok(self.survey().await?.status())
+        Ok(self.judge(self.survey().await?).await)
+    }
+
+    /// Asks once more the nodes of groups that seem to lack only a leader. Nodes answer at different times, so among
+    /// hundreds of groups one is often seen between the two ends of a handover.
+    pub async fn judge(&self, mut survey: Survey) -> Status {
+        let groups = groups(&survey.map, &survey.reports).into_values();
+        let unled = groups.filter(|group| group.leader().is_none() && group.is_fresh());
+        let nodes =
+            BTreeSet::from_iter(unled.flat_map(|it| Vec::from_iter(it.voters().map(|it| it.0.clone()))));
+        if !nodes.is_empty() {
+            sleep(HANDOVER_TIME).await;
+        }
+        let answers = stream::iter(nodes).map(|node| self.inspect(node, survey.map.cluster));
+        let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
+        survey.reports.extend(answers.into_iter().filter_map(|(node, report)| Some((node, report.ok()?))));
+        survey.status()
     }
 
     /// Asks every node. It fails only if none of the given addresses yields a map, or they lead to two clusters.

@@ -37,6 +37,7 @@ impl Display for Status {
         let (nodes, shards, replicas) = (self.nodes.len(), self.shards.len(), self.replicas);
         write!(f, "Nodes up: {up} of {nodes}. Shards: {shards}. Replicas of each: {replicas}, {kept}.")?;
         writeln!(f, " {}", self.versions())?;
+        self.split.iter().try_for_each(|split| writeln!(f, "It is {split}."))?;
         if !self.problems.is_empty() || !self.warnings.is_empty() {
             writeln!(f)?;
             self.problems.iter().chain(&self.warnings).try_for_each(|problem| writeln!(f, "! {problem}."))?;
@@ -135,7 +136,10 @@ fn select<T>(items: impl Iterator<Item = T>, rank: impl Fn(&T) -> (bool, f64)) -
 /// One line for each table, under a heading.
 pub fn tables_text(tables: &[TableStatus]) -> String {
     let lines = tables.iter().map(|table| {
-        let optimizer = format!("{}, lr {}", table.spec.optimizer.name(), table.spec.optimizer.lr());
+        let mut optimizer = format!("{}, lr {}", table.spec.optimizer.name(), table.spec.optimizer.lr());
+        if table.spec.state != Default::default() {
+            optimizer += &format!(", {} state", table.spec.state);
+        }
         [
             table.name.clone(),
             table.spec.dim.to_string(),

@@ -15,18 +15,24 @@ impl Admin {
     /// Of one replica of each shard. It needs no more rights than a scan of the table.
     pub async fn usage(
         &self,
-        map: Arc<WorkerMap>,
+        mut map: Arc<WorkerMap>,
         table: TableId,
         timeout: Duration,
     ) -> Vec<(ShardId, Result<Usage, Error>)> {
         let began = Instant::now();
-        let ask = async |shard| {
-            let mut scan = self.scan(map.clone(), shard, timeout.saturating_sub(began.elapsed())).await?;
-            // Every page says it, and this one has hardly ever a row.
-            let bytes = scan.page(Cursor { table, hash: u32::MAX }).await?;
-            Ok(Page::parse(&bytes).map_err(|error| Error::Invalid(error.to_string()))?.usage)
-        };
-        let asks = Vec::from_iter(map.shard_ids().map(async |shard| (shard, ask(shard).await)));
-        stream::iter(asks).buffered(PARALLEL_REQUESTS).collect().await
+        loop {
+            let ask = async |shard| {
+                let mut scan = self.scan(map.clone(), shard, timeout.saturating_sub(began.elapsed())).await?;
+                // Every page says it, and this one has hardly ever a row.
+                let bytes = scan.page(Cursor { table, hash: u32::MAX }).await?;
+                Ok(Page::parse(&bytes).map_err(|error| Error::Invalid(error.to_string()))?.usage)
+            };
+            let asks = Vec::from_iter(map.shard_ids().map(async |shard| (shard, ask(shard).await)));
+            let answers: Vec<_> = stream::iter(asks).buffered(PARALLEL_REQUESTS).collect().await;
+            match answers.iter().find(|(_, answer)| matches!(answer, Err(Error::Split { .. }))) {
+                Some((_, Err(Error::Split { map: newer, .. }))) => map = newer.clone(),
+                _ => return answers,
+            }
+        }
     }
 }

@@ -3,12 +3,14 @@
 //! A shard is walked range by range. For each range its leader logs an entry, and every voter fingerprints
 //! the range as it applies that entry, so all look at the same moment of the log. A shard passes only if it
 //! has its full count of voters and the same voters were compared on every range: not knowing is failing.
+//!
+//! A shard that is split meanwhile is walked anew, and so is its child.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, Member, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, Epoch, Member, Op, ShardId};
 use embedps_table::{Cursor, Digest};
 use futures_util::future::try_join_all;
 use futures_util::stream::{self, StreamExt};
@@ -23,11 +25,11 @@ const PARALLEL_SHARDS: usize = 32;
 /// A follower learns of a commit a moment after the leader.
 const FOLLOWER_PAUSE: Duration = Duration::from_millis(2);
 
-/// The verdict on each shard, by its number.
+/// The verdict on each shard that owns IDs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct Verification {
-    pub shards: Vec<Verdict>,
+    pub shards: BTreeMap<ShardId, Verdict>,
 }
 
 /// What came of comparing one shard's replicas.
@@ -44,6 +46,7 @@ pub enum Verdict {
 
 /// How far one shard has been compared.
 struct Walk {
+    epoch: Epoch,
     voters: Vec<Member>,
     next: Cursor,
     rows: u64,
@@ -55,15 +58,24 @@ impl Admin {
     /// It waits through elections and rebuilds, and gives a shard up after `patience` without progress.
     pub async fn verify(&self, patience: Duration) -> Result<Verification, Error> {
         let Survey { mut map, mut reports, .. } = self.survey().await?;
-        let mut walks: Vec<_> = map.shards.iter().map(|_| Walk::new()).collect();
+        let mut walks = BTreeMap::new();
         loop {
+            for (shard, epoch) in map.shard_ids().map(|shard| (shard, map.ranges.epoch(shard))) {
+                let stands = |it: &Walk| it.epoch == epoch || matches!(it.verdict, Verdict::Different(_));
+                if !walks.get(&shard).is_some_and(stands) {
+                    walks.insert(shard, Walk::new(epoch));
+                }
+            }
+            walks.retain(|shard, _| map.ranges.of(*shard).is_some());
             let groups = groups(&map, &reports);
-            let open = groups.values().zip(&mut walks).filter(|(_, walk)| walk.is_open());
-            let walking: Vec<_> = open.map(|(group, walk)| self.walk(&map, group, walk)).collect();
+            let open = walks.iter_mut().filter(|(_, walk)| walk.is_open());
+            let walking: Vec<_> = open.map(|(shard, walk)| self.walk(&map, &groups[shard], walk)).collect();
             stream::iter(walking).buffer_unordered(PARALLEL_SHARDS).collect::<()>().await;
 
-            if !walks.iter().any(|walk| walk.is_open() && walk.advanced.elapsed() < patience) {
-                return Ok(Verification { shards: walks.into_iter().map(|walk| walk.verdict).collect() });
+            if !walks.values().any(|walk| walk.is_open() && walk.advanced.elapsed() < patience) {
+                return Ok(Verification {
+                    shards: walks.into_iter().map(|(shard, walk)| (shard, walk.verdict)).collect(),
+                });
             }
             sleep(RETRY_PAUSE).await;
             Survey { map, reports, .. } = self.survey_from(map.clone()).await;
@@ -123,9 +135,9 @@ impl Admin {
 }
 
 impl Walk {
-    fn new() -> Self {
+    fn new(epoch: Epoch) -> Self {
         let verdict = Verdict::NotCompared(String::new());
-        Self { voters: Vec::new(), next: Cursor::START, rows: 0, advanced: Instant::now(), verdict }
+        Self { epoch, voters: Vec::new(), next: Cursor::START, rows: 0, advanced: Instant::now(), verdict }
     }
 
     fn is_open(&self) -> bool {
@@ -143,7 +155,7 @@ fn difference(index: u64, voters: &[Member], digests: &[(Digest, u64)]) -> Strin
 impl Verification {
     /// Whether every voter of every shard was compared, and found equal to the others.
     pub fn is_identical(&self) -> bool {
-        self.shards.iter().all(|verdict| matches!(verdict, Verdict::Identical { .. }))
+        self.shards.values().all(|verdict| matches!(verdict, Verdict::Identical { .. }))
     }
 }
 
@@ -151,7 +163,7 @@ impl fmt::Display for Verification {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (mut identical, mut total_rows) = (0, 0);
         let mut skipped = BTreeMap::<&str, Vec<ShardId>>::new();
-        for (shard, verdict) in (0..).map(ShardId).zip(&self.shards) {
+        for (&shard, verdict) in &self.shards {
             match verdict {
                 Verdict::Identical { rows } => (identical, total_rows) = (identical + 1, total_rows + rows),
                 Verdict::Different(how) => writeln!(f, "shard {shard}: the replicas DIFFER {how}")?,

@@ -46,7 +46,7 @@ async fn read(voters: [Voter; 3]) -> FeedPage {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         names.push(listener.local_addr().unwrap().to_string());
         tokio::spawn(scripted::serve(listener, move |op| {
-            let Op::Changes { claims, query, .. } = op else { panic!("a feed has no need of {op:?}") };
+            let Op::Changes { claims, queries, .. } = op else { panic!("a feed has no need of {op:?}") };
             let (applied, kept_after) = match (voter, claims.first()) {
                 (Voter::Recovered, Some(old)) => return Err(Decline::Outdated(old.claim, ClaimFate::Lost)),
                 (Voter::Recovered, None) => (1000, 0),
@@ -57,14 +57,22 @@ async fn read(voters: [Voter; 3]) -> FeedPage {
             };
             Ok(Answer::Changes {
                 claim: claim(applied),
-                page: page(kept_after, applied, query.after).map(Box::new),
+                pages: queries.iter().map(|query| page(kept_after, applied, query.after)).collect(),
             })
         }));
     }
     let map = embedps_protocol::WorkerMap::of(&fixtures::map([0, 1, 2].map(|nth| &*names[nth]))).unwrap();
     let admin = Arc::new(Admin::new(Vec::new(), Credentials::default()));
     let (shard, wire, to_check) = (fixtures::SHARD, Wire::Float32, Default::default());
-    let request = FeedRequest { shard, table: TABLE, wire, max_bytes: 0, to_check, is_exact: false };
+    let request = FeedRequest {
+        shard,
+        epoch: map.ranges.epoch(shard),
+        table: TABLE,
+        wire,
+        max_bytes: 0,
+        to_check,
+        is_exact: false,
+    };
     let feed = Feed::at(Some(claim(20)), page(0, 10, None).map(|page| page.next));
     feed.read(&admin, || map.clone(), &request, Duration::from_secs(60)).await.unwrap()
 }
@@ -96,7 +104,15 @@ async fn many_barriers_wait_at_a_node_together() {
     let map = embedps_protocol::WorkerMap::of(&fixtures::map([&name, "127.0.0.1:1", "127.0.0.1:2"])).unwrap();
     let admin = Arc::new(Admin::new(Vec::new(), Credentials::default()));
     let (shard, wire, to_check) = (fixtures::SHARD, Wire::Float32, Default::default());
-    let request = FeedRequest { shard, table: TABLE, wire, max_bytes: 0, to_check, is_exact: true };
+    let request = FeedRequest {
+        shard,
+        epoch: map.ranges.epoch(shard),
+        table: TABLE,
+        wire,
+        max_bytes: 0,
+        to_check,
+        is_exact: true,
+    };
     let read = |_| Feed::default().read(&admin, || map.clone(), &request, Duration::from_secs(60));
     let all_wait = async {
         let mut open = JoinSet::new();

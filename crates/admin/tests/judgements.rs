@@ -36,6 +36,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         history: History::default(),
         updates,
         damaged: false,
+        tenancy: None,
         is_committed: true,
     }
 }

@@ -6,12 +6,13 @@ mod fixtures;
 use std::time::Duration;
 
 use embedps_admin::{Reports, Status};
-use embedps_protocol::{Activity, Address, ClusterMap, Event, Load, ShardId};
+use embedps_protocol::{Activity, Address, ClusterMap, Event, Load, Ranges, ShardId};
 
 /// Nodes in threes, each three with one shard, all equally fast and busy.
 fn cluster(shards: u32) -> (ClusterMap, Reports) {
     let (mut map, mut reports) = (fixtures::map(["0a", "0b", "0c"]), Reports::new());
     map.shards.clear();
+    map.ranges = Ranges::even(shards as usize);
     for shard in (0..shards).map(ShardId) {
         let names = ["a", "b", "c"].map(|letter| format!("{shard}{letter}"));
         let names = names.each_ref().map(String::as_str);

@@ -43,9 +43,10 @@ async fn verdict_with(third_node: Script) -> Verdict {
         }));
     }
     let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
-    let mut verification = admin.verify(Duration::ZERO).await.unwrap();
-    assert_eq!(verification.is_identical(), matches!(verification.shards[..], [Verdict::Identical { .. }]));
-    verification.shards.remove(0)
+    let verification = admin.verify(Duration::ZERO).await.unwrap();
+    let verdict = verification.shards[&fixtures::SHARD].clone();
+    assert_eq!(verification.is_identical(), matches!(verdict, Verdict::Identical { .. }));
+    verdict
 }
 
 #[tokio::test]

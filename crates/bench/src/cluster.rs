@@ -140,7 +140,7 @@ impl Cluster {
 
     pub(crate) fn layout(&self) -> Result<Layout> {
         let map = self.runtime.block_on(self.admin.survey())?.map;
-        let (Settings { replicas, durability, .. }, shards) = (map.settings, map.shards.len() as u32);
+        let (Settings { replicas, durability, .. }, shards) = (map.settings, map.shard_ids().count() as u32);
         Ok(Layout {
             nodes: map.nodes.len(),
             shards,

@@ -1,4 +1,4 @@
-//! Does harm to the node that leads the most shards, undoes it, and notes when.
+//! Does harm to the node that leads the most shards, undoes it, and notes when. A split is timed in the same way.
 
 use std::time::{Duration, Instant};
 
@@ -38,6 +38,13 @@ pub(crate) struct FaultTimes {
 
 impl Fault {
     pub(crate) fn new(options: &RunOptions) -> Option<Fault> {
+        if let Some(shards) = options.split {
+            return Some(Fault {
+                kind: FaultKind::Split(shards),
+                after: options.fault_after,
+                lasts: Duration::ZERO,
+            });
+        }
         let kind = options.fault?;
         let usual = if kind == FaultKind::Pause { Duration::from_secs(3) } else { USUAL_LENGTH };
         Some(Fault { kind, after: options.fault_after, lasts: options.fault_for.unwrap_or(usual) })
@@ -47,19 +54,21 @@ impl Fault {
     pub(crate) fn inflict(
         self,
         cluster: &Cluster,
-        nodes: &mut LocalCluster,
+        nodes: Option<&mut LocalCluster>,
         job: &Job,
         clock: &Clock,
     ) -> Result<FaultTimes> {
         clock.sleep_until(job.opens() + self.after);
-        let (victim, shards_led) = chief_leader(cluster, nodes)?;
-        let node = nodes.addresses()[victim].to_string();
         let (doing, undoing) = match self.kind {
             FaultKind::Pause => ("pausing", "resuming"),
             FaultKind::Kill => ("killing", "restarting"),
             FaultKind::Slow => ("slowing", "no longer slowing"),
             FaultKind::Cut | FaultKind::CutPeers => ("cutting off", "reconnecting"),
+            FaultKind::Split(shards) => return split(shards, cluster, job, clock),
         };
+        let nodes = nodes.context("a fault needs nodes that this command has started")?;
+        let (victim, shards_led) = chief_leader(cluster, nodes)?;
+        let node = nodes.addresses()[victim].to_string();
         eprintln!("{doing} {node}, which leads {shards_led} shards");
         let began = clock.now();
         let mut cut = None;
@@ -69,6 +78,7 @@ impl Fault {
             FaultKind::Cut | FaultKind::CutPeers => {
                 cut = Some(Cut::begin(nodes, victim, self.kind == FaultKind::Cut)?)
             }
+            FaultKind::Split(_) => {}
             FaultKind::Slow => {
                 while clock.now() < began + self.lasts {
                     nodes.pause(victim)?;
@@ -84,7 +94,7 @@ impl Fault {
         match self.kind {
             FaultKind::Pause => nodes.resume(victim)?,
             FaultKind::Kill => nodes.restart(victim)?,
-            FaultKind::Slow => {}
+            FaultKind::Slow | FaultKind::Split(_) => {}
             FaultKind::Cut | FaultKind::CutPeers => drop(cut),
         }
         let healed = cluster.await_health(job.patience()).ok().map(|()| clock.now());
@@ -96,6 +106,24 @@ impl Fault {
         }
         Ok(FaultTimes { kind: self.kind, node, shards_led, began, ended, healed })
     }
+}
+
+fn split(shards: u32, cluster: &Cluster, job: &Job, clock: &Clock) -> Result<FaultTimes> {
+    eprintln!("splitting into {shards} shards");
+    let began = clock.now();
+    cluster.runtime.block_on(cluster.admin.split(shards, |_| ()))?;
+    let ended = clock.now();
+    let remark = if ended > job.closes() { ", but the load had ended by then; raise --seconds" } else { "" };
+    eprintln!("the split took {:.1} s{remark}", (ended - began).as_secs_f64());
+    let healed = cluster.await_health(job.patience()).ok().map(|()| clock.now());
+    Ok(FaultTimes {
+        kind: FaultKind::Split(shards),
+        node: String::new(),
+        shards_led: 0,
+        began,
+        ended,
+        healed,
+    })
 }
 
 /// Kills a node of an idle cluster and starts it again. Returns the time until all its replicas serve.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use embedps_checker::Push;
 use serde::Serialize;
 
 use crate::fault::FaultTimes;
@@ -14,6 +15,9 @@ use crate::record::Step;
 /// The targets, for the 99th percentile.
 pub(crate) const MAX_STEP_WAIT_MS: f64 = 50.0;
 pub(crate) const MAX_ACK_MS: f64 = 200.0;
+/// During a fault or a split, for the longest.
+const MAX_DISTURBED_WAIT_MS: f64 = 100.0;
+const MAX_DISTURBED_ACK_MS: f64 = 1000.0;
 
 /// How long after a fault, and after its end, steps are reported apart from the rest.
 const AFTERMATH: Duration = Duration::from_secs(10);
@@ -112,6 +116,15 @@ impl FaultFigures {
             replicated_after_s: fault.healed.map_or(f64::INFINITY, |at| (at - fault.ended).as_secs_f64()),
         }
     }
+
+    pub(crate) fn missed_targets(&self) -> Vec<&'static str> {
+        let longest = |ms: fn(&Latency) -> f64| ms(&self.after_fault).max(ms(&self.after_return));
+        let targets = [
+            (longest(|it| it.step_wait_ms.max) > MAX_DISTURBED_WAIT_MS, "every step wait within 100 ms"),
+            (longest(|it| it.ack_ms.max) > MAX_DISTURBED_ACK_MS, "every acknowledgement within 1 s"),
+        ];
+        targets.into_iter().filter_map(|(is_missed, target)| is_missed.then_some(target)).collect()
+    }
 }
 
 /// The steps whose acknowledgement fell inside the window, and their distinct IDs. Counting by due time would
@@ -159,26 +172,41 @@ pub(crate) fn backlog_grows(steps: &[Step], job: &Job) -> bool {
 /// How many more rows were pushed within the window than were saved in it, as a share of the latter. Their pulls took the
 /// servers' time, and count for nothing.
 pub(crate) fn backlog_growth(steps: &[Step], job: &Job) -> f64 {
-    let is_pushed_within = |step: &&Step| {
-        let pushed_us = step.done_us.zip(step.ack_us).map(|(done, ack)| done.saturating_sub(ack));
-        pushed_us.is_some_and(|us| {
-            (job.opens()..job.closes()).contains(&(step.due() + Duration::from_micros(us.into())))
-        })
-    };
+    let is_pushed_within =
+        |step: &&Step| step.pushed().is_some_and(|at| (job.opens()..job.closes()).contains(&at));
     let pushed: u64 = steps.iter().filter(is_pushed_within).map(|step| u64::from(step.distinct_ids)).sum();
     pushed as f64 / completed(steps, job).1 as f64 - 1.0
 }
 
 /// The longest wait of the steps due in each slot of the window; zero where none was due.
 pub(crate) fn timeline(steps: &[Step], job: &Job) -> Vec<f64> {
+    worst_in_slots(steps.iter().map(|step| (step.due(), ms(step.wait_us))), job)
+}
+
+/// The same for the acknowledgements of the pushes made in each slot.
+pub(crate) fn ack_timeline(steps: &[Step], job: &Job) -> Vec<f64> {
+    worst_in_slots(steps.iter().map(|step| (step.pushed().unwrap_or(step.due()), ms(step.ack_us))), job)
+}
+
+fn worst_in_slots(values: impl Iterator<Item = (Duration, f64)>, job: &Job) -> Vec<f64> {
     let slot = |time: Duration| (time.as_micros() / TIMELINE_SLOT.as_micros()) as usize;
     let mut worst = vec![0.0_f64; slot(job.closes() - job.opens())];
-    for step in steps {
-        if let Some(worst) = step.due().checked_sub(job.opens()).and_then(|time| worst.get_mut(slot(time))) {
-            *worst = worst.max(ms(step.wait_us));
+    for (time, value) in values {
+        if let Some(worst) = time.checked_sub(job.opens()).and_then(|time| worst.get_mut(slot(time))) {
+            *worst = worst.max(value);
         }
     }
     worst
+}
+
+/// Of the pushes made after the warm-up.
+pub(crate) fn acks_by_shard<'a>(pushes: impl Iterator<Item = &'a Push>, job: &Job) -> BTreeMap<u32, Spread> {
+    let mut by_shard = BTreeMap::<u32, Vec<f64>>::new();
+    for push in pushes.filter(|push| Duration::from_nanos(push.sent_ns) >= job.opens()) {
+        let took_ms = push.acked_ns.map_or(f64::INFINITY, |ns| ns.saturating_sub(push.sent_ns) as f64 / 1e6);
+        by_shard.entry(push.shard).or_default().push(took_ms);
+    }
+    by_shard.into_iter().map(|(shard, times)| (shard, Spread::of(times.into_iter()))).collect()
 }
 
 #[cfg(test)]
@@ -212,6 +240,12 @@ mod tests {
     }
 
     #[test]
+    fn an_acknowledgement_counts_when_its_push_was_made() {
+        let late = steps(|n| Some(if n == 7 { 150 } else { 5 }));
+        assert_eq!(ack_timeline(&late, &job())[6..10], [10.0, 0.0, 10.0, 10.0]);
+    }
+
+    #[test]
     fn work_finished_after_the_window_does_not_count() {
         assert_eq!(completed(&steps(|n| Some(n * 100)), &job()).0, 50);
     }
@@ -223,7 +257,9 @@ mod tests {
             FaultTimes { kind: FaultKind::Slow, node: "a".into(), shards_led: 1, began, ended, healed: None };
         let stall = Step { wait_us: Some(900_000), ..Step::due_at(Duration::from_secs(20)) };
         assert!(is_disturbed(stall.due(), &fault, &job()));
-        assert_eq!(FaultFigures::of(&[stall], &fault, &job()).after_fault.step_wait_ms.max, 900.0);
+        let figures = FaultFigures::of(&[Step { ack_us: Some(900_000), ..stall }], &fault, &job());
+        assert_eq!(figures.after_fault.step_wait_ms.max, 900.0);
+        assert_eq!(figures.missed_targets(), ["every step wait within 100 ms"]);
     }
 
     #[test]

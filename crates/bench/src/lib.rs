@@ -56,6 +56,8 @@ use crate::run::Rig;
 
 /// The share of capacity at which a fault is measured.
 const FAULT_LOAD: f64 = 0.7;
+/// Likewise for a split.
+const SPLIT_LOAD: f64 = 0.5;
 
 /// Runs `embedps bench`, with any nodes started by the command `this`. Says whether all answers were right.
 pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
@@ -114,7 +116,8 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
             Some(fault::time_restart(&rig.cluster, &mut processes.nodes, job.patience())?.as_secs_f64());
     }
     if options.capacity && fault.is_some() && report.meets_targets() {
-        let workers = (f64::from(report.job.workers) * FAULT_LOAD).round() as u32;
+        let load = if options.split.is_some() { SPLIT_LOAD } else { FAULT_LOAD };
+        let workers = (f64::from(report.job.workers) * load).round() as u32;
         let job = Job { workers, seed: report.job.seed.wrapping_add(1), ..job };
         report.fault_run = Some(Box::new(Report::new(vec![rig.run(&job, fault)?])));
     }

@@ -140,6 +140,15 @@ pub(crate) struct RunOptions {
     /// In place of a fault, raise the workers to this many for a while; implies --drop-overdue
     #[arg(long, value_name = "WORKERS", group = "harm", conflicts_with_all = ["capacity", "no_pause"], help_heading = "What to measure")]
     pub(crate) surge: Option<u32>,
+    /// In place of a fault, split into this many shards; with --capacity, in a further run at half of it
+    #[arg(
+        long,
+        value_name = "SHARDS",
+        group = "harm",
+        conflicts_with = "fault_for",
+        help_heading = "What to measure"
+    )]
+    pub(crate) split: Option<u32>,
     /// When the fault begins, within the timed window
     #[arg(long, default_value = "5s", value_parser = parse_duration, help_heading = "What to measure")]
     pub(crate) fault_after: Duration,
@@ -274,6 +283,9 @@ pub(crate) enum FaultKind {
     Cut,
     /// The same, but workers still reach it
     CutPeers,
+    /// Into so many shards. It has an option of its own.
+    #[value(skip)]
+    Split(u32),
 }
 
 impl FaultKind {

@@ -3,14 +3,15 @@
 //! Workers form teams of eight. A team has two rows on every shard, so that a torn push shows, and its members
 //! read each other's columns. A step takes the team's rows on a window of the shards. The window slides slowly,
 //! so that a shard's rows are pushed and read many times in a row, which is when staleness shows.
+//!
+//! The two rows have neighbouring hashes, so a split leaves them together. Each team has them elsewhere in the shard's range.
 
-use embedps_protocol::WorkerMap;
-use embedps_table::{Init, Optimizer, TableSpec};
+use embedps_protocol::Routing;
+use embedps_table::{Init, Optimizer, TableSpec, mix};
 
 use crate::job::Job;
 
 const TEAM_SIZE: u32 = 8;
-const ROWS_PER_SHARD: usize = 2;
 const STEPS_PER_SLIDE: usize = 4;
 
 /// The window narrows in long or wide runs, to keep the history at about this many pushes.
@@ -31,24 +32,23 @@ pub(crate) fn table_name(job: &Job) -> String {
 
 /// The rows of one worker's team.
 pub(crate) struct OracleRows {
-    by_shard: Vec<Vec<u64>>,
+    /// As the shards were when the run began.
+    by_shard: Vec<(u32, [u64; 2])>,
     first_shard: usize,
     window: usize,
 }
 
 impl OracleRows {
-    pub(crate) fn new(job: &Job, worker: u32, map: &WorkerMap) -> OracleRows {
-        let (team, shards) = (worker / TEAM_SIZE, map.shards.len());
-        let mut by_shard = vec![vec![]; shards];
-        let (mut id, mut wanted) = (u64::from(team) << 32, shards * ROWS_PER_SHARD);
-        while wanted > 0 {
-            let rows = &mut by_shard[map.shard_of(id).0 as usize];
-            if rows.len() < ROWS_PER_SHARD {
-                rows.push(id);
-                wanted -= 1;
-            }
-            id += 1;
-        }
+    pub(crate) fn new(job: &Job, worker: u32, map: &Routing) -> OracleRows {
+        let team = worker / TEAM_SIZE;
+        let pair = |shard| {
+            let range = map.ranges.of(shard)?;
+            let hash =
+                range.first + ((u128::from(mix(!u64::from(team))) * (range.width() - 1)) >> u64::BITS) as u64;
+            Some((shard.0, [hash, hash + 1].map(|hash| map.id_with_hash(hash))))
+        };
+        let by_shard = Vec::from_iter(map.shard_ids().filter_map(pair));
+        let shards = by_shard.len();
         // With no pause, a step still takes some 10 ms.
         let steps = f64::from(job.workers) * job.closes().as_secs_f64() * 1e3 / job.period_ms.max(10.0);
         let window = ((HISTORY_PUSHES / steps) as usize).clamp(MIN_WINDOW, MAX_WINDOW).min(shards);
@@ -61,7 +61,7 @@ impl OracleRows {
         let shards = self.by_shard.len();
         let slid = if self.window == shards { 0 } else { step as usize / STEPS_PER_SLIDE };
         let shard = move |at| (self.first_shard + slid + at) % shards;
-        (0..self.window).map(shard).map(|shard| (shard as u32, &self.by_shard[shard][..]))
+        (0..self.window).map(shard).map(|at| &self.by_shard[at]).map(|(shard, rows)| (*shard, &rows[..]))
     }
 
     pub(crate) fn ids_of_step(&self, step: u32) -> Vec<u64> {

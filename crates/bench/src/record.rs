@@ -84,6 +84,11 @@ impl Step {
         Duration::from_micros(self.due_us)
     }
 
+    /// When `push` was called, if that push was saved.
+    pub(crate) fn pushed(&self) -> Option<Duration> {
+        Some(self.due() + Duration::from_micros(self.done_us?.saturating_sub(self.ack_us?).into()))
+    }
+
     pub(crate) fn acknowledge(&mut self, sent: Duration, acknowledged: Duration, distinct_ids: u32) {
         let micros = |span: Duration| Some(u32::try_from(span.as_micros()).unwrap_or(u32::MAX));
         self.ack_us = micros(acknowledged - sent);

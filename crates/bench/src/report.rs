@@ -2,6 +2,8 @@
 //!
 //! A run that did not prove its answers right has no speed: its `speed` is `null`.
 
+use std::collections::BTreeMap;
+
 use embedps_checker::Verdict;
 use serde::Serialize;
 
@@ -74,6 +76,18 @@ pub(crate) struct Speed {
     pub(crate) fault: Option<FaultFigures>,
     pub(crate) surge: Option<SurgeFigures>,
     pub(crate) worst_wait_ms_per_100_ms: Vec<f64>,
+    /// By when the push was made.
+    pub(crate) worst_ack_ms_per_100_ms: Vec<f64>,
+    #[serde(flatten)]
+    pub(crate) breakdown: Breakdown,
+}
+
+/// Shows which machine is slow, if one is.
+#[derive(Serialize)]
+pub(crate) struct Breakdown {
+    pub(crate) step_wait_ms_by_part: Vec<Spread>,
+    /// Of the pushes that carried oracle rows to that shard.
+    pub(crate) ack_ms_by_shard: BTreeMap<u32, Spread>,
 }
 
 /// For each row pulled and acknowledged, but memory: that is for each row stored, and each replica of it.
@@ -105,6 +119,15 @@ impl Report {
     /// Judges all parts of a run, given in order.
     pub(crate) fn new(records: Vec<Record>) -> Report {
         let parts = records.len();
+        let waits =
+            |part: &Record| Latency::of(&part.trace.steps, |due| due >= part.job.opens()).step_wait_ms;
+        let breakdown = Breakdown {
+            step_wait_ms_by_part: records.iter().map(waits).collect(),
+            ack_ms_by_shard: figures::acks_by_shard(
+                records.iter().flat_map(|part| &part.trace.history.pushes),
+                &records[0].job,
+            ),
+        };
         let mut records = records.into_iter();
         let mut run = records.next().expect("a run has a part");
         let mut histories = vec![std::mem::take(&mut run.trace.history)];
@@ -132,7 +155,7 @@ impl Report {
             replicas,
             errors: failed_steps - skipped_steps,
             skipped_steps,
-            speed: correct.then(|| Speed::new(&run, &servers, failed_steps)),
+            speed: correct.then(|| Speed::new(&run, &servers, failed_steps, breakdown)),
             error_messages: run.trace.errors,
             job: run.job,
             servers,
@@ -154,7 +177,7 @@ impl Report {
 }
 
 impl Speed {
-    fn new(run: &Record, servers: &ServerUse, failed_steps: usize) -> Speed {
+    fn new(run: &Record, servers: &ServerUse, failed_steps: usize, breakdown: Breakdown) -> Speed {
         let Record { job, fault, trace: Trace { steps, pulls, hedges, push_resends, .. }, .. } = run;
         let disturbed = |due| fault.as_ref().is_some_and(|fault| figures::is_disturbed(due, fault, job));
         let counts = |due| due >= job.opens() && !disturbed(due);
@@ -211,6 +234,8 @@ impl Speed {
             fault: fault.as_ref().map(|fault| FaultFigures::of(steps, fault, job)),
             surge: job.surge.map(|surge| SurgeFigures::of(steps, &surge, job)),
             worst_wait_ms_per_100_ms: figures::timeline(steps, job),
+            worst_ack_ms_per_100_ms: figures::ack_timeline(steps, job),
+            breakdown,
         }
     }
 }

@@ -58,7 +58,17 @@ impl Rig {
         let clock = job.start_at.map(|at| Clock::starting_at(at as f64 + *clock_ahead_ms / 1e3));
         let clock = clock.transpose()?.unwrap_or_default();
         let (runtime, progress) = (runtime.handle().clone(), Progress::default());
-        let shared = &Shared { job, batches, tables, oracle_table, clock, runtime, progress };
+        let shared = &Shared {
+            job,
+            batches,
+            tables,
+            oracle_table,
+            routing: map.routing.clone(),
+            clock,
+            runtime,
+            progress,
+            tensors: Default::default(),
+        };
         let clock = &shared.clock;
 
         processes.iter().for_each(Processes::forget_peak_memory);
@@ -72,10 +82,8 @@ impl Rig {
                 shared.batches.hot_shard.map(|hot| scope.spawn(move || bystander::run(shared, auditor, hot)));
             let own_use = scope.spawn(|| watch(shared));
             clock.start_in(HEAD_START);
-            let harm = fault.zip(processes.as_mut());
-            let fault = harm
-                .map(|(fault, local)| fault.inflict(cluster, &mut local.nodes, job, clock))
-                .transpose()?;
+            let nodes = processes.as_mut().map(|local| &mut local.nodes);
+            let fault = fault.map(|fault| fault.inflict(cluster, nodes, job, clock)).transpose()?;
 
             let mut trace = Trace::default();
             workers.into_iter().for_each(|worker| trace.absorb(worker.join().expect("a worker panicked")));

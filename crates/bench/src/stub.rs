@@ -80,7 +80,6 @@ fn map(names: &[Address], shards: usize) -> ClusterMap {
         }
     };
     ClusterMap {
-        seed: 1,
         nodes: names.iter().map(|name| (name.clone(), NodeInfo::new(String::new(), 1 << 40))).collect(),
         ..ClusterMap::new(
             CLUSTER,
@@ -93,6 +92,7 @@ fn map(names: &[Address], shards: usize) -> ClusterMap {
             (0..shards).map(place).collect(),
             place(0),
         )
+        .with_seed(1)
     }
 }
 

@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use embedps_protocol::Durability;
 
 use crate::figures::{FaultFigures, Latency, Spread};
+use crate::options::FaultKind;
 use crate::options::name;
 use crate::report::{Report, Speed, Trial};
 use crate::text::{Ms, row};
@@ -31,12 +32,11 @@ impl Display for Spread {
 impl Display for FaultFigures {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let FaultFigures { node, shards_led, began_s, ended_s, .. } = self;
-        let kind = name(self.kind);
-        row!(
-            f,
-            "fault",
-            "{kind} {node}, leader of {shards_led} shards, from {began_s:.1} s to {ended_s:.1} s"
-        )?;
+        let what = match self.kind {
+            FaultKind::Split(shards) => format!("split into {shards} shards"),
+            kind => format!("{} {node}, leader of {shards_led} shards", name(kind)),
+        };
+        row!(f, "fault", "{what}, from {began_s:.1} s to {ended_s:.1} s")?;
         for (label, latency) in [("  after it", self.after_fault), ("  after its end", self.after_return)] {
             let Latency { step_wait_ms: wait, ack_ms: ack, .. } = latency;
             let (longest, p99, ack) = (Ms(wait.max), Ms(wait.p99), Ms(ack.max));
@@ -163,7 +163,8 @@ impl Report {
             write!(f, "{surge}")?;
             row!(f, "  resident MB", "{:?}, through the window", self.servers.resident_mb_readings)?;
         }
-        match &speed.missed_targets[..] {
+        let under_fault = speed.fault.as_ref().map_or(Vec::new(), FaultFigures::missed_targets);
+        match &[&speed.missed_targets[..], &under_fault].concat()[..] {
             _ if self.job.period_ms == 0.0 => Ok(()),
             [] => row!(f, "targets", "met{apart}"),
             missed => row!(f, "targets", "missed: {}", missed.join("; ")),

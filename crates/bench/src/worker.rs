@@ -4,11 +4,13 @@
 //! every step that it delays, not only to the one that met it. An error ends a step, never the worker.
 
 use std::collections::VecDeque;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use embedps_checker::{Outcome, Pull, Push, oracle as columns};
 use embedps_client::{Ack, Client, Error, Gradients, Keys, Prefetch, Rows, Skip};
+use embedps_protocol::Routing;
 use embedps_table::{Table, mix};
 use rand::SeedableRng;
 use tokio::runtime::Handle;
@@ -28,9 +30,13 @@ pub(crate) struct Shared<'a> {
     pub(crate) batches: Batches,
     pub(crate) tables: Vec<Table>,
     pub(crate) oracle_table: Table,
+    /// As it was when the run began.
+    pub(crate) routing: Routing,
     pub(crate) clock: Clock,
     pub(crate) runtime: Handle,
     pub(crate) progress: Progress,
+    /// Where pulled rows land, as they would in a tensor. Workers borrow these, since one for each would fill a small machine.
+    pub(crate) tensors: Mutex<Vec<Vec<f32>>>,
 }
 
 /// Since it was last printed.
@@ -47,8 +53,6 @@ pub(crate) struct Worker<'a> {
     client: Client,
     oracle_rows: OracleRows,
     random: Random,
-    /// Where pulled rows land, as they would in a tensor.
-    rows: Vec<f32>,
     /// Bounded by the client's windows.
     unanswered: VecDeque<SentPush>,
     trace: Trace,
@@ -75,10 +79,9 @@ impl<'a> Worker<'a> {
         Worker {
             shared,
             number,
-            oracle_rows: OracleRows::new(shared.job, number, &client.map()),
+            oracle_rows: OracleRows::new(shared.job, number, &shared.routing),
             client,
             random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
-            rows: vec![],
             unanswered: VecDeque::new(),
             trace: Trace::default(),
         }
@@ -146,14 +149,12 @@ impl<'a> Worker<'a> {
     }
 
     fn draw(&mut self, step: u32) -> Batch {
-        let Shared { job, batches, tables, clock, .. } = self.shared;
+        let Shared { job, batches, clock, .. } = self.shared;
         // The first is drawn before the clock starts.
         let due = job
             .due(self.number, step)
             .unwrap_or_else(|| if step == 0 { Duration::ZERO } else { clock.now() });
         let ids = batches.draw_ids(&mut self.random, step_size(job, self.number, due), due);
-        let floats = ids.iter().zip(tables).map(|(ids, table)| ids.len() * table.spec.dim as usize).sum();
-        self.rows.resize(self.rows.len().max(floats), 0.0);
         Batch { ids, oracle_ids: self.oracle_rows.ids_of_step(step), pull: None }
     }
 
@@ -178,10 +179,14 @@ impl<'a> Worker<'a> {
             &rows,
             batch.ids.len(),
         ));
-        let mut room = &mut self.rows[..];
         let floats =
             batch.ids.iter().zip(&self.shared.tables).map(|(ids, table)| ids.len() * table.spec.dim as usize);
-        rows.write(floats.map(|floats| room.split_off_mut(..floats).expect("`draw` made room")));
+        let tensors = || self.shared.tensors.lock().expect("a worker panicked");
+        let mut tensor = tensors().pop().unwrap_or_default();
+        tensor.resize(tensor.len().max(floats.clone().sum()), 0.0);
+        let mut room = &mut tensor[..];
+        rows.write(floats.map(|floats| room.split_off_mut(..floats).expect("there is room for all")));
+        tensors().push(tensor);
         if !rows.outages().is_empty() {
             self.trace.note_error(&Error::Unavailable(rows.outages().to_vec()));
             return None;
@@ -250,12 +255,13 @@ impl<'a> Worker<'a> {
             (Some(_), None) => {}
         }
         let saved = ack.saved();
-        self.record_push(step, sent, |shard| {
-            let acked = saved.iter().find(|(id, _)| id.0 == shard).map(|(_, at)| clock.at(*at));
+        self.record_push(step, sent, |id| {
+            let hash = ack.routing().hash_of(id);
+            let acked = saved.iter().find(|(hashes, _)| hashes.contains(hash)).map(|(_, at)| clock.at(*at));
             let Some(report) = report else {
                 return (if acked.is_some() { Outcome::Saved } else { Outcome::Pending }, acked);
             };
-            match report.shards.iter().find(|(id, _)| id.0 == shard).map(|(_, outcome)| outcome) {
+            match report.outcome_of(id) {
                 Some(embedps_client::Outcome::Saved { .. }) => (Outcome::Saved, acked),
                 Some(embedps_client::Outcome::InDoubt) => (Outcome::InDoubt, None),
                 Some(embedps_client::Outcome::Refused(_)) | None => (Outcome::Refused, None),
@@ -263,11 +269,11 @@ impl<'a> Worker<'a> {
         });
     }
 
-    /// `fate` gives the outcome on a shard, and when the push was acknowledged there.
-    fn record_push(&mut self, step: u32, sent: Duration, fate: impl Fn(u32) -> (Outcome, Option<Duration>)) {
+    /// `fate` gives the outcome on the shard of an ID, and when the push was acknowledged there.
+    fn record_push(&mut self, step: u32, sent: Duration, fate: impl Fn(u64) -> (Outcome, Option<Duration>)) {
         let (worker, weight) = (self.number, columns::weight(self.number, step.into()));
         self.trace.history.pushes.extend(self.oracle_rows.of_step(step).map(|(shard, rows)| {
-            let (outcome, acked) = fate(shard);
+            let (outcome, acked) = fate(rows[0]);
             Push {
                 batch: None,
                 worker,

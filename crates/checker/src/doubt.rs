@@ -146,12 +146,13 @@ fn search(
             Some(Outcome::Saved) => worlds.retain_mut(|world| world.apply(lane, evidence, place, timed)),
             Some(Outcome::InDoubt | Outcome::Pending) => {
                 for at in 0..worlds.len() {
+                    // A push that no reading could show is taken to be absent, which demands the least. That is no switch.
+                    if !evidence.touches[place].iter().any(|(row, _)| worlds[at].is_short(evidence, *row)) {
+                        continue;
+                    }
                     let mut with = worlds[at].clone();
                     worlds[at].note(false);
-                    // A push that no reading could show is taken to be absent, which demands the least.
-                    let visible =
-                        evidence.touches[place].iter().any(|(row, _)| with.is_short(evidence, *row));
-                    if visible && with.apply(lane, evidence, place, timed) {
+                    if with.apply(lane, evidence, place, timed) {
                         with.note(true);
                         trail.push((place, with.last_choice));
                         with.last_choice = Some(trail.len() - 1);

@@ -70,6 +70,23 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
     nodes.iter().try_for_each(|node| show(format_args!("{node} {outcome}.\n")))
 }
 
+pub(crate) async fn split(args: args::Split) -> Outcome {
+    Credentials::from_env()?.require_owner()?;
+    let admin = args.cluster.admin()?;
+    let splitting = async {
+        match args.shards {
+            Some(shards) => admin.split(shards, tell).await,
+            None => admin.cancel_split(tell).await,
+        }
+    };
+    tokio::select! {
+        shards = splitting => show(format_args!("The cluster has {} shards.\n", shards?)),
+        _ = tokio::signal::ctrl_c() => {
+            Err("interrupted, but the cluster goes on with what it was told; see `embedps status`, or run `embedps split --cancel`".into())
+        }
+    }
+}
+
 pub(crate) async fn repairs(args: args::Repairs) -> Outcome {
     let paused = args.action.map(|action| action == RepairsAction::Pause);
     if paused.is_some() || args.grace.is_some() {

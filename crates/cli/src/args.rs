@@ -10,7 +10,7 @@ use embedps_protocol::{Address, Durability, Prefix, Settings, ShardId};
 
 use crate::options::{Cluster, address, duration};
 
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+pub(crate) const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 const MIN_LOG_LIMIT: ByteSize = ByteSize::mib(1);
 
 const ENVIRONMENT: &str = "\
@@ -58,6 +58,11 @@ pub(crate) enum Command {
     ///
     /// It waits until the nodes are empty. The moves go on if the command is interrupted.
     Drain(Drain),
+    /// Raise the number of shards, while training goes on
+    ///
+    /// Add nodes first, so that the new shards are born there. The splits go on if the command is interrupted, and the
+    /// same command then waits for them again. Shards cannot be merged.
+    Split(Split),
     /// Pause or resume repairs, or change the grace period; with no arguments, show both
     ///
     /// While repairs are paused, no node is given up however long it is away, and replicas move only for a drain
@@ -96,7 +101,8 @@ pub(crate) enum Command {
     Cut(crate::transfer::Cut),
     /// Replace tables with those of a snapshot, all at once, and print its metadata
     ///
-    /// Rows made since are gone, and other tables stay. A restore that fails or is interrupted changes nothing.
+    /// Rows made since are gone, and other tables stay. A restore that fails or is interrupted changes nothing, unless
+    /// --drop-first has made room. Run all its parts at once; one that fails can be run again while the others wait.
     Restore(crate::transfer::Restore),
     /// Keep tables of a second cluster level with those of the first, until Ctrl-C
     ///
@@ -127,7 +133,7 @@ pub(crate) enum Command {
 
 #[derive(Args)]
 pub(crate) struct Shape {
-    /// Shards, fixed for the life of the cluster [default: 4 a node, or more on nodes with many cores]
+    /// Shards; `embedps split` makes more [default: 4 a node, or more on nodes with many cores]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
     /// Replicas of each shard: 1, 3 or 5
@@ -167,14 +173,18 @@ pub(crate) struct Up {
     pub(crate) http: Option<Address>,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub(crate) struct Serve {
     /// Where to listen for clients and other nodes
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) listen: Address,
-    /// The folder for all of the node's files
-    #[arg(long, value_name = "DIR")]
-    pub(crate) data: PathBuf,
+    /// The folder for all of the node's files. Give one on each disk to run a node for each: they take consecutive
+    /// ports, and share --threads and --memory-limit
+    #[arg(long, value_name = "DIR", required = true)]
+    pub(crate) data: Vec<PathBuf>,
+    /// Run only the node of this one among the folders, and stop when standard input closes
+    #[arg(long, hide = true)]
+    pub(crate) part: Option<usize>,
     /// Nodes through which to find the cluster, separated by commas; this one may be among them
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     pub(crate) join: Vec<Address>,
@@ -257,6 +267,19 @@ pub(crate) struct Drain {
     /// Let the nodes take their share again
     #[arg(long)]
     pub(crate) undo: bool,
+}
+
+#[derive(Args)]
+#[command(group(clap::ArgGroup::new("goal").required(true)))]
+pub(crate) struct Split {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// How many shards there should be. A multiple of the present number keeps them equal
+    #[arg(long, value_name = "N", group = "goal")]
+    pub(crate) shards: Option<u32>,
+    /// Stop splitting. The shards that are finished stay
+    #[arg(long, group = "goal")]
+    cancel: bool,
 }
 
 #[derive(Args)]

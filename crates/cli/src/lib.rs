@@ -8,20 +8,19 @@ mod allocator;
 mod args;
 mod follow;
 mod gateway;
+mod logging;
 mod options;
 mod output;
 mod serve;
 mod service;
+mod several_nodes;
 mod tables;
 mod transfer;
 mod up;
 
 use std::ffi::OsString;
-use std::io;
 
 use clap::Parser;
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::prelude::*;
 
 pub use crate::allocator::Allocator;
 use crate::args::{Cli, Command};
@@ -31,23 +30,25 @@ use crate::output::{Outcome, tell};
 ///
 /// `this` is how to run this same program again: `up`, `bench` and `demo` start their nodes with it.
 pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32 {
-    let cli = match Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(args)) {
+    let words: Vec<_> = args.into_iter().collect();
+    let cli = match Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(words.clone())) {
         Ok(cli) => cli,
         Err(error) => {
             let _ = error.print();
             return error.exit_code();
         }
     };
-    start_logging();
+    logging::start();
     embedps_net::raise_descriptor_limit();
     let outcome = match cli.command {
         Command::Up(args) => block_on(up::run(this, args)),
-        Command::Serve(args) => serve::run(args),
+        Command::Serve(args) => serve::run([this, words].concat(), args),
         Command::Init(args) => block_on(admin::init(args)),
         Command::Status(args) => block_on(admin::status(args)),
         Command::Verify(args) => block_on(admin::verify(args)),
         Command::Tables(args) => block_on(tables::run(args)),
         Command::Drain(args) => block_on(admin::drain(args)),
+        Command::Split(args) => block_on(admin::split(args)),
         Command::Repairs(args) => block_on(admin::repairs(args)),
         Command::Recover(args) => block_on(admin::recover(args)),
         Command::Export(args) => block_on(transfer::export(args)),
@@ -71,23 +72,6 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
             1
         }
     }
-}
-
-fn start_logging() {
-    let level = std::env::var("EMBEDPS_LOG").ok().and_then(|level| level.parse().ok());
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_target(false)
-        .log_internal_errors(false);
-    let lines = match std::env::var_os("EMBEDPS_LOG_JSON") {
-        Some(_) => lines.json().flatten_event(true).boxed(),
-        None => lines.boxed(),
-    };
-    let logger = tracing_subscriber::registry()
-        .with(lines.with_filter(level.unwrap_or(LevelFilter::INFO)))
-        .with(embedps_node::EventRing.with_filter(LevelFilter::INFO));
-    // A program that embeds this one may have a logger already.
-    let _ = logger.try_init();
 }
 
 fn block_on(command: impl Future<Output = Outcome>) -> Outcome {

@@ -1,23 +1,30 @@
 //! `embedps serve`.
 
+use std::ffi::OsString;
 use std::io;
 
 use embedps_net::{Credentials, Sources};
 use embedps_node::Options;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::args;
 use crate::output::Outcome;
+use crate::{args, block_on, logging, several_nodes};
 
-pub(crate) fn run(args: args::Serve) -> Outcome {
-    if args.exit_with_stdin || args.stop_with_stdin {
+pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
+    if args.exit_with_stdin || args.stop_with_stdin || args.part.is_some() {
         std::thread::spawn(move || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            if args.exit_with_stdin {
+            if args.exit_with_stdin && args.part.is_none() {
                 std::process::exit(0);
             }
             kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
         });
+    }
+    if let Some(part) = args.part {
+        args = several_nodes::share(&args, part)?;
+        logging::sign_as(&args.listen);
+    } else if args.data.len() > 1 {
+        return block_on(several_nodes::run(line, args));
     }
     let mut sources = Sources::from_env();
     if args.insecure && sources.default_file.take().is_some() {
@@ -28,7 +35,7 @@ pub(crate) fn run(args: args::Serve) -> Outcome {
     Ok(embedps_node::serve(Options {
         listen: args.listen,
         advertise: args.advertise,
-        data: args.data,
+        data: args.data.remove(0),
         join: args.join,
         zone: args.zone.unwrap_or_default(),
         threads: args.threads.map(usize::from),

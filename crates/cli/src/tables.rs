@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::{Args, Subcommand, value_parser};
 use embedps_export::{Cloned, Job, Target};
 use embedps_table::{
-    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, Storage, TableSpec, Wire,
+    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, StateStorage, Storage, TableSpec, Wire,
 };
 
 use crate::options::{Cluster, duration};
@@ -58,6 +58,9 @@ enum Action {
         /// How the servers hold the weights: float32 or float16
         #[arg(long)]
         storage: Option<Storage>,
+        /// How they hold the state of Adagrad, Adam or FTRL: float32 or bfloat16
+        #[arg(long)]
+        state: Option<StateStorage>,
         #[command(flatten)]
         settings: Settings,
     },
@@ -116,12 +119,14 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
         Action::Alter { name, settings } => {
             connection.run(async |job| alter(job, &name, &settings).await).await
         }
-        Action::Clone { name, new_name, dim, optimizer, storage, settings } => {
+        Action::Clone { name, new_name, dim, optimizer, storage, state, settings } => {
             let target = |old: TableSpec| {
                 let (dim, storage) = (dim.unwrap_or(old.dim), storage.unwrap_or(old.storage));
                 let model = TableSpec::new(dim, optimizer.unwrap_or(old.optimizer), old.init, old.seed);
                 let old = old.with(Aspects { optimizer: optimizer.is_some(), ..Aspects::NONE }, &model);
-                let spec = settings.apply(TableSpec { dim, storage, ..old })?;
+                let kept = old.optimizer.has_state_per_weight().then_some(old.state);
+                let state = state.or(kept).unwrap_or_default();
+                let spec = settings.apply(TableSpec { dim, storage, state, ..old })?;
                 Ok(Target { name: new_name, spec, keeps_rate: settings.lr.is_none() })
             };
             connection.run(async |job| clone(job, &name, target).await).await

@@ -1,18 +1,23 @@
 //! `export`, `import`, `snapshot` and `restore`: their arguments, whose comments are their `--help`, and what they print.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
-use embedps_export::{ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, Restored};
+use embedps_export::{
+    ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, RestoreOptions, Restored,
+    Schedule,
+};
 
 use crate::options::{Cluster, duration};
 use crate::output::{Outcome, show, tell};
 
 /// The most of `--timeout` that connecting gets, so that a wrong address is told soon.
 const LONGEST_CONNECT: Duration = Duration::from_secs(10);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub(crate) struct Export {
@@ -55,6 +60,16 @@ pub(crate) struct Snapshot {
     /// Write the cut whose ticket `embedps cut` has printed into this file. Each --part needs it
     #[arg(long, value_name = "FILE", conflicts_with_all = ["tables", "metadata"])]
     ticket: Option<PathBuf>,
+    /// Write into a new subfolder, and then delete all but the newest N of its series: those of the same cluster and tables
+    /// that were written there with the same --keep and --every, or the same --series
+    #[arg(long, value_name = "N", conflicts_with_all = ["ticket", "part"])]
+    keep: Option<NonZeroUsize>,
+    /// Take one this often, until Ctrl-C. If one after the first fails, it is reported, and tried again within a minute
+    #[arg(long, value_name = "TIME", value_parser = duration, requires = "keep")]
+    every: Option<Duration>,
+    /// Name the series, to tell it from another with the same options, or to change --keep and --every later
+    #[arg(long, value_name = "NAME", requires = "keep")]
+    series: Option<String>,
 }
 
 #[derive(Args)]
@@ -77,6 +92,12 @@ struct Contents {
 
 #[derive(Args)]
 pub(crate) struct Restore {
+    #[command(flatten)]
+    share: Share,
+    /// If there is no room for both, drop the old tables once every file has been read and found sound. Their pulls and pushes
+    /// then fail until the restore has succeeded
+    #[arg(long)]
+    drop_first: bool,
     #[command(flatten)]
     transfer: Transfer,
     /// Restore only this table; repeat it for several [default: all that the snapshot holds]
@@ -125,7 +146,13 @@ pub(crate) async fn cut(Cut { contents: Contents { tables, metadata }, connectio
     connection.run(work).await
 }
 
-pub(crate) async fn snapshot(Snapshot { share, transfer, contents, ticket }: Snapshot) -> Outcome {
+pub(crate) async fn snapshot(
+    Snapshot { share, transfer, contents, ticket, keep, every, series }: Snapshot,
+) -> Outcome {
+    if let Some(keep) = keep {
+        let schedule = Schedule { name: series, keep: keep.get(), period: every };
+        return transfer.run(Part::WHOLE, async |job| keep_series(job, &contents, &schedule).await).await;
+    }
     let moment = match &ticket {
         Some(file) => {
             let text = std::fs::read_to_string(file);
@@ -140,7 +167,26 @@ pub(crate) async fn snapshot(Snapshot { share, transfer, contents, ticket }: Sna
     transfer.run(share.part, async |job| embedps_export::snapshot(job, moment, on_cut).await).await
 }
 
-pub(crate) async fn restore(Restore { transfer, tables }: Restore) -> Outcome {
+/// With a period it ends only if the first snapshot fails, which is the sign of a mistake.
+async fn keep_series(job: &Job<'_>, contents: &Contents, schedule: &Schedule) -> Result<String, String> {
+    let take = async || {
+        let notes = Notes { metadata: contents.metadata.clone(), dense: None };
+        let began = Instant::now();
+        let taken = embedps_export::snapshot_in_series(job, contents.tables.clone(), notes, schedule).await;
+        (began, taken.is_ok(), taken.flatten().map_err(|error| format!("{error:#}")))
+    };
+    let (mut began, mut is_written, mut result) = take().await;
+    let Some(period) = schedule.period.filter(|_| is_written) else { return result };
+    loop {
+        let pause = if is_written { period } else { period.min(LONGEST_RETRY_PAUSE) };
+        tell(&result.unwrap_or_else(|error| format!("WARNING: this round has failed: {error}")));
+        tokio::time::sleep(pause.saturating_sub(began.elapsed())).await;
+        (began, is_written, result) = take().await;
+    }
+}
+
+pub(crate) async fn restore(Restore { share, drop_first, transfer, tables }: Restore) -> Outcome {
+    let options = RestoreOptions { tables, drop_first };
     let report = |Restored { metadata, tables, rows, warnings }| {
         warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
@@ -149,9 +195,9 @@ pub(crate) async fn restore(Restore { transfer, tables }: Restore) -> Outcome {
     let mut has_begun = false;
     let work = async |job: &Job| {
         has_begun = true;
-        embedps_export::restore(job, tables.as_deref()).await.map(report)
+        embedps_export::restore(job, &options).await.map(report)
     };
-    let outcome = transfer.run(Part::WHOLE, work).await;
+    let outcome = transfer.run(share.part, work).await;
     outcome.map_err(|error| if has_begun { error } else { format!("{NOTHING_RESTORED}: {error}").into() })
 }
 

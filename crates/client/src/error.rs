@@ -1,11 +1,12 @@
 //! How calls end, other than well.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use embedps_protocol::{Batch, Refusal, ShardId};
+use embedps_protocol::{Refusal, ShardId};
 use embedps_table::TableSpec;
+
+use crate::PushReport;
 
 /// A message explains this many shards or pushes, and counts the rest.
 const MAX_EXPLAINED: usize = 3;
@@ -83,85 +84,6 @@ pub struct Outage {
     pub reason: String,
 }
 
-/// What became of one shard's part of a push.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub enum Outcome {
-    /// Applied exactly once.
-    Saved { index: u64 },
-    /// Not applied, and it never will be.
-    Refused(Refusal),
-    /// Applied once or not at all, and there is no way left to learn which.
-    InDoubt,
-}
-
-/// What became of a push. It is atomic within a shard, but not across shards.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PushReport {
-    /// For each shard that it touched, in order.
-    pub shards: Vec<(ShardId, Outcome)>,
-    /// Those on which it is in doubt because they have halted, having lost other pushes.
-    pub halted: Vec<ShardId>,
-    /// If it had a number.
-    pub batch: Option<Batch>,
-}
-
-impl PushReport {
-    /// Whether it was saved on every shard.
-    pub fn is_saved(&self) -> bool {
-        self.shards.iter().all(|(_, outcome)| matches!(outcome, Outcome::Saved { .. }))
-    }
-
-    /// Whether a shard refused it because its writer is fenced.
-    pub fn is_fenced(&self) -> bool {
-        self.shards.iter().any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::Fenced))
-    }
-
-    /// Whether a shard that serves has refused it. Any other failure comes of an outage.
-    pub(crate) fn is_turned_down(&self) -> bool {
-        self.shards
-            .iter()
-            .any(|(_, outcome)| matches!(outcome, Outcome::Refused(why) if *why != Refusal::Halted))
-    }
-
-    fn shards_where(&self, test: impl Fn(&Outcome) -> bool) -> Vec<u32> {
-        self.shards.iter().filter(|(_, outcome)| test(outcome)).map(|(shard, _)| shard.0).collect()
-    }
-}
-
-impl fmt::Display for PushReport {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let saved = self.shards_where(|outcome| matches!(outcome, Outcome::Saved { .. }));
-        let push = self.batch.as_ref().map_or("a push".into(), |batch| format!("batch {}", batch.number));
-        write!(f, "{push} was saved on shards {saved:?}")?;
-        let why = |outcome: &Outcome| match outcome {
-            Outcome::Refused(refusal) => Some(refusal.to_string()),
-            _ => None,
-        };
-        for reason in self.shards.iter().filter_map(|(_, outcome)| why(outcome)).collect::<BTreeSet<_>>() {
-            let refused = self.shards_where(|outcome| why(outcome).as_ref() == Some(&reason));
-            write!(f, ", refused on shards {refused:?} ({reason})")?;
-        }
-        let in_doubt = self.shards_where(|outcome| *outcome == Outcome::InDoubt);
-        if !in_doubt.is_empty() {
-            let advice = match self.batch {
-                Some(_) => "call resume(), and push again from where it says",
-                None => "pushing it again may apply it twice",
-            };
-            write!(f, ", in doubt on shards {in_doubt:?} ({advice})")?;
-        }
-        if !self.halted.is_empty() {
-            write!(
-                f,
-                ", since on shards {:?} {}",
-                self.halted.iter().map(|it| it.0).collect::<Vec<_>>(),
-                Refusal::Halted
-            )?;
-        }
-        Ok(())
-    }
-}
-
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.shard {
@@ -191,6 +113,7 @@ fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
             ("evict", or_unset(spec.capacity.map(|it| it.evict.to_string()))),
             ("wire", spec.wire.to_string()),
             ("storage", spec.storage.to_string()),
+            ("state", spec.state.to_string()),
         ]
     };
     let unlike = std::iter::zip(settings(existing), settings(asked)).filter(|(is, wanted)| is != wanted);

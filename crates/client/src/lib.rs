@@ -10,14 +10,16 @@ mod core;
 mod error;
 mod limits;
 mod plan;
+mod report;
 #[allow(clippy::disallowed_methods)]
 mod socket;
 
 pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall};
 pub use embedps_net::Sources;
-pub use error::{Error, Outage, Outcome, PushReport, abridge};
+pub use error::{Error, Outage, abridge};
 pub use limits::Limits;
 pub use plan::{Edit, GradientMatrix, Gradients, Keys, Layout, Lent, PullPlan, Pulled, PushPlan, Rows};
+pub use report::{Outcome, PushReport};
 pub use socket::{Ack, Caller, Client, Config, Losses, Prefetch, RowMatrix, catch_panic};
 
 /// For what a step looks up several times for each shard, with cold caches. Its order is the same in every run.

@@ -32,7 +32,7 @@ pub struct Limits {
     pub push_late: Duration,
     /// From this many replica sets on, even a lone push goes through the entry nodes...
     pub relay_sets: usize,
-    /// ...with up to this much for each leader. With fewer sets it is half as much.
+    /// ...with up to this much for each leader. With fewer sets it is a quarter of this.
     pub max_relayed_bytes: usize,
     /// A push that an entry node has had for this long is sent directly, as are later ones until they are quicker.
     /// With fewer sets it is a fifth of this.
@@ -65,7 +65,7 @@ impl Default for Limits {
             hedge_burst: 16.0,
             push_late: Duration::from_millis(150),
             relay_sets: 16,
-            max_relayed_bytes: 64 << 10,
+            max_relayed_bytes: 128 << 10,
             relay_patience: Duration::from_millis(500),
             in_flight_bytes: 16 << 20,
             max_unacknowledged: 16,

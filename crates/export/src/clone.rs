@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::{PARALLEL_REQUESTS, Purpose, Scan};
+use embedps_admin::{PageRun, Purpose};
 use embedps_client::{Edit, Error, PushPlan};
 use embedps_protocol::ShardId;
 use embedps_table::batch::Page;
@@ -16,16 +16,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::columns::Columns;
 use crate::cut::{Ticket, cut};
-use crate::export::SHARD_HASHES;
+use crate::files::SHARD_HASHES;
 use crate::job::{Job, PARALLEL_FILES, progress_bar};
 use crate::leases::{Progress, hold};
-use crate::load::check_losses;
+use crate::load::{await_saved, check_losses, push_bytes};
 use crate::notes::Notes;
-use crate::positions::{Disputes, ShardPositions};
-use crate::staging::Staging;
-
-/// In one push.
-const MAX_ASSIGNED_FLOATS: usize = 1 << 20;
+use crate::positions::Dealer;
+use crate::staging::{Filler, Staging};
 
 /// The table that a clone is to be.
 #[allow(missing_docs)]
@@ -62,23 +59,24 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
     let Target { name, spec, keeps_rate } = target;
     let rate = if keeps_rate { ticket.tables[0].1.rate() } else { Rate::chosen(spec.optimizer.lr()) };
     let expected_rows = spec.capacity.map_or(expected_rows, |it| it.max_rows.min(expected_rows));
-    let shards = job.client.map().shard_ids().map(|shard| (shard, Cursor::START.into())).collect();
+    let shards = ticket.cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
     let cloning = Cloning { job, source, ticket, shards, rows: Cell::new(0) };
     let work = async {
-        let positions = cloning.read_positions(&name).await.with_context(failed)?;
+        let (ticket, renamed) = (&cloning.ticket, [Table { name: name.clone(), ..source.clone() }]);
+        let positions = ticket.read_positions(job, &ticket.cuts, &renamed).await.with_context(failed)?;
         let staging = Staging {
             job,
             purpose: Purpose::Clone,
             is_own: true,
-            positions: &positions,
+            positions: &Dealer::new(positions, Some(ticket.cuts.iter().map(|(range, _)| *range).collect())),
             rows: &|_| expected_rows,
+            has_dropped: false.into(),
         };
-        let (mut tables, unlisted) =
-            staging.run(vec![(name.clone(), spec, rate)], async |it| cloning.copy(it).await).await?;
-        let warnings = positions.warnings(&Disputes::new(), &unlisted);
+        let (mut tables, warnings) = staging.run(vec![(name.clone(), spec, rate)], &cloning).await?;
         Ok(Cloned { table: tables.remove(0), rows: cloning.rows.get(), warnings })
     };
-    hold(job, cloning.ticket.key, &cloning.shards, work).await
+    // Each caller would hold copies of this large future, which can overflow a thread's stack.
+    hold(job, cloning.ticket.key, &cloning.shards, Box::pin(work)).await
 }
 
 /// Returns about how many rows the source has, and its cut.
@@ -95,60 +93,43 @@ async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Targ
     Ok((rows, ticket))
 }
 
-impl Cloning<'_> {
-    fn scan(&self, shard: ShardId) -> Scan<'_> {
-        let Job { admin, client, patience, .. } = self.job;
-        admin.scan_cut(client.map(), shard, self.ticket.cuts[shard.0 as usize], *patience)
-    }
-
-    /// Those in the source, as positions in the table of this name.
-    async fn read_positions(&self, name: &str) -> Result<ShardPositions> {
-        let reads = stream::iter(&self.shards)
-            .map(async |(shard, _)| anyhow::Ok((*shard, self.scan(*shard).writers(self.ticket.key).await?)));
-        let (mut reads, mut positions) =
-            (reads.buffer_unordered(PARALLEL_REQUESTS), ShardPositions::default());
-        let renamed = [Table { name: name.into(), ..self.source.clone() }];
-        while let Some((shard, writers)) = reads.try_next().await? {
-            positions.add(shard, &writers, &renamed);
-        }
-        Ok(positions)
-    }
-
-    async fn copy(&self, clone: &Table) -> Result<()> {
+impl Filler for Cloning<'_> {
+    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()> {
         let (bar, table) = (progress_bar("Cloning", self.shards.len() as u64 * SHARD_HASHES), self.source.id);
-        let copies = stream::iter(&self.shards).map(async |(shard, read_to)| {
-            let (mut scan, mut next_hash) = (self.scan(*shard), Some(0));
-            while let Some(hash) = next_hash {
-                let bytes = scan.page(Cursor { table, hash }).await?;
-                let page = Page::parse(&bytes)?;
-                let fits = page.rows.dim == self.source.spec.whole_row_floats()
-                    && page.next_hash.is_none_or(|next| next > hash);
-                ensure!(fits, "shard {shard} sent rows that do not fit the request");
-                next_hash = page.next_hash;
-                read_to.set(next_hash.map_or(Cursor::END, |hash| Cursor { table, hash }));
-                self.assign(&page, clone).await?;
-                bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
-            }
-            Ok(())
-        });
+        let copies = stream::iter(self.ticket.cuts.iter().zip(&self.shards)).map(
+            async |((range, cut), (_, read_to))| {
+                let source = slice::from_ref(self.source);
+                let mut pages =
+                    job.admin.pages(range.owner(job.client.map()), Some(*cut), source, job.patience);
+                while let Some(run) = pages.next().await? {
+                    for (_, page) in run.pages() {
+                        let from = read_to
+                            .replace(page.next_hash.map_or(Cursor::END, |hash| Cursor { table, hash }));
+                        self.assign(&run, &page, &tables[0]).await?;
+                        bar.inc(page.next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(from.hash));
+                    }
+                }
+                anyhow::Ok(())
+            },
+        );
         copies.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
-        check_losses(self.job)
+        check_losses(job)
     }
+}
 
-    async fn assign(&self, page: &Page<'_>, clone: &Table) -> Result<()> {
-        let (Job { client, .. }, conversion) =
-            (self.job, Conversion { from: &self.source.spec, to: &clone.spec });
-        let max_rows = (embedps_admin::flight_rows(&client.map(), &clone.spec) / PARALLEL_FILES).max(1);
-        // A page of narrow rows grows many times over in a wide table.
-        let max_rows = max_rows.min(MAX_ASSIGNED_FLOATS / clone.spec.whole_row_floats() as usize);
+impl Cloning<'_> {
+    async fn assign(&self, run: &PageRun, page: &Page<'_>, clone: &Table) -> Result<()> {
+        let conversion = Conversion { from: &self.source.spec, to: &clone.spec };
+        let max_rows = (push_bytes(&self.job.client.map()) / clone.spec.row_memory_bytes()).max(1) as usize;
         for first in (0..page.rows.ids.len()).step_by(max_rows) {
             let (ids, values) =
                 conversion.apply(&page.rows, first..page.rows.ids.len().min(first + max_rows));
             let uses =
                 page.uses.iter().skip(first * USE_FLOATS as usize).take(ids.len() * USE_FLOATS as usize);
             let uses = uses.copied().map(f32::from_le_bytes).collect();
-            let (rows, mut buffer) =
+            let (mut rows, mut buffer) =
                 (Columns { ids, vectors: values, uses, ..Columns::default() }, Vec::new());
+            rows.retain(0, |id| run.is_wanted(id));
             let edit =
                 if rows.uses.is_empty() { Edit::WholeRows(&rows.vectors) } else { rows.edit(&mut buffer) };
             self.save(clone, &rows.ids, edit).await?;
@@ -156,6 +137,7 @@ impl Cloning<'_> {
         }
         let mut counts = Columns::default();
         counts.add_counts(page);
+        counts.retain(0, |id| run.is_wanted(id));
         if counts.ids.is_empty() {
             Ok(())
         } else {
@@ -165,7 +147,7 @@ impl Cloning<'_> {
 
     async fn save(&self, clone: &Table, ids: &[u64], edit: Edit<'_>) -> Result<()> {
         let Job { client, patience, .. } = self.job;
-        client.push_batch(PushPlan::import(&client.map(), clone, ids, edit)?, None, *patience).await?;
-        Ok(client.flush(*patience).await?)
+        let plan = PushPlan::import(&client.map(), clone, ids, edit)?;
+        await_saved(self.job, client.push_batch(plan, None, *patience).await?).await
     }
 }

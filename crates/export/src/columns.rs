@@ -1,7 +1,8 @@
 //! Rows in Parquet: the columns `id`, `vector` and, if the optimizer has any, `state`.
 //!
 //! They are written as uint64 and lists of float32. A snapshot also has each row's `use` if its table keeps that, and files
-//! with the columns `id` and `pushes` for the IDs that await admission.
+//! with the columns `id` and `pushes` for the IDs that await admission. A file of several tables has their rows one after
+//! another, and a column `table` with each row's position in the manifest's list.
 
 use std::sync::Arc;
 
@@ -9,13 +10,15 @@ use anyhow::Result;
 use embedps_client::Edit;
 use embedps_table::batch::Page;
 use embedps_table::{TableSpec, USE_FLOATS};
-use parquet::data_type::{FloatType, Int64Type};
+use parquet::column::writer::ColumnWriterImpl;
+use parquet::data_type::{FloatType, Int32Type, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
 /// Marks the files of an export, which must not pass for plain ones when their manifest is missing.
 const CREATED_BY: &str = concat!("embedps version ", env!("CARGO_PKG_VERSION"));
+const LIST_NAMES: [&str; 4] = ["vector", "state", "use", "pushes"];
 /// The floats that are handed to the writer, or taken from the reader, at once.
 pub(crate) const CHUNK_FLOATS: usize = 1 << 20;
 
@@ -65,9 +68,33 @@ impl Columns {
         }
     }
 
+    /// With room for so many rows.
+    pub(crate) fn with_capacity(rows: usize, widths: Widths) -> Self {
+        let [vectors, states] = [widths.vector, widths.state].map(|width| Vec::with_capacity(rows * width));
+        Self { ids: Vec::with_capacity(rows), vectors, states, ..Self::default() }
+    }
+
     pub(crate) fn add_counts(&mut self, Page { counts, .. }: &Page) {
         self.ids.extend(counts.ids.iter().copied().map(u64::from_le_bytes));
         self.pushes.extend(counts.values.iter().copied().map(f32::from_le_bytes));
+    }
+
+    /// Of the rows from this position on, keeps those with such an ID.
+    pub(crate) fn retain(&mut self, first: usize, is_wanted: impl Fn(u64) -> bool) {
+        fn compact<T: Copy>(values: &mut Vec<T>, rows: usize, first: usize, kept: &[usize]) {
+            let width = values.len() / rows;
+            for (to, from) in (first..).zip(kept) {
+                values.copy_within(from * width..(from + 1) * width, to * width);
+            }
+            values.truncate((first + kept.len()) * width);
+        }
+        let rows = self.ids.len();
+        let Some(first) = (first..rows).find(|row| !is_wanted(self.ids[*row])) else { return };
+        let kept = Vec::from_iter((first..rows).filter(|row| is_wanted(self.ids[*row])));
+        compact(&mut self.ids, rows, first, &kept);
+        for values in [&mut self.vectors, &mut self.states, &mut self.uses, &mut self.pushes] {
+            compact(values, rows, first, &kept);
+        }
     }
 
     /// What gives the IDs all of this. Several columns are put together in `buffer`.
@@ -84,50 +111,70 @@ impl Columns {
         if self.uses.is_empty() { Edit::WholeRows(buffer) } else { Edit::UsedRows(buffer) }
     }
 
-    /// A file of one row group. It is not compressed, because trained floats hardly shrink.
-    pub(crate) fn encode(&self, widths: Widths) -> Result<Vec<u8>> {
-        let width = |values: &[f32]| values.len() / self.ids.len().max(1);
-        let lists = [
-            ("vector", &self.vectors, widths.vector),
-            ("state", &self.states, widths.state),
-            ("use", &self.uses, width(&self.uses)),
-            ("pushes", &self.pushes, width(&self.pushes)),
-        ];
-        let lists = lists.iter().filter(|(_, _, width)| *width > 0);
-        let field = |name| {
-            format!("required group {name} (LIST) {{ repeated group list {{ required float element; }} }}")
-        };
-        let fields: String = lists.clone().map(|(name, ..)| field(name)).collect();
-        let schema = parse_message_type(&format!(
-            "message row {{ required int64 id (INTEGER(64, false)); {fields} }}"
-        ))?;
-        let properties = WriterProperties::builder()
-            .set_created_by(CREATED_BY.into())
-            .set_dictionary_enabled(false)
-            .set_statistics_enabled(EnabledStatistics::None)
-            // Without a count of nulls, fastparquet reads integers as float64, which rounds large IDs.
-            .set_column_statistics_enabled("id".into(), EnabledStatistics::Chunk);
-        let buffer = Vec::with_capacity(self.byte_len() * 9 / 8);
-        let mut file = SerializedFileWriter::new(buffer, Arc::new(schema), Arc::new(properties.build()))?;
-        let mut group = file.next_row_group()?;
-
-        let mut column = group.next_column()?.expect("the schema has it");
-        let ids: Vec<_> = self.ids.iter().map(|id| id.cast_signed()).collect();
-        column.typed::<Int64Type>().write_batch(&ids, None, None)?;
-        column.close()?;
-        for (_, values, width) in lists {
-            let mut column = group.next_column()?.expect("the schema has it");
-            // Every value is defined, and all but the first of a row go on with its list.
-            let floats = values.len().min(CHUNK_FLOATS / width * width).max(1);
-            let repeats: Vec<_> = (0..floats).map(|at| i16::from(at % width != 0)).collect();
-            let defined = vec![1; floats];
-            for chunk in values.chunks(floats) {
-                let levels = [&defined, &repeats].map(|levels| Some(&levels[..chunk.len()]));
-                column.typed::<FloatType>().write_batch(chunk, levels[0], levels[1])?;
-            }
-            column.close()?;
-        }
-        group.close()?;
-        Ok(file.into_inner()?)
+    /// As in [`LIST_NAMES`].
+    fn lists(&self) -> [&[f32]; 4] {
+        [&self.vectors, &self.states, &self.uses, &self.pushes]
     }
+}
+
+/// A file of one row group, from the rows of each table's position. It has the columns of `widths` even if it has no row. It is not
+/// compressed, because trained floats hardly shrink.
+pub(crate) fn encode(runs: &[(usize, Columns)], widths: Widths, is_shared: bool) -> Result<Vec<u8>> {
+    let least = [widths.vector, widths.state, 0, 0];
+    let lists = (0..least.len())
+        .filter(|at| least[*at] > 0 || runs.iter().any(|(_, it)| !it.lists()[*at].is_empty()));
+    let field = |at: usize| {
+        let name = LIST_NAMES[at];
+        format!("required group {name} (LIST) {{ repeated group list {{ required float element; }} }}")
+    };
+    let fields: String =
+        lists.clone().map(field).chain(is_shared.then(|| "required int32 table;".into())).collect();
+    let schema =
+        parse_message_type(&format!("message row {{ required int64 id (INTEGER(64, false)); {fields} }}"))?;
+    let properties = WriterProperties::builder()
+        .set_created_by(CREATED_BY.into())
+        .set_dictionary_enabled(false)
+        .set_column_dictionary_enabled("table".into(), true)
+        .set_statistics_enabled(EnabledStatistics::None)
+        // Without a count of nulls, fastparquet reads integers as float64, which rounds large IDs.
+        .set_column_statistics_enabled("id".into(), EnabledStatistics::Chunk);
+    let buffer = Vec::with_capacity(runs.iter().map(|(_, it)| it.byte_len()).sum::<usize>() * 9 / 8);
+    let mut file = SerializedFileWriter::new(buffer, Arc::new(schema), Arc::new(properties.build()))?;
+    let mut group = file.next_row_group()?;
+
+    let mut column = group.next_column()?.expect("the schema has it");
+    let ids: Vec<_> = runs.iter().flat_map(|(_, it)| &it.ids).map(|id| id.cast_signed()).collect();
+    column.typed::<Int64Type>().write_batch(&ids, None, None)?;
+    column.close()?;
+    for at in lists {
+        let mut column = group.next_column()?.expect("the schema has it");
+        for (_, run) in runs {
+            write_lists(column.typed(), run.lists()[at], run.ids.len())?;
+        }
+        column.close()?;
+    }
+    if let Some(mut column) = group.next_column()? {
+        let tables = runs.iter().flat_map(|(nth, run)| std::iter::repeat_n(*nth as i32, run.ids.len()));
+        column.typed::<Int32Type>().write_batch(&Vec::from_iter(tables), None, None)?;
+        column.close()?;
+    }
+    group.close()?;
+    Ok(file.into_inner()?)
+}
+
+fn write_lists(column: &mut ColumnWriterImpl<FloatType>, values: &[f32], rows: usize) -> Result<()> {
+    if values.is_empty() {
+        let empty = vec![0; rows];
+        column.write_batch(&[], Some(&empty), Some(&empty))?;
+        return Ok(());
+    }
+    // Every value is defined, and all but the first of a row go on with its list.
+    let width = values.len() / rows;
+    let floats = values.len().min(CHUNK_FLOATS / width * width);
+    let (defined, mut repeats) = (vec![1; floats], vec![1; floats]);
+    repeats.iter_mut().step_by(width).for_each(|first| *first = 0);
+    for chunk in values.chunks(floats) {
+        column.write_batch(chunk, Some(&defined[..chunk.len()]), Some(&repeats[..chunk.len()]))?;
+    }
+    Ok(())
 }

@@ -7,8 +7,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::PARALLEL_REQUESTS;
-use embedps_protocol::{ClusterId, SignedClaim, WorkerMap};
+use embedps_admin::{PARALLEL_REQUESTS, ask_every_shard};
+use embedps_protocol::{ClusterId, ShardId, SignedClaim, WorkerMap};
 use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
@@ -18,7 +18,8 @@ use crate::job::Job;
 use crate::leases::hold;
 use crate::manifest::sha256;
 use crate::notes::Notes;
-use crate::subject::Described;
+use crate::positions::ShardPositions;
+use crate::subject::{Described, ShardRange};
 
 /// All that the parts of one snapshot have in common. As text it is one line of JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ pub struct Ticket {
     pub(crate) notes: Notes,
     pub(crate) tables: Vec<(TableId, Described)>,
     /// For each shard, the entry at which it was cut.
-    pub(crate) cuts: Vec<SignedClaim>,
+    pub(crate) cuts: Vec<(ShardRange, SignedClaim)>,
 }
 
 impl Ticket {
@@ -44,9 +45,27 @@ impl Ticket {
         source.split('/').skip(2).filter_map(|id| id.parse().ok().map(TableId))
     }
 
+    /// The writers' positions in these tables, at some of its cuts.
+    pub(crate) async fn read_positions(
+        &self,
+        job: &Job<'_>,
+        cuts: &[(ShardRange, SignedClaim)],
+        tables: &[Table],
+    ) -> Result<ShardPositions> {
+        let reads = stream::iter(cuts).map(async |(range, cut)| {
+            let mut scan = job.admin.scan_cut(job.client.map(), ShardId(range.shard), *cut, job.patience);
+            anyhow::Ok((scan.shard(), scan.writers(self.key).await?))
+        });
+        let (mut reads, mut positions) =
+            (reads.buffer_unordered(PARALLEL_REQUESTS), ShardPositions::default());
+        while let Some((shard, writers)) = reads.try_next().await? {
+            positions.add(shard, &writers, tables);
+        }
+        Ok(positions)
+    }
+
     pub(crate) fn check_cluster(&self, map: &WorkerMap) -> Result<()> {
-        let fits = self.cluster == map.cluster && self.cuts.len() == map.shards.len();
-        ensure!(fits, "the ticket is of another cluster; check the address");
+        ensure!(self.cluster == map.cluster, "the ticket is of another cluster; check the address");
         Ok(())
     }
 }
@@ -74,11 +93,12 @@ pub async fn cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Resul
     ensure!(serde_json::from_str::<IgnoredAny>(&notes.metadata).is_ok(), "the metadata is not JSON");
     let (tables, map, key) = (choose_tables(job, names).await?, job.client.map(), embedps_net::random());
     let shards: Vec<_> = map.shard_ids().map(|shard| (shard, Cursor::START.into())).collect();
-    let cuts = stream::iter(map.shard_ids()).map(async |shard| {
-        let ids = tables.iter().map(|table| table.id).collect();
-        anyhow::Ok(job.admin.cut(map.clone(), shard, key, ids, job.patience).await?)
-    });
-    let cuts = hold(job, key, &shards, cuts.buffered(PARALLEL_REQUESTS).try_collect()).await?;
+    let ids = Vec::from_iter(tables.iter().map(|table| table.id));
+    let cuts =
+        ask_every_shard(&map, |owner| job.admin.cut(owner.map, owner.shard, key, ids.clone(), job.patience));
+    let cuts = hold(job, key, &shards, async { Ok(cuts.await?) }).await?;
+    let cuts =
+        cuts.into_iter().map(|(owner, cut)| (ShardRange::new(owner.shard, owner.range), cut)).collect();
     let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
     Ok(Ticket { cluster: map.cluster, key, notes, tables, cuts })
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use futures_util::future::select;
+use futures_util::{TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -21,6 +21,7 @@ use object_store::{
     ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
 };
 
+use crate::job::PARALLEL_LOADS;
 use crate::retry::{Backoff, may_pass, no_retries};
 
 /// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
@@ -103,6 +104,10 @@ impl Folder {
 
     pub(crate) fn is_local(&self) -> bool {
         self.local.is_some()
+    }
+
+    pub(crate) fn is_link(&self) -> bool {
+        self.local.as_ref().is_some_and(|path| path.is_symlink())
     }
 
     pub(crate) fn subfolder(&self, name: &str) -> Result<Self> {
@@ -210,9 +215,9 @@ impl Folder {
     /// Deletes the files with such names, and those that an interrupted write has left under such a name.
     pub(crate) async fn delete_all(&self, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
         let failed = |name: &str| format!("cannot delete {name} in {}", self.location);
-        for name in self.list().await?.keys().filter(|name| is_doomed(name)) {
-            self.delete(name).await?;
-        }
+        let present = self.list().await?;
+        let doomed = stream::iter(present.keys().filter(|name| is_doomed(name)).map(Ok));
+        doomed.try_for_each_concurrent(PARALLEL_LOADS, |name| self.delete(name)).await?;
         // The store hides the latter from its list, but readers of Parquet would stumble on them.
         for file in self.local.iter().flat_map(std::fs::read_dir).flatten().flatten() {
             let name = file.file_name().to_string_lossy().into_owned();
@@ -224,6 +229,11 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// In S3, a folder goes with its last file.
+    pub(crate) fn remove_if_empty(&self) {
+        self.local.iter().for_each(|path| drop(std::fs::remove_dir(path)));
     }
 
     /// A remote file is downloaded to a temporary one, since it may be larger than the memory.

@@ -16,8 +16,8 @@ use tokio::time::sleep;
 
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
-use crate::job::{Job, PARALLEL_FILES, Part, progress_bar};
-use crate::load::{Source, load, open, open_column};
+use crate::job::{Job, PARALLEL_LOADS, Part, progress_bar};
+use crate::load::{Source, Targets, open, open_column};
 use crate::manifest::{Manifest, ROWS_PREFIX};
 use crate::plain;
 use crate::reader::{ColumnNames, Layout};
@@ -76,6 +76,9 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     room.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
     let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
+    if is_new && spec.capacity.is_some() {
+        job.admin.create_in_full_cluster(map.clone(), name, spec, job.patience).await;
+    }
     let mut table = match existing {
         Some(table) => table,
         None => job.client.create_table(name, spec, job.patience).await?,
@@ -88,7 +91,9 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let loading = async {
         let histories = job.admin.histories(job.client.map(), job.patience).await?;
         let evicted_before = count_evictions(job, &table).await?;
-        load(job, &folder, &own, &table, &layout, rows).await?;
+        let targets =
+            Targets { names: layout.names.clone(), tables: vec![(layout.widths, Some(table.clone()))] };
+        Arc::new(targets).load(job, &folder, &own, &progress_bar("Importing", rows)).await?;
         histories.check(job.admin, job.patience).await?;
         let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
         ensure!(
@@ -150,7 +155,7 @@ async fn find_sources(folder: &mut Folder) -> Result<(Option<Described>, Vec<Sou
                 folder.location
             );
         }
-        let sources = parts.iter().flat_map(|part| &part.files).map(Source::listed).collect();
+        let sources = Source::interleaved(parts.iter().flat_map(|part| &part.files), Some(0));
         return Ok((Some(first.about.clone()), sources));
     }
     let sources: Vec<_> = plain::files(folder).await?.into_iter().map(Source::plain).collect();
@@ -177,14 +182,14 @@ fn keeps_state(name: &str, spec: &TableSpec, exported: Option<TableSpec>) -> Res
 }
 
 /// Returns the number of rows.
-async fn check_listed(folder: &Folder, sources: &[Source]) -> Result<u64> {
+pub(crate) async fn check_listed(folder: &Folder, sources: &[Source]) -> Result<u64> {
     let bar = progress_bar("Checking", sources.iter().map(|source| source.bytes).sum());
     let checks = stream::iter(sources).map(async |source| {
         let rows = open(folder, source).await?.rows();
         bar.inc(source.bytes);
         anyhow::Ok(rows)
     });
-    checks.buffer_unordered(PARALLEL_FILES).try_fold(0, async |sum, rows| Ok(sum + rows)).await
+    checks.buffer_unordered(PARALLEL_LOADS).try_fold(0, async |sum, rows| Ok(sum + rows)).await
 }
 
 /// Plain files have no checksums, so this part's values are looked at instead, and the IDs of all parts. Returns the number of
@@ -214,7 +219,7 @@ async fn check_plain(folder: &Folder, sources: &[Source], part: Part, layout: &L
     let checks = stream::iter((0..).zip(sources)).map(async |(nth, source)| {
         check(nth, source).await.with_context(|| format!("cannot import {}", source.name))
     });
-    let rows = checks.buffer_unordered(PARALLEL_FILES).try_fold(0, async |sum, rows| Ok(sum + rows)).await?;
+    let rows = checks.buffer_unordered(PARALLEL_LOADS).try_fold(0, async |sum, rows| Ok(sum + rows)).await?;
 
     let search = std::mem::take(&mut *search.lock().expect("nothing panics under it"));
     match spawn_blocking(|| search.finish()).await?? {

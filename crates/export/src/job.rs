@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// Shards or files that are worked on at once. Each holds the rows of two files in memory, twice over at most.
 pub(crate) const PARALLEL_FILES: usize = 4;
+/// Files that are read at once, each by a thread that holds a few megabytes.
+pub(crate) const PARALLEL_LOADS: usize = 8;
 
 /// What an export, an import, a snapshot and a restore all need.
 pub struct Job<'a> {

@@ -1,22 +1,33 @@
-//! Opens files of rows, and assigns their rows to a table. An import and a restore both do that.
+//! Opens files of rows, and assigns their rows to tables. An import and a restore both do that.
 
 use std::io::Seek;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use embedps_client::PushPlan;
+use anyhow::{Context, Result, bail, ensure};
+use embedps_client::{Ack, Error, PushPlan};
+use embedps_protocol::WorkerMap;
 use embedps_table::Table;
 use futures_util::future::try_join;
+use futures_util::stream::LocalBoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use crate::columns::Widths;
 use crate::folder::{Folder, scratch_file};
-use crate::job::{Job, PARALLEL_FILES, progress_bar};
+use crate::job::{Job, PARALLEL_FILES, PARALLEL_LOADS};
 use crate::manifest::{Listed, sha256};
-use crate::reader::{Layout, Reader};
+use crate::reader::{ColumnNames, Reader};
+
+/// What the rows of one push take on the nodes, at most.
+const MAX_PUSH_BYTES: u64 = 2 << 20;
+/// Enough to keep the nodes busy while acknowledgements are on their way.
+const MAX_PUSHES_IN_FLIGHT: u64 = 32;
 
 /// A file to load. Only those that a manifest lists have a checksum and a count of rows.
 #[derive(Clone)]
@@ -25,20 +36,30 @@ pub(crate) struct Source {
     pub(crate) bytes: u64,
     pub(crate) rows: Option<u64>,
     sha256: Option<String>,
+    /// The position of its table, unless several share it.
+    pub(crate) only: Option<usize>,
 }
 
 impl Source {
-    pub(crate) fn listed(file: &Listed) -> Self {
+    fn listed(file: &Listed, only: Option<usize>) -> Self {
         Self {
             name: file.name.clone(),
             bytes: file.bytes,
             rows: Some(file.rows),
             sha256: Some(file.sha256.clone()),
+            only,
         }
     }
 
+    /// In an order in which neighbours are of different shards, so that those work side by side.
+    pub(crate) fn interleaved<'a>(files: impl Iterator<Item = &'a Listed>, only: Option<usize>) -> Vec<Self> {
+        let mut files = Vec::from_iter(files);
+        files.sort_by_cached_key(|file| file.place().map(|(shard, nth)| (nth, shard)));
+        files.into_iter().map(|file| Self::listed(file, only)).collect()
+    }
+
     pub(crate) fn plain((name, bytes): (String, u64)) -> Self {
-        Self { name, bytes, rows: None, sha256: None }
+        Self { name, bytes, rows: None, sha256: None, only: Some(0) }
     }
 }
 
@@ -77,37 +98,119 @@ pub(crate) async fn open_column(folder: &Folder, source: &Source, column: &str) 
     Ok(reader)
 }
 
-pub(crate) async fn load(
-    job: &Job<'_>,
-    folder: &Folder,
-    sources: &[Source],
-    table: &Table,
-    layout: &Layout,
-    rows: u64,
-) -> Result<()> {
-    let flight_rows = embedps_admin::flight_rows(&job.client.map(), &table.spec);
-    let bar = progress_bar("Importing", rows);
-    let loads = stream::iter(sources).map(async |source| {
-        let (reader, (sender, mut chunks)) = (open(folder, source).await?, mpsc::channel(1));
-        let layout = layout.clone();
-        let reading = spawn_blocking(move || {
-            reader.read(&layout, flight_rows / PARALLEL_FILES, |chunk| Ok(sender.blocking_send(chunk)?))
-        });
-        let assigning = async {
-            while let Some(chunk) = chunks.recv().await {
-                let plan =
-                    PushPlan::import(&job.client.map(), table, &chunk.ids, chunk.edit(&mut Vec::new()))?;
-                job.client.push_batch(plan, None, job.patience).await?;
-                // With the other files' chunks the shards have enough to do, and a failure stops the import.
-                job.client.flush(job.patience).await?;
-                bar.inc((chunk.ids.len() - chunk.pushes.len()) as u64);
+/// Where the rows of some files go.
+pub(crate) struct Targets {
+    pub(crate) names: ColumnNames,
+    /// For each position that the files know: what to read, and the table unless its rows are passed over.
+    pub(crate) tables: Vec<(Widths, Option<Table>)>,
+}
+
+impl Targets {
+    /// Hands over pushes of a few megabytes, each with its number of rows. Small tables share one.
+    fn plan(
+        &self,
+        reader: &Reader,
+        only: Option<usize>,
+        map: &WorkerMap,
+        mut take: impl FnMut((PushPlan, u64)) -> Result<()>,
+    ) -> Result<()> {
+        let max_bytes = push_bytes(map);
+        let max_rows = |table: &Table| (max_bytes / table.spec.row_memory_bytes()) as usize;
+        let shapes = Vec::from_iter(
+            self.tables.iter().map(|(widths, it)| (*widths, it.as_ref().map_or(usize::MAX, max_rows))),
+        );
+        let mut send = |plans, rows| PushPlan::join(plans).map_or(Ok(()), |plan| take((plan, rows)));
+        let (mut plans, mut rows, mut bytes, mut last) = (Vec::new(), 0, 0, None);
+        reader.read_tables(&self.names, only, &shapes, |nth, chunk| {
+            let Some(table) = &self.tables[nth].1 else { return Ok(()) };
+            let own_bytes = chunk.ids.len() as u64 * table.spec.row_memory_bytes();
+            if last.replace(nth) >= Some(nth) || bytes + own_bytes > max_bytes {
+                send(std::mem::take(&mut plans), std::mem::take(&mut rows))?;
+                bytes = 0;
             }
+            plans.push(PushPlan::import(map, table, &chunk.ids, chunk.edit(&mut Vec::new()))?);
+            (rows, bytes) = (rows + (chunk.ids.len() - chunk.pushes.len()) as u64, bytes + own_bytes);
             Ok(())
+        })?;
+        send(plans, rows)
+    }
+
+    /// Reads several files at once, and has `take` deal with each one's plans in their order.
+    async fn for_each_file(
+        self: &Arc<Self>,
+        job: &Job<'_>,
+        folder: &Folder,
+        sources: &[Source],
+        take: impl AsyncFn(LocalBoxStream<'static, (PushPlan, u64)>) -> Result<()>,
+    ) -> Result<()> {
+        let files = stream::iter(sources).map(async |source| {
+            let (reader, (sender, mut plans)) = (open(folder, source).await?, mpsc::channel(1));
+            let (targets, map, only) = (self.clone(), job.client.map(), source.only);
+            let reading = spawn_blocking(move || {
+                targets.plan(&reader, only, &map, |plan| Ok(sender.blocking_send(plan)?))
+            });
+            let reading = async { reading.await?.with_context(|| format!("cannot read {}", source.name)) };
+            try_join(reading, take(stream::poll_fn(move |cx| plans.poll_recv(cx)).boxed_local()))
+                .await
+                .map(drop)
+        });
+        files.buffer_unordered(PARALLEL_LOADS).try_collect().await
+    }
+
+    /// Does all that [`Self::load`] does, except to push.
+    pub(crate) async fn check(
+        self: &Arc<Self>,
+        job: &Job<'_>,
+        folder: &Folder,
+        sources: &[Source],
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        self.for_each_file(job, folder, sources, async |plans| {
+            plans.map(|(_, rows)| bar.inc(rows)).map(Ok).try_collect().await
+        })
+        .await
+    }
+
+    /// A file's rows are assigned in their order.
+    pub(crate) async fn load(
+        self: &Arc<Self>,
+        job: &Job<'_>,
+        folder: &Folder,
+        sources: &[Source],
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let map = job.client.map();
+        let flights = Semaphore::new(
+            (embedps_admin::flight_bytes(&map) / push_bytes(&map)).min(MAX_PUSHES_IN_FLIGHT) as usize,
+        );
+        let push = async |(plan, rows)| {
+            let flight = flights.acquire().await?;
+            let ack = job.client.push_batch(plan, None, job.patience).await?;
+            anyhow::Ok(async move {
+                let _flight = flight;
+                await_saved(job, ack).await.map(|()| bar.inc(rows))
+            })
         };
-        try_join(async { reading.await? }, assigning).await.map(drop)
-    });
-    loads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
-    check_losses(job)
+        self.for_each_file(job, folder, sources, async |plans| {
+            plans.then(&push).try_buffer_unordered(MAX_PUSHES_IN_FLIGHT as usize).try_collect().await
+        })
+        .await?;
+        check_losses(job)
+    }
+}
+
+/// What the rows of one push may take on the nodes.
+pub(crate) fn push_bytes(map: &WorkerMap) -> u64 {
+    (embedps_admin::flight_bytes(map) / PARALLEL_FILES as u64).min(MAX_PUSH_BYTES)
+}
+
+/// It is no `flush`, which would wait for all other pushes too.
+pub(crate) async fn await_saved(job: &Job<'_>, ack: Ack) -> Result<()> {
+    match timeout(job.patience, ack.wait()).await {
+        Ok(report) if report.is_saved() => Ok(()),
+        Ok(report) => bail!(Error::Push(vec![report.clone()])),
+        Err(_) => bail!(Error::Unavailable(job.client.unanswered())),
+    }
 }
 
 pub(crate) fn check_losses(job: &Job<'_>) -> Result<()> {

@@ -5,16 +5,17 @@ use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 use crate::folder::Folder;
-use crate::job::Part;
+use crate::job::{PARALLEL_LOADS, Part};
 use crate::subject::Subject;
 
-/// Grows when an older program would misread an export.
-const FORMAT: u32 = 1;
+/// At once.
+const HASHED_BYTES: usize = 64 << 10;
 /// Readers of Parquet folders pass over names that start with an underscore.
 pub(crate) const MANIFEST_PREFIX: &str = "_manifest-";
 /// Says what the folder is for, until it has a manifest. See [`crate::claim`].
@@ -43,6 +44,9 @@ pub(crate) struct Listed {
     /// In a snapshot, whose rows they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) table: Option<String>,
+    /// Or else the positions of the first and the last table that share it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) tables: Option<[usize; 2]>,
     pub(crate) rows: u64,
     pub(crate) bytes: u64,
     pub(crate) sha256: String,
@@ -89,15 +93,15 @@ impl Part {
     }
 }
 
-pub(crate) fn sha256(mut bytes: impl Read) -> Result<String> {
+pub(crate) fn sha256(bytes: impl Read) -> Result<String> {
     let mut hasher = Sha256::new();
-    std::io::copy(&mut bytes, &mut hasher)?;
+    std::io::copy(&mut BufReader::with_capacity(HASHED_BYTES, bytes), &mut hasher)?;
     Ok(format!("{:x}", hasher.finalize()))
 }
 
 impl<T: Subject> Manifest<T> {
     pub(crate) fn new(source: String, about: T, part: Part, files: Vec<Listed>) -> Self {
-        Self { format: FORMAT, source, about, part, files, sha256: String::new() }
+        Self { format: about.format(), source, about, part, files, sha256: String::new() }
     }
 
     pub(crate) fn names(&self) -> BTreeSet<&str> {
@@ -128,10 +132,9 @@ impl<T: Subject> Manifest<T> {
 
     /// All parts, or none if the folder has no manifest. Every part must be there, and every file with its right size.
     pub(crate) async fn read_all(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Vec<Self>> {
-        let (mut parts, noun) = (Vec::new(), T::NOUN);
-        for name in present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX)) {
-            parts.push(Self::read_part(folder, name).await?);
-        }
+        let names = present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX));
+        let reads = stream::iter(Vec::from_iter(names.map(|name| Self::read_part(folder, name))));
+        let (parts, noun): (Vec<_>, _) = (reads.buffered(PARALLEL_LOADS).try_collect().await?, T::NOUN);
         let Some(first) = parts.first() else { return Ok(parts) };
         let (source, count) = (&first.source, first.part.count);
         let is_one = parts.iter().all(|it| (&it.source, it.part.count) == (source, count));
@@ -155,7 +158,7 @@ impl<T: Subject> Manifest<T> {
         let found: Value = serde_json::from_reader(json)?;
         let mut manifest = Self::deserialize(&found)?;
         ensure!(
-            manifest.format == FORMAT,
+            (1..=T::FORMAT).contains(&manifest.format),
             "its format is {}; use the embedps that wrote it",
             manifest.format
         );

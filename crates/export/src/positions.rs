@@ -4,16 +4,19 @@
 //! of the result only if they all had the same. Otherwise it becomes *unknown*: the rows are restored, and the writer can
 //! neither resume nor push a batch until it is forgotten.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Batch, ShardId, WriterState};
+use embedps_protocol::{Batch, HashRange, ShardId, WriterState};
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
+
+use crate::subject::ShardRange;
 
 /// By the names of table and writer, the next batch. One that is not listed is 0, and `None` is unknown.
 type Positions = BTreeMap<String, BTreeMap<String, Option<u64>>>;
 /// By the name of a writer, the positions that shards had in the tables where they disagreed.
-pub(crate) type Disputes = BTreeMap<String, BTreeSet<u64>>;
+type Disputes = BTreeMap<String, BTreeSet<u64>>;
 
 /// Shards with equal positions share an item, so there is only one after a barrier.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,15 +59,16 @@ impl ShardPositions {
         }
     }
 
-    /// Leaves what holds however the rows are divided into shards: a position on which they disagree becomes unknown.
-    pub(crate) fn keep_only_agreed(&mut self) -> Disputes {
-        let (mut agreed, mut disputes) = (Positions::new(), Disputes::new());
-        for (table, writers) in self.0.iter().flat_map(|alike| &alike.positions) {
+    /// What holds for rows from all these shards: a position on which they disagree is unknown.
+    fn agreed(&self, is_source: impl Fn(&u32) -> bool, disputes: &mut Disputes) -> Positions {
+        let sources = Vec::from_iter(self.0.iter().filter(|alike| alike.shards.iter().any(&is_source)));
+        let mut agreed = Positions::new();
+        for (table, writers) in sources.iter().flat_map(|alike| &alike.positions) {
             let agreed = agreed.entry(table.clone()).or_default();
             for (writer, position) in writers {
                 agreed.entry(writer.clone()).or_insert_with(|| {
                     let find = |it: &Alike| it.positions.get(table)?.get(writer).copied();
-                    let all: BTreeSet<_> = self.0.iter().map(|it| find(it).unwrap_or(Some(0))).collect();
+                    let all: BTreeSet<_> = sources.iter().map(|it| find(it).unwrap_or(Some(0))).collect();
                     if all.len() > 1 && !all.contains(&None) {
                         disputes.entry(writer.clone()).or_default().extend(all.iter().flatten());
                     }
@@ -72,17 +76,45 @@ impl ShardPositions {
                 });
             }
         }
-        self.0 = vec![Alike { shards: Vec::new(), positions: agreed }];
-        disputes
+        agreed
     }
 
-    /// One for each writer with an unknown position, and one for all that had no room in the `unlisted` tables.
-    pub(crate) fn warnings(&self, disputes: &Disputes, unlisted: &[String]) -> Vec<String> {
+    pub(crate) fn count_shards(&self) -> usize {
+        self.0.iter().map(|alike| alike.shards.len()).sum()
+    }
+}
+
+/// Deals a snapshot's positions out to the ranges that get its rows.
+pub(crate) struct Dealer {
+    held: ShardPositions,
+    /// Those of the snapshot's shards, unless it is of another cluster, whose hashes mean nothing here.
+    ranges: Option<Vec<ShardRange>>,
+    /// By the snapshot's shards that they are from, or all.
+    dealt: RefCell<BTreeMap<Option<BTreeSet<u32>>, Positions>>,
+    disputes: RefCell<Disputes>,
+}
+
+impl Dealer {
+    pub(crate) fn new(held: ShardPositions, mut ranges: Option<Vec<ShardRange>>) -> Self {
+        // Shards with equal positions stand for each other, so that each answer is worked out and kept once.
+        let firsts =
+            held.0.iter().flat_map(|alike| alike.shards.iter().map(|shard| (*shard, alike.shards[0])));
+        let firsts = BTreeMap::from_iter(firsts);
+        ranges
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.shard = firsts.get(&it.shard).copied().unwrap_or(it.shard));
+        Self { held, ranges, dealt: RefCell::default(), disputes: RefCell::default() }
+    }
+
+    /// One for each writer that was dealt an unknown position, and one for all that had no room in the `unlisted` tables.
+    pub(crate) fn warnings(&self, unlisted: &[String]) -> Vec<String> {
+        let (dealt, disputes) = (self.dealt.borrow(), self.disputes.borrow());
         let mut unknown = BTreeMap::<&str, BTreeSet<_>>::new();
         for table in unlisted {
             unknown.entry(WriterState::UNLISTED).or_default().insert(format!("table {table:?}"));
         }
-        for (table, writers) in self.0.iter().flat_map(|alike| &alike.positions) {
+        for (table, writers) in dealt.values().flatten() {
             for (writer, _) in writers.iter().filter(|(_, position)| position.is_none()) {
                 unknown.entry(writer).or_default().insert(format!("table {table:?}"));
             }
@@ -111,14 +143,18 @@ impl ShardPositions {
         unknown.into_iter().map(warn).collect()
     }
 
-    /// Those for one shard of these tables. Unless [all agree](Self::keep_only_agreed), it must be the snapshot's own shard.
-    pub(crate) fn of<'a>(&self, shard: ShardId, tables: impl Iterator<Item = &'a Table>) -> Vec<WriterState> {
-        let alike = self.0.iter().find(|alike| alike.shards.contains(&shard.0)).or(self.0.first());
+    /// Those for the shard with this range, in these tables.
+    pub(crate) fn deal(&self, range: HashRange, tables: &[Table]) -> Vec<WriterState> {
+        let overlapping =
+            |all: &Vec<ShardRange>| all.iter().filter(|it| it.overlaps(range)).map(|it| it.shard).collect();
+        let mut dealt = self.dealt.borrow_mut();
+        let positions = dealt.entry(self.ranges.as_ref().map(overlapping)).or_insert_with_key(|sources| {
+            let is_source = |shard: &u32| sources.as_ref().is_none_or(|sources| sources.contains(shard));
+            self.held.agreed(is_source, &mut self.disputes.borrow_mut())
+        });
         let mut states = Vec::new();
         for table in tables {
-            for (name, position) in
-                alike.and_then(|alike| alike.positions.get(&table.name)).into_iter().flatten()
-            {
+            for (name, position) in positions.get(&table.name).into_iter().flatten() {
                 states.push(WriterState {
                     name: (**name).into(),
                     holder: None,
@@ -137,16 +173,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn positions_that_differ_go_back_only_to_their_own_shards() {
+    fn positions_that_differ_go_back_only_within_their_own_ranges() {
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let tables = [Table::new(TableId(1), "t".into(), spec)];
         let at = |position| {
             vec![WriterState { name: "w".into(), holder: None, positions: vec![(TableId(1), position)] }]
         };
         let elsewhere = |parts: &[ShardPositions]| {
-            let mut all = ShardPositions::merge(parts.iter());
-            let disputes = all.keep_only_agreed();
-            (all.of(ShardId(9), tables.iter()), all.warnings(&disputes, &[]).len())
+            let dealer = Dealer::new(ShardPositions::merge(parts.iter()), None);
+            (dealer.deal(HashRange::even(0, 9), &tables), dealer.warnings(&[]).len())
         };
         for other in [at(6), Vec::new(), at(Batch::UNKNOWN_POSITION)] {
             let mut parts = [ShardPositions::default(), ShardPositions::default()];
@@ -160,8 +195,12 @@ mod tests {
                 (at(Batch::UNKNOWN_POSITION), 1),
                 "shards that differ pass for agreeing"
             );
-            let all = ShardPositions::merge(parts.iter());
-            assert_eq!([1, 2].map(|shard| all.of(ShardId(shard), tables.iter())), [at(5), other]);
+            let thirds = (0..3).map(|nth| ShardRange::new(ShardId(nth), HashRange::even(nth as usize, 3)));
+            let dealer = Dealer::new(ShardPositions::merge(parts.iter()), Some(thirds.collect()));
+            let deal = |(nth, count)| dealer.deal(HashRange::even(nth, count), &tables);
+            assert_eq!([(1, 3), (2, 3)].map(deal), [at(5), other.clone()]);
+            assert_eq!([(3, 6), (4, 6)].map(deal), [at(5), other], "a child lacks its parent's position");
+            assert_eq!([(0, 2), (1, 2)].map(deal), [at(5), at(Batch::UNKNOWN_POSITION)]);
         }
     }
 }

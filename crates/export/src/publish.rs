@@ -23,12 +23,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::claim::Claim;
 use crate::folder::Folder;
-use crate::job::{PARALLEL_FILES, Part};
+use crate::job::Part;
 use crate::manifest::{CLAIM_NAME, Listed, Manifest, sha256};
 use crate::subject::Subject;
 
 /// Between the listings of a part that waits for another.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
+/// S3 copies a file to rename it, which takes about as long as the upload, but none of this machine's memory or network.
+const PARALLEL_RENAMES: usize = 32;
 
 /// One part's files in a folder.
 pub(crate) struct Publisher<'a> {
@@ -217,7 +219,7 @@ impl Publisher<'_> {
     async fn rename_drafts(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
         let renames = stream::iter(&manifest.files)
             .map(async |file| self.folder.rename(&self.draft_name(file), &file.name).await);
-        renames.buffer_unordered(PARALLEL_FILES).try_collect().await
+        renames.buffer_unordered(PARALLEL_RENAMES).try_collect().await
     }
 
     /// Two files of a snapshot may have the same contents.
@@ -245,7 +247,7 @@ mod tests {
 
     async fn draft(publisher: &Publisher<'_>, source: &str, rows: &'static str) -> Manifest<Described> {
         let (name, sha256) = (publisher.part.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
-        let file = Listed { name, table: None, rows: 1, bytes: rows.len() as u64, sha256 };
+        let file = Listed { name, table: None, tables: None, rows: 1, bytes: rows.len() as u64, sha256 };
         publisher.draft(&file, rows.into()).await.unwrap();
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let table = Described::new(&Table::new(TableId(1), "t".into(), spec));

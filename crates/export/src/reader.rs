@@ -72,37 +72,71 @@ impl Reader {
         max_rows: usize,
         mut take: impl FnMut(Columns) -> Result<()>,
     ) -> Result<()> {
-        // An ID takes as much as two floats.
-        let chunk_rows = (CHUNK_FLOATS / (2 + widths.vector + widths.state)).min(max_rows).max(1);
+        self.read_tables(names, Some(0), &[(*widths, max_rows)], |_, chunk| take(chunk))
+    }
+
+    /// Likewise, with each chunk's table: a position in `shapes`, which has its widths and the most rows in a chunk. The file has
+    /// `only` that table, or else says whose each row is.
+    pub(crate) fn read_tables(
+        &self,
+        names: &ColumnNames,
+        only: Option<usize>,
+        shapes: &[(Widths, usize)],
+        mut take: impl FnMut(usize, Columns) -> Result<()>,
+    ) -> Result<()> {
         for group in 0..self.0.num_row_groups() {
             let group = self.0.get_row_group(group)?;
-            let open = |name, width| (width > 0).then(|| Column::open(&*group, name, width)).transpose();
-            let mut ids = Column::open(&*group, &names.id, 1)?;
-            let own = |name, width| {
-                let is_there = self.is_of_an_export() && find(group.metadata().schema_descr(), name).is_ok();
-                open(name, if is_there { width } else { 0 })
+            let open = |name, is_wanted: bool| is_wanted.then(|| Column::open(&*group, name)).transpose();
+            let has = |name| self.is_of_an_export() && find(group.metadata().schema_descr(), name).is_ok();
+            let (mut ids, rows) =
+                (Column::open(&*group, &names.id)?, usize::try_from(group.metadata().num_rows())?);
+            let (mut uses, mut pushes) = (open("use", has("use"))?, open("pushes", has("pushes"))?);
+            let runs = match only {
+                Some(nth) => vec![(nth, rows)],
+                None => {
+                    let tables = Column::open(&*group, "table")?.integers(rows)?;
+                    tables.chunk_by(u64::eq).map(|run| (run[0] as usize, run.len())).collect()
+                }
             };
-            let (mut uses, mut pushes) = (own("use", USE_FLOATS as usize)?, own("pushes", 1)?);
-            let widths = if pushes.is_some() { Widths::NONE } else { *widths };
+            ensure!(runs.iter().all(|(nth, _)| *nth < shapes.len()), "it has rows of an unknown table");
+            let needs = |width: fn(Widths) -> usize| {
+                pushes.is_none() && runs.iter().any(|(nth, _)| width(shapes[*nth].0) > 0)
+            };
             let (mut vectors, mut states) =
-                (open(&names.vector, widths.vector)?, open("state", widths.state)?);
-            let mut left = usize::try_from(group.metadata().num_rows())?;
-            while left > 0 {
-                let rows = left.min(chunk_rows);
-                let floats =
-                    |it: &mut Option<Column>| it.as_mut().map_or(Ok(Vec::new()), |it| it.floats(rows));
-                take(Columns {
-                    ids: ids.integers(rows)?,
-                    vectors: floats(&mut vectors)?,
-                    states: floats(&mut states)?,
-                    uses: floats(&mut uses)?,
-                    pushes: floats(&mut pushes)?,
-                })?;
-                left -= rows;
+                (open(&names.vector, needs(|it| it.vector))?, open("state", needs(|it| it.state))?);
+            for (nth, mut left) in runs {
+                let (widths, max_rows) = shapes[nth];
+                // An ID takes as much as two floats.
+                let chunk_rows = (CHUNK_FLOATS / (2 + widths.vector + widths.state)).min(max_rows).max(1);
+                while left > 0 {
+                    let rows = left.min(chunk_rows);
+                    let floats = |it: &mut Option<Column>, width, may_lack| {
+                        it.as_mut().map_or(Ok(Vec::new()), |it| it.floats(Shape { rows, width, may_lack }))
+                    };
+                    let chunk = Columns {
+                        ids: ids.integers(rows)?,
+                        vectors: floats(&mut vectors, widths.vector, false)?,
+                        states: floats(&mut states, widths.state, widths.state == 0)?,
+                        uses: floats(&mut uses, USE_FLOATS as usize, only.is_none())?,
+                        pushes: floats(&mut pushes, 1, false)?,
+                    };
+                    take(nth, chunk)?;
+                    left -= rows;
+                }
             }
         }
         Ok(())
     }
+}
+
+/// What is expected of a column's next rows.
+#[derive(Clone, Copy)]
+struct Shape {
+    rows: usize,
+    /// The values in each.
+    width: usize,
+    /// Whether they may instead all be empty.
+    may_lack: bool,
 }
 
 /// The position of the column among the schema's leaves.
@@ -126,17 +160,15 @@ fn find(schema: &SchemaDescriptor, name: &str) -> Result<usize> {
 
 struct Column<'a> {
     name: &'a str,
-    /// The values in each row.
-    width: usize,
     kind: ColumnDescPtr,
     reader: ColumnReader,
 }
 
 impl<'a> Column<'a> {
-    fn open(group: &dyn RowGroupReader, name: &'a str, width: usize) -> Result<Self> {
+    fn open(group: &dyn RowGroupReader, name: &'a str) -> Result<Self> {
         let schema = group.metadata().schema_descr();
         let at = find(schema, name)?;
-        Ok(Self { name, width, kind: schema.column(at), reader: group.get_column_reader(at)? })
+        Ok(Self { name, kind: schema.column(at), reader: group.get_column_reader(at)? })
     }
 
     /// Negative ones are read as the bits of an int64.
@@ -145,19 +177,16 @@ impl<'a> Column<'a> {
             (self.name, self.kind.converted_type(), self.is_stored_as_it_reads());
         let is_decimal = is_integer && meaning == ConvertedType::DECIMAL;
         let mask = if meaning == ConvertedType::UINT_32 { u32::MAX.into() } else { u64::MAX };
+        let shape = Shape { rows, width: 1, may_lack: false };
         let ids = match &mut self.reader {
-            ColumnReader::Int64ColumnReader(it) if is_integer => {
-                read(it, rows, 1, |id| Ok(id.cast_unsigned()))
-            }
+            ColumnReader::Int64ColumnReader(it) if is_integer => read(it, shape, |id| Ok(id.cast_unsigned())),
             ColumnReader::Int32ColumnReader(it) if is_integer => {
-                read(it, rows, 1, |id| Ok(i64::from(id).cast_unsigned() & mask))
+                read(it, shape, |id| Ok(i64::from(id).cast_unsigned() & mask))
             }
             ColumnReader::FixedLenByteArrayColumnReader(it) if is_decimal => {
-                read(it, rows, 1, |id| decimal(id.data()))
+                read(it, shape, |id| decimal(id.data()))
             }
-            ColumnReader::ByteArrayColumnReader(it) if is_decimal => {
-                read(it, rows, 1, |id| decimal(id.data()))
-            }
+            ColumnReader::ByteArrayColumnReader(it) if is_decimal => read(it, shape, |id| decimal(id.data())),
             _ => bail!(
                 "the column {name:?} must hold integers, not text, fractions, dates or times; cast it to int64"
             ),
@@ -177,14 +206,14 @@ impl<'a> Column<'a> {
         }
     }
 
-    fn floats(&mut self, rows: usize) -> Result<Vec<f32>> {
-        let (name, width) = (self.name, self.width);
+    fn floats(&mut self, shape: Shape) -> Result<Vec<f32>> {
+        let name = self.name;
         let is_float16 = self.kind.logical_type_ref() == Some(&LogicalType::Float16);
         let floats = match &mut self.reader {
-            ColumnReader::FloatColumnReader(it) => read(it, rows, width, Ok),
-            ColumnReader::DoubleColumnReader(it) => read(it, rows, width, |value| Ok(value as f32)),
+            ColumnReader::FloatColumnReader(it) => read(it, shape, Ok),
+            ColumnReader::DoubleColumnReader(it) => read(it, shape, |value| Ok(value as f32)),
             ColumnReader::FixedLenByteArrayColumnReader(it) if is_float16 => {
-                read(it, rows, width, |value| Ok(f16::from_le_bytes(value.data().try_into()?).into()))
+                read(it, shape, |value| Ok(f16::from_le_bytes(value.data().try_into()?).into()))
             }
             _ => bail!("the column {name:?} must hold lists of floats, not {}", self.kind.physical_type()),
         };
@@ -202,8 +231,7 @@ fn decimal(bytes: &[u8]) -> Result<u64> {
 
 fn read<T: DataType, U>(
     reader: &mut ColumnReaderImpl<T>,
-    rows: usize,
-    width: usize,
+    Shape { rows, width, may_lack }: Shape,
     convert: impl Fn(T::T) -> Result<U>,
 ) -> Result<Vec<U>> {
     let (mut defined, mut repeats, mut values) = (Vec::new(), Vec::new(), Vec::new());
@@ -215,6 +243,9 @@ fn read<T: DataType, U>(
         let is_idle = more_records + more_levels == 0;
         ensure!(!(is_idle && was_idle), "it has fewer rows than its row group");
         (records, levels, was_idle) = (records + more_records, levels + more_levels, is_idle);
+    }
+    if may_lack && values.is_empty() {
+        return Ok(Vec::new());
     }
     ensure!(values.len() == levels, "a row is null or empty, or has a null value");
     if levels != rows * width || repeats.chunks(width).any(|row| row[0] != 0) {

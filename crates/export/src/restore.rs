@@ -2,22 +2,25 @@
 //!
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
 use embedps_table::Table;
+use indicatif::ProgressBar;
 
 use crate::columns::Widths;
-use crate::folder::Folder;
-use crate::job::Job;
-use crate::load::{Source, load};
-use crate::manifest::{Listed, Manifest};
+use crate::finished::Finished;
+use crate::job::{Job, Part, progress_bar};
+use crate::ledger::run_part;
+use crate::load::{Source, Targets};
 use crate::notes::Notes;
-use crate::positions::{Disputes, ShardPositions};
-use crate::reader::{ColumnNames, Layout};
-use crate::staging::Staging;
-use crate::subject::{Described, Snapshot};
+use crate::reader::ColumnNames;
+use crate::snapshot::MAX_SEPARATE_TABLES;
+use crate::staging::{Filler, Staging};
+use crate::subject::Described;
 
 /// How the error of a restore that has changed nothing begins, also if it could not connect.
 pub const NOTHING_RESTORED: &str = "nothing was restored";
@@ -36,35 +39,90 @@ pub struct Restored {
     pub warnings: Vec<String>,
 }
 
-/// Replaces the named tables, or all that the snapshot holds. The job's client must have no other work, and its part is ignored.
-pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored> {
-    let folder = Folder::open(job.location, job.patience).context(NOTHING_RESTORED)?;
-    let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
-    let Snapshot { notes, tables, .. } = &parts[0].about;
-    let tables = choose_tables(tables, names).context(NOTHING_RESTORED)?;
-    let mut positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
-    positions.keep_tables(&tables.iter().map(|it| &*it.table).collect());
-    let mut disputes = Disputes::new();
-    let is_own = parts[0].source.starts_with(&format!("{}/", job.client.map().cluster));
-    if !is_own {
-        disputes = positions.keep_only_agreed();
-    }
-    let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
-    let rows =
-        |table: &Table| files_of(&parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
-    let fill = async |table: &Table| {
-        let sources: Vec<_> = files_of(&parts, &table.name).map(Source::listed).collect();
-        let layout = Layout { names: ColumnNames::default(), widths: Widths::whole(&table.spec) };
-        load(job, &folder, &sources, table, &layout, rows(table)).await
+/// What a restore may be told.
+pub struct RestoreOptions {
+    /// Those to replace, if not all that the snapshot holds.
+    pub tables: Option<Vec<String>>,
+    /// If there is no room for both, the old tables are dropped once every file has been read and found sound. It is off by default
+    /// because their pulls and pushes fail until the restore ends, and a failure then leaves neither. See journal 2162.
+    pub drop_first: bool,
+}
+
+struct Restoring<'a> {
+    job: &'a Job<'a>,
+    snapshot: &'a Finished,
+    may_drop_first: bool,
+}
+
+/// Replaces tables. The job's client must have no other work. One of several parts loads its share, and waits for the others.
+pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored> {
+    let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
+    let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
+    let (before, names, counts) =
+        (job.client.map(), chosen.iter().map(|it| &*it.table), snapshot.count_rows());
+    let rows = |table: &Table| counts.get(&*table.name).copied().unwrap_or(0);
+    let staging = Staging {
+        job,
+        purpose: Purpose::Restore,
+        is_own: snapshot.is_of(before.cluster),
+        positions: &snapshot.dealer(before.cluster, names.clone()),
+        rows: &rows,
+        has_dropped: false.into(),
     };
-    let (before, staging) = (
-        job.client.map(),
-        Staging { job, purpose: Purpose::Restore, is_own, positions: &positions, rows: &rows },
-    );
-    let (tables, unlisted) = staging.run(tables, fill).await?;
-    let (rows, mut warnings) = (tables.iter().map(rows).sum(), positions.warnings(&disputes, &unlisted));
+    let tables = chosen.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
+    let (restoring, first) =
+        (Restoring { job, snapshot, may_drop_first: options.drop_first }, &snapshot.parts[0]);
+    let (tables, mut warnings) = if job.part == Part::WHOLE {
+        staging.run(tables, &restoring).await?
+    } else {
+        let subject = (&first.source, first.part.count, Vec::from_iter(names), options.drop_first);
+        run_part(&staging, tables, &serde_json::to_string(&(subject, &first.files))?, &restoring).await?
+    };
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));
-    Ok(Restored { metadata: notes.metadata.clone(), tables, rows, warnings })
+    Ok(Restored {
+        metadata: first.about.notes.metadata.clone(),
+        rows: tables.iter().map(rows).sum(),
+        tables,
+        warnings,
+    })
+}
+
+impl Restoring<'_> {
+    /// Where the rows go, and this part's files in the groups that are loaded one after another.
+    fn work(&self, tables: &[Table], verb: &'static str) -> (Arc<Targets>, Vec<Vec<Source>>, ProgressBar) {
+        let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
+        let target =
+            |it: &Described| (Widths::whole(&it.definition), by_name.get(&it.table).copied().cloned());
+        let tables = Vec::from_iter(self.snapshot.tables().iter().map(target));
+        let mut groups = self.snapshot.sources(|nth| tables[nth].1.is_some(), |_| true);
+        // Format 1 has files for each table, however many there are.
+        if groups.len() > MAX_SEPARATE_TABLES {
+            groups = vec![groups.concat()];
+        }
+        let mut shares = (0..).map(|nth| self.job.part.takes(nth));
+        groups.iter_mut().for_each(|group| group.retain(|_| shares.next() == Some(true)));
+        let rows = groups.iter().flatten().filter_map(|source| source.rows).fold(0, u64::saturating_add);
+        (Targets { names: ColumnNames::default(), tables }.into(), groups, progress_bar(verb, rows))
+    }
+}
+
+impl Filler for Restoring<'_> {
+    fn may_drop_first(&self) -> bool {
+        self.may_drop_first
+    }
+
+    async fn check(&self, tables: &[Table]) -> Result<()> {
+        let (targets, groups, bar) = self.work(tables, "Checking");
+        targets.check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await
+    }
+
+    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()> {
+        let (targets, groups, bar) = self.work(tables, "Restoring");
+        for sources in groups {
+            targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
+        }
+        Ok(())
+    }
 }
 
 /// A job that restores at each start would otherwise lose a limit that an operator has added, and nobody would know.
@@ -76,22 +134,8 @@ fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
 
 /// Those of a snapshot whose parts are all there, and the names of its tables.
 pub async fn snapshot_notes(location: &str) -> Result<(Notes, Vec<String>)> {
-    let Snapshot { notes, tables, .. } =
-        read_parts(&Folder::open(location, MANIFEST_PATIENCE)?).await?.remove(0).about;
-    Ok((notes, tables.into_iter().map(|it| it.table).collect()))
-}
-
-/// At least one.
-pub(crate) async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
-    let parts = Manifest::<Snapshot>::read_all(folder, &folder.list().await?).await?;
-    let Some(first) = parts.first() else { bail!("there is no finished snapshot at {}", folder.location) };
-    ensure!(
-        parts.iter().all(|part| part.about.notes.is_like(&first.about.notes)),
-        "the parts in {} have different metadata, so they are not of one snapshot",
-        folder.location
-    );
-    ensure!(!first.about.tables.is_empty(), "the snapshot has no table");
-    Ok(parts)
+    let about = Finished::open(location, MANIFEST_PATIENCE).await?.parts.remove(0).about;
+    Ok((about.notes, about.tables.into_iter().map(|it| it.table).collect()))
 }
 
 fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<Vec<&'a Described>> {
@@ -102,43 +146,4 @@ fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<
         bail!("the snapshot has no table {name:?}; it holds {}", embedps_client::abridge(&held));
     }
     Ok(held.iter().filter(|it| names.contains(&it.table)).collect())
-}
-
-pub(crate) fn files_of<'a>(
-    parts: &'a [Manifest<Snapshot>],
-    table: &'a str,
-) -> impl Iterator<Item = &'a Listed> {
-    parts.iter().flat_map(|part| &part.files).filter(move |file| file.table.as_deref() == Some(table))
-}
-
-#[cfg(test)]
-mod tests {
-    use embedps_table::{Init, Optimizer, TableSpec};
-
-    use super::*;
-    use crate::job::Part;
-
-    async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
-        let path = tempfile::tempdir().unwrap();
-        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
-        for (index, metadata) in (0..).zip(metadata) {
-            let definition = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-            let tables = vec![Described { table: "t".into(), definition, lr: 1.0, lr_is_chosen: false }];
-            let about = Snapshot {
-                notes: Notes { metadata: metadata.into(), dense: None },
-                tables,
-                writers: ShardPositions::default(),
-            };
-            let part = Part { index, count: 2 };
-            let manifest = Manifest::new("source".into(), about, part, Vec::new());
-            folder.create(&part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
-        }
-        read_parts(&folder).await.is_ok()
-    }
-
-    #[tokio::test]
-    async fn parts_with_different_notes_are_not_one_snapshot() {
-        assert!(is_one_snapshot(["1", "1"]).await);
-        assert!(!is_one_snapshot(["1", "2"]).await, "they are taken for one");
-    }
 }

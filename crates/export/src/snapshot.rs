@@ -2,26 +2,27 @@
 //!
 //! The files are [published](crate::publish) at the end, so a part is whole and of one run, or has no manifest.
 
-use std::cell::RefCell;
-
 use anyhow::{Result, ensure};
+use embedps_protocol::{ShardId, SignedClaim};
 use embedps_table::{Cursor, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::claim::Claim;
 use crate::cut::{Ticket, cut};
-use crate::export::{SHARD_HASHES, write_rows};
+use crate::files::{Files, SHARD_HASHES};
 use crate::folder::Folder;
 use crate::job::{Job, PARALLEL_FILES, Part, progress_bar};
 use crate::leases::{Progress, hold};
 use crate::manifest::{CLAIM_NAME, Listed, MANIFEST_PREFIX, Manifest};
 use crate::notes::Notes;
-use crate::positions::ShardPositions;
 use crate::publish::Publisher;
-use crate::subject::Snapshot;
+use crate::subject::{ShardRange, Snapshot};
 
 /// Of a table's name, in those of its files.
 const MAX_NAME_CHARS: usize = 64;
+/// So many tables have files of their own, which other programs read more easily. More share theirs, since a file for each table and
+/// shard would take far longer than its rows.
+pub(crate) const MAX_SEPARATE_TABLES: usize = 4;
 
 /// Which moment a snapshot is of.
 pub enum Moment {
@@ -55,49 +56,72 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
     ticket.check_cluster(&job.client.map())?;
     on_cut();
 
-    let ((files, writers), source) = (draft(job, &publisher, &ticket).await?, ticket.source()?);
-    let tables = ticket.tables.into_iter().map(|(_, table)| table).collect();
-    let ours = Manifest::new(source, Snapshot { notes: ticket.notes, tables, writers }, job.part, files);
-    let finished = publisher.race(&ours, job.patience).await?;
-    ensure!(
-        finished == ours,
-        "{location} already holds part {part} of a snapshot, which another run has written"
-    );
+    let cuts = Vec::from_iter((0..).zip(&ticket.cuts).filter(|(nth, _)| part.takes(*nth)).map(|(_, it)| *it));
+    let shards: Vec<Progress> =
+        cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
+    // One of several parts keeps its cuts until it is finished, and for a lease if it fails, so that it can be run again.
+    let is_whole = *part == Part::WHOLE;
+    let on_read = |nth: usize, to| shards[nth].1.set(if is_whole { to } else { Cursor::START });
+    let writing = async {
+        let ours = draft(job, &publisher, &ticket, &cuts, on_read).await?;
+        let finished = publisher.race(&ours, job.patience).await?;
+        shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
+        ensure!(
+            finished == ours,
+            "{location} already holds part {part} of a snapshot, which another run has written"
+        );
+        Ok(ours)
+    };
+    let writing = async { if is_whole { writing.await.map(Ok) } else { Ok(writing.await) } };
+    let ours = hold(job, ticket.key, &shards, writing).await??;
     let (rows, tables) = (ours.files.iter().map(|file| file.rows).sum::<u64>(), ours.about.tables.len());
     Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part})."))
 }
 
+/// Tells `on_read` how far the cut at each position has been read.
 async fn draft(
     job: &Job<'_>,
     publisher: &Publisher<'_>,
     ticket: &Ticket,
-) -> Result<(Vec<Listed>, ShardPositions)> {
-    let tables =
+    cuts: &[(ShardRange, SignedClaim)],
+    on_read: impl Fn(usize, Cursor),
+) -> Result<Manifest<Snapshot>> {
+    let all =
         Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
-    let map = job.client.map();
-    let shards = map.shard_ids().filter(|shard| job.part.takes(shard.0 as usize));
-    let shards: Vec<Progress> = shards.map(|shard| (shard, Cursor::START.into())).collect();
-    let (positions, prefix) = (RefCell::new(ShardPositions::default()), job.part.own_rows_prefix());
-    let bar = progress_bar("Writing", (shards.len() * tables.len()) as u64 * SHARD_HASHES);
+    let writers = ticket.read_positions(job, cuts, &all).await?;
+    let (is_shared, prefix) = (all.len() > MAX_SEPARATE_TABLES, job.part.own_rows_prefix());
+    let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
 
-    let drafts = stream::iter(&shards).map(async |(shard, read_to)| {
-        let mut scan = job.admin.scan_cut(map.clone(), *shard, ticket.cuts[shard.0 as usize], job.patience);
-        let writers = scan.writers(ticket.key).await?;
-        positions.borrow_mut().add(*shard, &writers, &tables);
-        let mut files = Vec::new();
-        for (nth, table) in tables.iter().enumerate() {
-            let prefix = format!("{prefix}{nth}-{}-", file_name(&table.name));
-            let written =
-                write_rows(publisher, &mut scan, table, &prefix, &bar, |to| read_to.set(to)).await?;
-            files.extend(written.into_iter().map(|it| Listed { table: Some(table.name.clone()), ..it }));
+    let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {
+        let mut drafts = Vec::new();
+        for (first, tables) in all.chunks(if is_shared { all.len() } else { 1 }).enumerate() {
+            let table = (!is_shared).then_some(&tables[0].name);
+            let label = table.map_or("tables".into(), |name| format!("{first}-{}", file_name(name)));
+            let files = Files { publisher, tables, prefix: format!("{prefix}{label}-"), bar: &bar };
+            let pages = job.admin.pages(range.owner(job.client.map()), Some(*cut), tables, job.patience);
+            let cursor = |(nth, hash): (usize, u32)| {
+                all.get(first + nth).map_or(Cursor::END, |it| Cursor { table: it.id, hash })
+            };
+            let drafted =
+                files.draft(ShardId(range.shard), pages, |place| on_read(at, cursor(place))).await?;
+            drafts.extend(
+                drafted.into_iter().map(|(file, rows)| (Listed { table: table.cloned(), ..file }, rows)),
+            );
         }
-        read_to.set(Cursor::END);
-        anyhow::Ok(files)
+        anyhow::Ok(drafts)
     });
-    let mut files =
-        hold(job, ticket.key, &shards, drafts.buffer_unordered(PARALLEL_FILES).try_concat()).await?;
+    let (mut files, mut shared_rows) = (Vec::new(), vec![0; if is_shared { all.len() } else { 0 }]);
+    for (file, counts) in drafts.buffer_unordered(PARALLEL_FILES).try_concat().await? {
+        counts.into_iter().filter(|_| is_shared).for_each(|(nth, rows)| shared_rows[nth] += rows);
+        files.push(file);
+    }
     files.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok((files, positions.take()))
+    let (tables, ranges) = (
+        ticket.tables.iter().map(|(_, it)| it.clone()).collect(),
+        cuts.iter().map(|(range, _)| *range).collect(),
+    );
+    let about = Snapshot { notes: ticket.notes.clone(), tables, writers, ranges, shared_rows };
+    Ok(Manifest::new(ticket.source()?, about, job.part, files))
 }
 
 fn file_name(table: &str) -> String {

@@ -2,19 +2,21 @@
 //!
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
+use std::cell::Cell;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use embedps_admin::{Error as AdminError, Purpose, Staged};
+use embedps_admin::{Error as AdminError, Owner, Purpose, Staged};
 use embedps_client::{Error, Outcome};
-use embedps_protocol::{Refusal, ShardId, WriterState};
+use embedps_protocol::{Refusal, WriterState};
 use embedps_table::{Rate, Table, TableSpec};
 use futures_util::future::{Either, select};
 use tokio::time::sleep;
 
 use crate::job::Job;
-use crate::positions::ShardPositions;
+use crate::positions::Dealer;
 
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
 /// A few of a node's ticks, at each of which it measures its rows.
@@ -25,37 +27,195 @@ pub(crate) struct Staging<'a> {
     pub(crate) purpose: Purpose,
     /// Whether the rows were in this cluster before.
     pub(crate) is_own: bool,
-    pub(crate) positions: &'a ShardPositions,
+    pub(crate) positions: &'a Dealer,
     /// How many a table will get.
     pub(crate) rows: &'a dyn Fn(&Table) -> u64,
+    /// Whether the tables that these replace have been dropped to make room.
+    pub(crate) has_dropped: Cell<bool>,
+}
+
+/// Where the rows come from.
+pub(crate) trait Filler {
+    /// Whether the old tables may go first, if that is the only way to make room.
+    fn may_drop_first(&self) -> bool {
+        false
+    }
+    /// Fails unless all rows can be read. It is asked before the old tables are dropped.
+    async fn check(&self, _tables: &[Table]) -> Result<()> {
+        Ok(())
+    }
+    /// Assigns the rows, through this job's client.
+    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()>;
+}
+
+/// How the tables fit.
+pub(crate) struct Fit {
+    pub(crate) needs_drop: bool,
+    pub(crate) has_room_for_writers: bool,
 }
 
 impl Staging<'_> {
-    /// `fill` assigns one table's rows. Returns the tables, and the names of those for whose writers there was no room.
+    /// Returns the tables, and warnings about their writers.
     pub(crate) async fn run(
         &self,
-        tables: Vec<(String, TableSpec, Rate)>,
-        fill: impl AsyncFn(&Table) -> Result<()>,
+        mut wanted: Vec<(String, TableSpec, Rate)>,
+        filler: &impl Filler,
     ) -> Result<(Vec<Table>, Vec<String>)> {
         let Self { job, purpose, .. } = *self;
-        let (failed, done) = (|| purpose.nothing_done(), purpose.done());
-        let in_doubt = || format!("the tables may or may not be {done}; run it again");
-        let mut staged =
-            job.admin.stage(job.client.map(), purpose, tables, job.patience).await.with_context(failed)?;
-
-        let loaded = match select(pin!(self.load(&staged, fill)), pin!(staged.keep())).await {
-            Either::Left((loaded, _)) => loaded,
-            Either::Right((never, _)) => match never {},
-        };
-        let unlisted = match loaded {
-            Ok(unlisted) => unlisted,
-            Err(error) => {
-                staged.abandon().await;
-                return Err(error).with_context(failed);
+        // A full node gives up even empty staged tables. So after a drop they are staged anew.
+        loop {
+            let staging = job.admin.stage(job.client.map(), purpose, wanted.clone(), None, job.patience);
+            let staged = staging.await.with_context(|| self.failed())?;
+            let tables = Vec::from_iter(staged.tables().cloned());
+            let loading = async {
+                let fit =
+                    self.fit(&staged, &tables, filler.may_drop_first() && !self.has_dropped.get()).await?;
+                if fit.needs_drop {
+                    filler.check(&tables).await?;
+                    return self.drop_old(&staged).await.map(|()| None);
+                }
+                let warnings = self.set_positions(&staged, &tables, fit).await?;
+                filler.fill(job, &tables).await.map_err(|error| explain(purpose, error))?;
+                self.review(&staged, &tables).await.map(|()| Some(warnings))
+            };
+            match beside(loading, staged.keep()).await {
+                Ok(None) => wanted = tables.into_iter().map(|it| (it.name, it.spec, it.rate)).collect(),
+                Ok(Some(warnings)) => return Ok((self.place(staged).await?, warnings)),
+                Err(error) => {
+                    staged.abandon().await;
+                    return Err(error.context(self.failed()));
+                }
             }
+        }
+    }
+
+    /// How an error begins, before the last step.
+    pub(crate) fn failed(&self) -> String {
+        if self.has_dropped.get() {
+            "the old tables may be dropped, and the snapshot's are not in place; run it again".into()
+        } else {
+            self.purpose.nothing_done()
+        }
+    }
+
+    /// Unless rows are to be dropped, it refuses only what cannot fit. Staging comes first, because it frees what an earlier restore had loaded.
+    pub(crate) async fn fit(&self, staged: &Staged<'_>, tables: &[Table], may_drop: bool) -> Result<Fit> {
+        // Each shard keeps all writers.
+        let owners = Owner::all(&self.job.client.map());
+        let writer_bytes =
+            (WriterState::room_bytes_of(&self.positions.deal(owners[0].range, tables)) * owners.len()) as u64;
+        let check = async |row_bytes: fn(&TableSpec) -> u64, more_bytes: u64, after_drop| {
+            let bytes = tables.iter().map(|table| (self.rows)(table).saturating_mul(row_bytes(&table.spec)));
+            let bytes =
+                bytes.fold(self.reserved_bytes(staged, tables, after_drop) + more_bytes, u64::saturating_add);
+            check_room(staged, self.is_own, bytes, after_drop).await
         };
+        let is_lack = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(AdminError::Invalid(_)));
+        let row_bytes =
+            tables.iter().map(|table| (self.rows)(table).saturating_mul(table.spec.row_memory_bytes()));
+        let row_bytes = row_bytes.fold(0, u64::saturating_add);
+        // Beside the old tables, one that only just fits would give way to the next push.
+        let needs_drop = may_drop
+            && match check(|spec| spec.row_memory_bytes() * 5 / 4, writer_bytes, false).await {
+                Err(error) if is_lack(&error) => true,
+                Err(error) => return Err(error),
+                Ok(()) => staged.lacks_disks_for_both(row_bytes).await,
+            };
+        let has_room_for_writers =
+            match check(TableSpec::least_row_memory_bytes, writer_bytes, needs_drop).await {
+                Err(error) if writer_bytes > 0 && is_lack(&error) => {
+                    check(TableSpec::least_row_memory_bytes, 0, needs_drop).await.map(|()| false)?
+                }
+                other => other.map(|()| true)?,
+            };
+        let full_bytes = row_bytes.saturating_add(self.reserved_bytes(staged, tables, true));
+        // What has passed before a drop must not fail after it, when the old tables' room no longer speaks for it.
+        if !self.has_dropped.get() {
+            staged.check_disks_for_capacities(full_bytes, self.purpose == Purpose::Restore).await?;
+        }
+        if needs_drop && let Some(bytes) = self.most_bytes(staged, tables).await? {
+            staged.check_disks_for_drop(bytes).await?;
+            // How full an index gets is not known before. A load may try its luck, but no rows are dropped for one that may not fit.
+            let bytes = bytes.saturating_add(self.reserved_bytes(staged, tables, true));
+            match check_room(staged, self.is_own, bytes, true).await {
+                Err(error) if is_lack(&error) => bail!(
+                    "the snapshot's rows may not fit even without the old tables; add nodes or raise --memory-limit, or \
+                     drop those tables yourself to try it all the same"
+                ),
+                other => other?,
+            }
+        }
+        Ok(Fit { needs_drop, has_room_for_writers })
+    }
+
+    /// What the rows take at worst, which is no more than as many take now. It is `None` if they replace no row.
+    async fn most_bytes(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<Option<u64>> {
+        let (Job { admin, client, patience, .. }, mut sum, mut has_old_rows) = (self.job, 0u64, false);
+        for table in tables {
+            let (rows, row_bytes) = ((self.rows)(table), table.spec.row_memory_bytes());
+            let mut bytes = rows.saturating_mul(row_bytes);
+            if let Some(old) = staged.replaced().find(|old| old.name == table.name) {
+                let (mut old_rows, mut old_bytes) = (0, 0);
+                for (_, usage) in admin.usage(client.map(), old.id, *patience).await {
+                    let usage = usage?;
+                    (old_rows, old_bytes) = (old_rows + usage.rows, old_bytes + usage.bytes);
+                }
+                has_old_rows |= old_rows > 0;
+                if old_rows >= rows && old.spec.row_memory_bytes() >= row_bytes {
+                    bytes = bytes.min(old_bytes);
+                }
+            }
+            sum = sum.saturating_add(bytes);
+        }
+        Ok(has_old_rows.then_some(sum))
+    }
+
+    fn reserved_bytes(&self, staged: &Staged<'_>, tables: &[Table], after_drop: bool) -> u64 {
+        tables.iter().map(|table| staged.newly_reserved_bytes(table, (self.rows)(table), after_drop)).sum()
+    }
+
+    pub(crate) async fn drop_old(&self, staged: &Staged<'_>) -> Result<()> {
+        // The files' check may have taken long, and nothing is dropped while a shard could not be loaded.
+        staged.check_histories().await?;
+        // They are dropped by their IDs, and one that has another name by now is not this restore's to replace.
+        let now = staged.latest_tables().await?;
+        if let Some(old) = staged.replaced().find(|old| now.latest(old).name != old.name) {
+            bail!("table {:?} has been renamed meanwhile, so it is not dropped; run it again", old.name);
+        }
+        self.has_dropped.set(true);
+        staged.drop_replaced().await?;
+        sleep(MEASURING_TIME).await;
+        Ok(())
+    }
+
+    /// Returns warnings about the writers.
+    pub(crate) async fn set_positions(
+        &self,
+        staged: &Staged<'_>,
+        tables: &[Table],
+        fit: Fit,
+    ) -> Result<Vec<String>> {
+        let unlisted = staged
+            .set_positions(&|range| self.positions.deal(range, tables), fit.has_room_for_writers)
+            .await?;
+        let unlisted = tables.iter().filter(|it| unlisted.contains(&it.id)).map(|it| it.name.clone());
+        Ok(self.positions.warnings(&Vec::from_iter(unlisted)))
+    }
+
+    /// Fails unless the filled tables may be put in place.
+    pub(crate) async fn review(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<()> {
+        // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
+        sleep(MEASURING_TIME).await;
+        let after_drop = self.has_dropped.get();
+        check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), after_drop).await?;
+        Ok(staged.check_histories().await?)
+    }
+
+    pub(crate) async fn place(&self, mut staged: Staged<'_>) -> Result<Vec<Table>> {
+        let (purpose, done) = (self.purpose, self.purpose.done());
+        let in_doubt = || format!("the tables may or may not be {done}; run it again");
         let Some(tables) = staged.finish().await.with_context(in_doubt)? else {
-            bail!("{}: {}", failed(), given_up(purpose));
+            bail!("{}: {}", self.failed(), given_up(purpose));
         };
         let waiting = staged.await_shards(&tables).await;
         waiting.with_context(|| format!("the tables are {done}, but a shard has yet to hear of that"))?;
@@ -71,48 +231,19 @@ impl Staging<'_> {
             still.is_some(),
             "the tables were put in place, but have since been dropped, replaced or lost"
         );
-        Ok((tables, unlisted))
+        Ok(tables)
     }
+}
 
-    async fn load(
-        &self,
-        staged: &Staged<'_>,
-        fill: impl AsyncFn(&Table) -> Result<()>,
-    ) -> Result<Vec<String>> {
-        let Self { job, purpose, is_own, positions, rows } = *self;
-        let bytes = |table: &Table| rows(table).saturating_mul(table.spec.least_row_memory_bytes());
-        let reserved_bytes =
-            staged.tables().map(|table| staged.newly_reserved_bytes(table, rows(table))).sum();
-        // Each shard keeps all writers.
-        let writer_bytes = WriterState::room_bytes_of(&positions.of(ShardId(0), staged.tables()))
-            * job.client.map().shards.len();
-        // Only now, because staging has freed what an earlier restore had loaded. It refuses only what cannot fit.
-        let row_bytes = staged.tables().map(bytes).fold(reserved_bytes, u64::saturating_add);
-        let has_memory = match check_room(staged, is_own, row_bytes.saturating_add(writer_bytes as u64)).await
-        {
-            Ok(()) => true,
-            Err(error)
-                if writer_bytes > 0 && matches!(error.downcast_ref(), Some(AdminError::Invalid(_))) =>
-            {
-                check_room(staged, is_own, row_bytes).await?;
-                false
-            }
-            Err(error) => return Err(error),
-        };
-        let unlisted = staged.set_positions(|shard| positions.of(shard, staged.tables()), has_memory).await?;
-        for table in staged.tables() {
-            fill(table).await.map_err(|error| explain(purpose, error))?;
-        }
-        // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
-        sleep(MEASURING_TIME).await;
-        check_room(staged, is_own, reserved_bytes).await?;
-        staged.check_histories().await?;
-        Ok(staged.tables().filter(|it| unlisted.contains(&it.id)).map(|it| it.name.clone()).collect())
+/// Does the work, and meanwhile something endless.
+pub(crate) async fn beside<T>(work: impl Future<Output = T>, endless: impl Future<Output = Infallible>) -> T {
+    match select(pin!(work), pin!(endless)).await {
+        Either::Left((result, _)) => result,
     }
 }
 
 /// A push's own error would not say what has happened to the load, or what to do.
-fn explain(purpose: Purpose, error: anyhow::Error) -> anyhow::Error {
+pub(crate) fn explain(purpose: Purpose, error: anyhow::Error) -> anyhow::Error {
     let refusals: Vec<_> = match error.downcast_ref() {
         Some(Error::Push(reports)) => {
             reports.iter().flat_map(|it| &it.shards).map(|(_, outcome)| outcome).collect()
@@ -147,8 +278,8 @@ fn given_up(purpose: Purpose) -> String {
 }
 
 /// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.
-async fn check_room(staged: &Staged<'_>, is_own: bool, bytes: u64) -> Result<()> {
-    let mut room = pin!(staged.check_room(bytes, is_own));
+async fn check_room(staged: &Staged<'_>, is_own: bool, bytes: u64, after_drop: bool) -> Result<()> {
+    let mut room = pin!(staged.check_room(bytes, is_own, after_drop));
     loop {
         match select(room, pin!(sleep(SHARD_WATCH_PERIOD))).await {
             Either::Left((result, _)) => return Ok(result?),

@@ -1,5 +1,9 @@
 //! What a manifest describes: the table of an export, or the tables, writers and metadata of a snapshot.
 
+use std::sync::Arc;
+
+use embedps_admin::Owner;
+use embedps_protocol::{HashRange, Level, ShardId, WorkerMap};
 use embedps_table::{Rate, Table, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -9,6 +13,8 @@ use crate::positions::ShardPositions;
 
 /// What the files of a manifest are of.
 pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
+    /// Grows when an older program would misread it. All earlier ones can be read.
+    const FORMAT: u32;
     /// Also the name of the command that writes it.
     const NOUN: &str;
     /// What to do about a part that is missing.
@@ -19,6 +25,14 @@ pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
     const IF_MISTAKEN: &str;
     /// Why a part with another source does not belong in a folder.
     const IF_OTHER_SOURCE: &str;
+
+    /// The least that has its tables.
+    fn level(&self) -> Level;
+
+    /// The one to write. Without a table of level 2, it is that of release 0.3.0.
+    fn format(&self) -> u32 {
+        Self::FORMAT - u32::from(self.level() == Level::FIRST)
+    }
 }
 
 /// A table, and so the subject of an export.
@@ -49,12 +63,17 @@ impl Described {
 }
 
 impl Subject for Described {
+    const FORMAT: u32 = 2;
     const NOUN: &str = "export";
     const TO_FINISH: &str = "; run `embedps export` for it";
     type Other = Snapshot;
     const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
     const IF_OTHER_SOURCE: &str =
         "it was begun with another table, as when one is dropped or restored between two parts";
+
+    fn level(&self) -> Level {
+        Level::of_specs([&self.definition])
+    }
 }
 
 /// What the manifest of a snapshot's part says besides its files.
@@ -64,12 +83,45 @@ pub(crate) struct Snapshot {
     pub(crate) notes: Notes,
     pub(crate) tables: Vec<Described>,
     pub(crate) writers: ShardPositions,
+    /// Those of this part's shards. Format 1 names none, and its shards have equal ones in the order of their numbers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) ranges: Vec<ShardRange>,
+    /// How many rows each table has in those of this part's files that several share.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) shared_rows: Vec<u64>,
+}
+
+/// The routing hashes whose rows were read from one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardRange {
+    pub(crate) shard: u32,
+    first: u64,
+    last: u64,
+}
+
+impl ShardRange {
+    pub(crate) fn new(shard: ShardId, HashRange { first, last }: HashRange) -> Self {
+        Self { shard: shard.0, first, last }
+    }
+
+    pub(crate) fn owner(self, map: Arc<WorkerMap>) -> Owner {
+        Owner { map, shard: ShardId(self.shard), range: HashRange { first: self.first, last: self.last } }
+    }
+
+    pub(crate) fn overlaps(self, range: HashRange) -> bool {
+        self.first <= range.last && range.first <= self.last
+    }
 }
 
 impl Subject for Snapshot {
+    const FORMAT: u32 = 3;
     const NOUN: &str = "snapshot";
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
     type Other = Described;
     const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
     const IF_OTHER_SOURCE: &str = "it was begun with another ticket";
+
+    fn level(&self) -> Level {
+        Level::of_specs(self.tables.iter().map(|table| &table.definition))
+    }
 }

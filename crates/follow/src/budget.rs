@@ -17,6 +17,9 @@ pub(crate) const ROUND_BYTES: u32 = 64 << 20;
 /// However many shards there are, each may send this much.
 const MIN_PAGE_BYTES: u32 = 64 << 10;
 
+/// That is about 250 KB a second.
+const TIME_PER_IDLE_RECORD: Duration = Duration::from_millis(1);
+
 const LARGE_ROUNDS: usize = 2;
 /// Each asks a few of the destination's shards at once, with a connection for each.
 const SEARCHES: usize = 4;
@@ -27,7 +30,7 @@ pub(crate) struct Budget {
     large_rounds: Arc<Semaphore>,
     /// For the tables that list their copy's IDs.
     pub(crate) searches: Semaphore,
-    /// For those that ask the destination's shards for their histories.
+    /// For those that ask the destination's shards whether they have rows.
     pub(crate) starts: Semaphore,
 }
 
@@ -50,6 +53,11 @@ impl Budget {
 
     pub(crate) fn share_among(&self, tables: usize) {
         self.tables.store(tables.max(1) as u32, Ordering::Relaxed);
+    }
+
+    /// How often a table with so many shards saves the records that have no news.
+    pub(crate) fn refresh_period(&self, shards: usize) -> Duration {
+        TIME_PER_IDLE_RECORD * self.tables.load(Ordering::Relaxed) * shards as u32
     }
 
     /// What any table may ask of each of so many shards, at any time.

@@ -7,17 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use embedps_admin::Admin;
+use embedps_admin::{Admin, Owner};
 use embedps_client::Error::{NoSuchTable, TableRenamed};
 use embedps_client::{Client, Config, Keys};
-use embedps_protocol::{ClusterId, MAX_STALENESS, ShardId};
-use embedps_table::batch::Page;
-use embedps_table::{Cursor, Optimizer, Storage, Table, TableId, TableSpec, Wire};
-use tokio::time::sleep;
+use embedps_protocol::{ClusterId, MAX_STALENESS};
+use embedps_table::{Optimizer, Storage, Table, TableId, TableSpec, Wire};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::budget::Budget;
 use crate::error::Error;
+use crate::pool::Pool;
 use crate::record::{self, Record};
+use crate::writer::LastLook;
 
 /// How long a follower waits for either cluster before it complains, and tries again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
@@ -58,6 +60,9 @@ pub(crate) struct Ends {
     /// All tables' writers share it.
     pub(crate) destination: Client,
     pub(crate) budget: Budget,
+    pub(crate) pool: Pool,
+    pub(crate) started_at: Instant,
+    pub(crate) last_look: tokio::sync::Mutex<LastLook>,
     /// The [origins](Table::origin) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
     pub(crate) adopted: Mutex<BTreeSet<TableId>>,
     pub(crate) source_admin: Arc<Admin>,
@@ -65,6 +70,12 @@ pub(crate) struct Ends {
 }
 
 impl Ends {
+    /// All tables' rounds are due at the same moments, so that their reads travel together.
+    pub(crate) fn next_round(&self, now: Instant) -> Instant {
+        let late_ns = (now - self.started_at).as_nanos().checked_rem(self.options.interval.as_nanos());
+        now + (self.options.interval - Duration::from_nanos(late_ns.unwrap_or(0) as u64))
+    }
+
     /// The tables to begin with. One that is missing or has an unfit copy is the sign of a mistake, unless it has been
     /// followed from this source before: then it must not keep the others from being followed.
     pub(crate) async fn check(&self) -> Result<Vec<String>, Error> {
@@ -78,19 +89,18 @@ impl Ends {
             if named.is_empty() { listed(self.source.tables(PATIENCE).await?) } else { named.clone() };
         names.sort();
         names.dedup();
+        if let Some(name) = names.iter().find(|name| *name == record::TABLE) {
+            return unfit(format!("table {name:?} holds the places of followers, and cannot be followed"));
+        }
+        // Side by side, since each waits for a turn of both catalogs.
+        let checks = join_all(names.iter().map(|name| async {
+            let original = self.source.open_table(name, PATIENCE).await?;
+            self.check_direction(destination, &original).await?;
+            self.find_copy(destination, &original).await
+        }));
         let mut unfit_copies = Vec::new();
-        for name in &names {
-            if name == record::TABLE {
-                return unfit(format!(
-                    "table {name:?} holds the places of followers, and cannot be followed"
-                ));
-            }
-            let checked = async {
-                let original = self.source.open_table(name, PATIENCE).await?;
-                self.check_direction(destination, &original).await?;
-                self.find_copy(destination, &original).await
-            };
-            match checked.await {
+        for (name, checked) in names.iter().zip(checks.await) {
+            match checked {
                 Ok(_) => {}
                 Err(
                     error @ (Error::UnfitCopy { .. }
@@ -223,16 +233,12 @@ impl Ends {
 
     async fn has_rows(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
         let (_turn, map) = (self.budget.starts.acquire().await, destination.map());
-        for shard in 0..map.shards.len() as u32 {
-            let mut scan = self.destination_admin.scan(map.clone(), ShardId(shard), PATIENCE).await?;
-            let mut next_hash = Some(0);
-            while let Some(hash) = next_hash {
-                let bytes = scan.page(Cursor { table: table.id, hash }).await?;
-                let page = Page::parse(&bytes)?;
-                if !page.rows.ids.is_empty() {
+        for owner in Owner::all(&map) {
+            let mut pages = self.destination_admin.pages(owner, None, std::slice::from_ref(table), PATIENCE);
+            while let Some(run) = pages.next().await? {
+                if run.pages().iter().any(|(_, page)| !page.rows.ids.is_empty()) {
                     return Ok(true);
                 }
-                next_hash = page.next_hash;
             }
         }
         Ok(false)

@@ -42,6 +42,9 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         source,
         destination,
         budget: Budget::new(),
+        pool: Default::default(),
+        started_at: Instant::now(),
+        last_look: Default::default(),
         adopted: Default::default(),
         source_admin,
         destination_admin,
@@ -119,7 +122,7 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
         meter.set_unfit(result.as_ref().is_err_and(Error::is_unfit_copy));
         match result {
             Err(error) if error.is_unfit_copy() && metrics.are_all_unfit() => return error,
-            Ok(()) => tracing::info!("table {name:?} has been replaced, or its copy recovered"),
+            Ok(()) => tracing::info!("table {name:?} has been replaced, or a shard was split or recovered"),
             Err(error) if error.is_final() => return error,
             // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
             Err(Error::Client(error @ embedps_client::Error::Refused(Refusal::Invalid(_))))

@@ -11,8 +11,10 @@ mod follower;
 mod leftovers;
 mod metrics;
 mod paging;
+mod pool;
 mod reader;
 mod record;
+mod resume;
 mod room;
 mod writer;
 

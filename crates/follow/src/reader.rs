@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use embedps_admin::{Admin, Feed, FeedPage, FeedRequest, MIN_PATIENCE};
 use embedps_client::{Client, Config, Error, Outage};
 use embedps_net::Credentials;
-use embedps_protocol::{ClusterId, Refusal, ShardId};
+use embedps_protocol::{ClusterId, Epoch, Ranges, Refusal, ShardId};
 use embedps_table::{Changes, Table, TableId, Wire};
 use futures_util::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::budget::page_bytes;
 use crate::paging::Paging;
@@ -23,7 +23,9 @@ const ATTEMPT: Duration = Duration::from_secs(10);
 /// Beyond the timeout, for the voters to say why they do not serve.
 const LAST_WORD_TIME: Duration = Duration::from_millis(500);
 /// Cursors outlive releases, in their readers' stores.
-const CURSOR_FORMAT: [u8; 4] = *b"epc1";
+const CURSOR_FORMAT: [u8; 4] = *b"epc2";
+/// It ends before the ranges, which were even.
+const FIRST_CURSOR_FORMAT: [u8; 4] = *b"epc1";
 
 /// Reads changes from the cluster of a client.
 pub struct Reader {
@@ -33,7 +35,7 @@ pub struct Reader {
 }
 
 /// What a call has read so far, through all its attempts.
-type Pages = BTreeMap<(TableId, ShardId), FeedPage>;
+type Pages = BTreeMap<(TableId, ShardId), (Epoch, FeedPage)>;
 
 /// The changes since a cursor, or the first of them.
 #[derive(Default)]
@@ -52,12 +54,15 @@ pub struct Batch {
     pub finished: Vec<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Cursor {
     format: [u8; 4],
     cluster: ClusterId,
     table: TableId,
+    /// By shard number.
     feeds: Vec<Feed>,
+    /// Those that the feeds have read.
+    ranges: Ranges,
 }
 
 impl Reader {
@@ -117,13 +122,10 @@ impl Reader {
         limit: impl Fn() -> Duration,
     ) -> Result<Batch, Error> {
         let (map, began) = (self.client.map(), Instant::now());
-        let shards = map.shards.len() as u32;
-        let mut feeds =
-            match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
-                Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
-                _ => vec![Feed::default(); shards as usize],
-            };
-        let max_bytes = self.paging().page_bytes(page_bytes(shards));
+        let cursor = cursor.filter(|it| (it.cluster, it.table) == (map.cluster, table.id));
+        let feed = |shard| cursor.and_then(|it| it.feed(ShardId(shard), &map.ranges)).unwrap_or_default();
+        let mut feeds = Vec::from_iter((0..map.shards.len() as u32).map(feed));
+        let max_bytes = self.paging().page_bytes(page_bytes(map.shard_ids().count() as u32));
         // Once the call has failed and its time is up, no further shard is waited for.
         let is_given_up = AtomicBool::new(false);
         let read = async |(shard, feed): (ShardId, Feed)| {
@@ -131,7 +133,15 @@ impl Reader {
                 return None;
             }
             let to_check = Default::default();
-            let request = FeedRequest { shard, table: table.id, wire, max_bytes, to_check, is_exact: true };
+            let request = FeedRequest {
+                shard,
+                epoch: map.ranges.epoch(shard),
+                table: table.id,
+                wire,
+                max_bytes,
+                to_check,
+                is_exact: true,
+            };
             let patience = left().min(ATTEMPT.saturating_sub(began.elapsed()));
             // A page that is under way may outlast the attempt, since the link may be slow, but not the call.
             let reading = feed.read(&self.admin, || self.client.map(), &request, patience);
@@ -143,14 +153,14 @@ impl Reader {
             });
             Some((shard, result))
         };
-        pages.retain(|(id, _), _| *id == table.id);
-        let unread = (0..).map(ShardId).zip(feeds.iter().copied());
+        pages.retain(|(id, shard), (epoch, _)| *id == table.id && *epoch == map.ranges.epoch(*shard));
+        let unread = map.shard_ids().map(|shard| (shard, feeds[shard.0 as usize]));
         let unread = unread.filter(|(shard, _)| !pages.contains_key(&(table.id, *shard)));
         let mut reads = stream::iter(unread.map(read).collect::<Vec<_>>()).buffered(PARALLEL_SHARDS);
         let mut outages = Vec::new();
         while let Some((shard, result)) = reads.next().await.flatten() {
             match result {
-                Ok(page) => drop(pages.insert((table.id, shard), page)),
+                Ok(page) => drop(pages.insert((table.id, shard), (map.ranges.epoch(shard), page))),
                 Err(embedps_admin::Error::Refused(Refusal::TableDropped(_))) => {
                     return Err(Error::TableDropped(table.name.clone()));
                 }
@@ -166,9 +176,8 @@ impl Reader {
         }
 
         let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
-        for (((_, shard), FeedPage { page, begins, feed }), before) in
-            std::mem::take(pages).into_iter().zip(&mut feeds)
-        {
+        for ((_, shard), (_, FeedPage { page, begins, feed })) in std::mem::take(pages) {
+            let before = &mut feeds[shard.0 as usize];
             let added = batch.changes.extend(&page, batch.dim, wire);
             added.map_err(|error| Error::Refused(Refusal::Invalid(error.to_string())))?;
             let was_scanning = begins || before.bookmark.is_some_and(|it| it.is_scanning());
@@ -177,7 +186,13 @@ impl Reader {
             batch.more |= page.more;
             *before = feed;
         }
-        let cursor = Cursor { format: CURSOR_FORMAT, cluster: map.cluster, table: table.id, feeds };
+        let cursor = Cursor {
+            format: CURSOR_FORMAT,
+            cluster: map.cluster,
+            table: table.id,
+            feeds,
+            ranges: map.ranges.clone(),
+        };
         batch.cursor = postcard::to_stdvec(&cursor).expect("a Vec accepts everything");
         Ok(batch)
     }
@@ -185,11 +200,36 @@ impl Reader {
 
 impl Cursor {
     fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        match postcard::take_from_bytes::<Self>(bytes) {
-            Ok((cursor, [])) if cursor.format == CURSOR_FORMAT => Ok(cursor),
-            _ => Err(Error::Invalid(
-                "the cursor is not one that changes() gave; start over without one".into(),
-            )),
-        }
+        let decode = || {
+            let ((format, cluster, table, feeds), rest) =
+                postcard::take_from_bytes::<(_, _, _, Vec<_>)>(bytes).ok()?;
+            let (ranges, rest) = match format {
+                CURSOR_FORMAT => postcard::take_from_bytes(rest).ok()?,
+                FIRST_CURSOR_FORMAT => (Ranges::even(feeds.len()), rest),
+                _ => return None,
+            };
+            rest.is_empty().then_some(Self { format, cluster, table, feeds, ranges })
+        };
+        decode().ok_or_else(|| {
+            Error::Invalid("the cursor is not one that changes() gave; start over without one".into())
+        })
+    }
+
+    /// It goes on if its shard has since been split, but not if `recover` has undone a split.
+    fn feed(&self, shard: ShardId, present: &Ranges) -> Option<Feed> {
+        self.ranges.of(shard)?.covers(present.of(shard)?).then_some(*self.feeds.get(shard.0 as usize)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_of_an_earlier_release_goes_on_within_its_ranges() {
+        let old = (FIRST_CURSOR_FORMAT, ClusterId(1), TableId(2), vec![Feed::default(); 2]);
+        let cursor = Cursor::decode(&postcard::to_stdvec(&old).unwrap()).unwrap();
+        let goes_on = |shards| cursor.feed(ShardId(0), &Ranges::even(shards)).is_some();
+        assert_eq!([1, 2, 4].map(goes_on), [false, true, true]);
     }
 }

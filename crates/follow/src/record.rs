@@ -3,7 +3,7 @@
 //! There is a record for each table and source shard. It is a row of [`TABLE`], and so is saved and fenced as the rows are.
 //! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
-use embedps_protocol::{ClusterId, SignedClaim, WorkerMap};
+use embedps_protocol::{ClusterId, Epoch, HashRange, Ranges, ShardId, SignedClaim, WorkerMap};
 use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
@@ -11,13 +11,15 @@ pub(crate) const TABLE: &str = "_follow";
 pub(crate) const SPEC: TableSpec = TableSpec::new(FLOATS as u32, Optimizer::Sgd { lr: 0.0 }, Init::Zeros, 0);
 /// Each holds two bytes, as a whole number.
 pub(crate) const FLOATS: usize = 64;
+/// Routing hashes that agree in so many leading bits hardly ever belong to two shards.
+const NEAR_BITS: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
-    /// Drawn whenever all of a table's records start anew. They count only if they all agree in it. Never 0.
+    /// Drawn whenever all of a table's records start anew. One counts only if it agrees with the seal in this. Never 0.
     pub(crate) generation: u64,
     pub(crate) source: ClusterId,
-    /// Of all else that `bookmark` depends on.
+    /// Of all else that `bookmark` depends on. Since release 0.3.0 that includes the shard's range.
     pub(crate) fingerprint: u64,
     /// No row that has been sent is newer than this. It is saved before they are sent.
     pub(crate) seen: Option<SignedClaim>,
@@ -41,11 +43,40 @@ impl Record {
         mix(name_hash(table) ^ u64::from(shard))
     }
 
-    /// The same whatever the source. It lies with the first record, so that it needs no further shard of the destination.
-    pub(crate) fn seal_id(table: &str, destination: &WorkerMap) -> u64 {
-        let home = destination.shard_of(Self::id(table, 0));
-        let mut ids = (0..=u32::MAX).rev().map(|unused_shard| Self::id(table, unused_shard));
-        ids.find(|id| destination.shard_of(*id) == home).expect("hashes are spread over all shards")
+    /// The seal's, and the one that it had before release 0.3.0. They are the same whatever the source. They lie with the first
+    /// record, so that they need no further shard of the destination. But a split there would change the older one.
+    pub(crate) fn seal_ids(table: &str, destination: &WorkerMap) -> [u64; 2] {
+        let (name, first) = (name_hash(table), Self::id(table, 0));
+        let find = |place: &dyn Fn(u64) -> u64| {
+            let (mut ids, home) =
+                ((0..=u32::MAX).rev().map(|unused_shard| mix(name ^ u64::from(unused_shard))), place(first));
+            ids.find(|id| place(*id) == home).expect("hashes are spread evenly")
+        };
+        [
+            find(&|id| destination.hash_of(id) >> (u64::BITS - NEAR_BITS)),
+            find(&|id| destination.shard_of(id).0.into()),
+        ]
+    }
+
+    /// This seal, as the record of a shard that has the range with this epoch.
+    pub(crate) fn for_range(&self, epoch: Epoch) -> Self {
+        Self { fingerprint: self.fingerprint ^ epoch.0, ..*self }
+    }
+
+    /// The record to go on from under this seal. A bookmark holds if its shard has since been split, but not if `recover` has undone a split.
+    pub(crate) fn usable(&self, found: Option<Self>, shard: ShardId, ranges: &Ranges) -> Self {
+        let found = found.filter(|it| it.source == self.source);
+        let holds = |it: &Self| {
+            let first = ranges.of(shard).map_or(u64::MAX, |own| own.first);
+            let wider =
+                ranges.shares(HashRange { first, last: u64::MAX }).map(|(_, it)| HashRange { first, ..it });
+            let mut epochs = [Epoch::NONE].into_iter().chain(wider.map(|range| Epoch::of(Some(range))));
+            it.generation == self.generation
+                && epochs.any(|epoch| it.fingerprint == self.for_range(epoch).fingerprint)
+        };
+        // Starting over, too, must put no older row over a newer one.
+        let anew = Self { seen: found.and_then(|it| it.seen), bookmark: None, has_leftovers: true, ..*self };
+        found.filter(holds).unwrap_or(anew)
     }
 
     pub(crate) fn encode(&self) -> [f32; FLOATS] {
@@ -66,25 +97,23 @@ pub(crate) fn tag(table: &Table) -> u32 {
     mix(table.origin.0) as u32 | 1
 }
 
-/// It changes with each `recover` of a shard.
+/// It changes with each `recover` of a shard, and with no split.
 pub(crate) fn histories(map: &WorkerMap) -> u64 {
-    map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.history.0))
+    map.shards
+        .iter()
+        .map(|shard| shard.history.0)
+        .filter(|id| *id != 0)
+        .fold(0, |hash, id| mix(mix(hash) ^ id))
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
     name.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte) ^ 0x100))
 }
 
-/// The records of a table to go on from. Those that are of no use give way to `blank`.
-pub(crate) fn usable(found: &[Option<Record>], blank: Record) -> Vec<Record> {
-    let generation = found.first().copied().flatten().map(|first| first.generation);
-    let fits = |it: &Record| {
-        (Some(it.generation), it.source, it.fingerprint) == (generation, blank.source, blank.fingerprint)
-    };
-    let whole: Option<Vec<_>> = found.iter().map(|record| record.filter(fits)).collect();
-    // Starting over, too, must put no older row over a newer one.
-    let seen = |record: &Option<Record>| record.filter(|it| it.source == blank.source)?.seen;
-    whole.unwrap_or_else(|| found.iter().map(|record| Record { seen: seen(record), ..blank }).collect())
+/// The seal to go on under. One that is of no use gives way to `blank`, and all records with it.
+pub(crate) fn usable_seal(seal: Option<Record>, first: Option<Record>, blank: Record) -> Record {
+    let expected = (first.map(|first| first.generation), blank.source, blank.fingerprint);
+    seal.filter(|it| (Some(it.generation), it.source, it.fingerprint) == expected).unwrap_or(blank)
 }
 
 #[cfg(test)]
@@ -136,14 +165,32 @@ mod tests {
     }
 
     #[test]
-    fn records_count_only_if_all_belong_together() {
+    fn records_count_only_under_their_own_seal() {
         let old = largest();
         let blank = Record { generation: 1, seen: None, bookmark: None, has_leftovers: true, ..old };
-        let anew = Record { seen: old.seen, ..blank };
-        assert_eq!(usable(&[Some(old); 2], blank), [old; 2]);
-        assert_eq!(usable(&[Some(old), None], blank), [anew, blank]);
-        assert_eq!(usable(&[Some(old), Some(Record { generation: 2, ..old })], blank), [anew; 2]);
-        assert_eq!(usable(&[Some(Record { fingerprint: 2, ..old })], blank), [anew]);
-        assert_eq!(usable(&[Some(Record { source: ClusterId(2), ..old })], blank), [blank]);
+        assert_eq!(usable_seal(Some(old), Some(old), blank), old);
+        assert_eq!(usable_seal(Some(old), None, blank), blank);
+        let usable = |found| old.usable(found, ShardId(0), &Ranges::even(2));
+        assert_eq!(usable(Some(old)), old, "a record of an earlier release is given up");
+        for (other, seen) in [
+            (None, None),
+            (Some(Record { generation: 2, ..old }), old.seen),
+            (Some(Record { fingerprint: 2, ..old }), old.seen),
+            (Some(Record { source: ClusterId(2), ..old }), None),
+        ] {
+            assert_eq!(usable_seal(other, Some(old), blank), blank);
+            assert_eq!(usable(other), Record { generation: old.generation, seen, ..blank });
+        }
+    }
+
+    #[test]
+    fn a_bookmark_outlasts_a_split_but_not_its_undoing() {
+        let (seal, shard) = (largest(), ShardId(0));
+        let holds = |then, now| {
+            let record = seal.for_range(Ranges::even(then).epoch(shard));
+            seal.usable(Some(record), shard, &Ranges::even(now)).bookmark.is_some()
+        };
+        assert!(holds(2, 2) && holds(2, 4) && holds(1, 8));
+        assert!(!holds(4, 2), "the copy may keep rows that the child has lost");
     }
 }

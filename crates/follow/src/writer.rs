@@ -2,13 +2,13 @@
 //!
 //! The exception is `recover`, after which a shard may have forgotten who holds the name, and refuses everybody.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_client::{Client, Edit};
-use embedps_protocol::ShardId;
+use embedps_protocol::{HistoryId, ShardId};
 use embedps_table::Table;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ends::{Ends, PATIENCE, connect};
@@ -18,7 +18,6 @@ use crate::record::{histories, name_hash};
 
 /// What a writer's name leaves for a table's.
 const MAX_TABLE_BYTES: usize = 200;
-const PARALLEL_SHARDS: usize = 8;
 const MAP_PAUSE: Duration = Duration::from_millis(100);
 /// In one push, so that any node takes it.
 const MAX_EDIT_BYTES: usize = 4 << 20;
@@ -121,18 +120,35 @@ pub(crate) async fn save(
     Ok(if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures)) }?)
 }
 
+/// At the destination's histories. One look serves all tables that were waiting when it began.
+#[derive(Default)]
+pub(crate) struct LastLook {
+    result: Option<(Instant, u64)>,
+    /// The map does not name a shard's history until `recover` has begun another. These are the ones that the shards first told.
+    first_histories: BTreeMap<ShardId, HistoryId>,
+}
+
 /// A shard that has been recovered serves before the map says so, while `recover` still runs. So this waits until every shard agrees with the map.
 async fn present_histories(ends: &Ends) -> Result<u64, Error> {
-    let _turn = ends.budget.starts.acquire().await;
+    let asked_at = Instant::now();
+    let mut last = ends.last_look.lock().await;
+    if let Some((_, histories)) = last.result.filter(|(began, _)| *began > asked_at) {
+        return Ok(histories);
+    }
     let (client, admin, began) = (&ends.destination, &ends.destination_admin, Instant::now());
     loop {
         let map = client.map();
-        let scans = (0..map.shards.len() as u32).map(|it| admin.scan(map.clone(), ShardId(it), PATIENCE));
-        let scans = stream::iter(scans.collect::<Vec<_>>()).buffered(PARALLEL_SHARDS);
-        let scans: Vec<_> = scans.try_collect().await?;
-        if scans.iter().zip(&map.shards).all(|(scan, shard)| scan.history() == shard.history) {
-            return Ok(histories(&map));
+        let agrees = |(shard, told): (ShardId, HistoryId)| match map.location(shard).map(|it| it.history) {
+            Some(named) if named == HistoryId::default() => {
+                *last.first_histories.entry(shard).or_insert(told) == told
+            }
+            named => named == Some(told),
+        };
+        if admin.histories(map.clone(), PATIENCE).await?.by_shard.into_iter().all(agrees) {
+            return Ok(last.result.insert((began, histories(&map))).1);
         } else if began.elapsed() >= PATIENCE {
+            // A catalog that was taken back may have given a shard's number to a new one.
+            last.first_histories.clear();
             return Err(Error::Unfit("a shard at --to is still being recovered".into()));
         }
         sleep(MAP_PAUSE).await;

@@ -21,8 +21,10 @@ const MAX_TOKENS: usize = 256;
 const MAX_UNPROVEN_TOKENS: usize = 32;
 /// A client that has had no call for so long is closed.
 const IDLE_LIFE: Duration = Duration::from_secs(600);
-/// How often a client fetches the map, so that even an idle one knows which table has which name.
+/// How often a client asks the catalog, so that even an idle one follows the nodes and notices a withdrawn token.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// The least time between two requests for a map that a node has shown. Lookups wait for it, since they go by names.
+const MAP_PERIOD: Duration = Duration::from_millis(2);
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 /// So many nodes are asked at once whether they accept a token.
@@ -41,7 +43,8 @@ struct Entry {
 }
 
 impl Clients {
-    pub(crate) async fn connect(config: Config) -> Result<Arc<Self>, embedps_client::Error> {
+    pub(crate) async fn connect(mut config: Config) -> Result<Arc<Self>, embedps_client::Error> {
+        config.limits.map_period = MAP_PERIOD;
         let own = Client::connect(config.clone(), CONNECT_PATIENCE).await?;
         Ok(Arc::new(Self { config, own, by_token: Mutex::default() }))
     }

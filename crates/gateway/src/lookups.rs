@@ -19,6 +19,8 @@ const MAX_KEYS: usize = 1024;
 const KEYS_HEAD_BYTES: usize = 280;
 /// With the tag that it has if it is not packed.
 const ID_BYTES: usize = 9;
+/// How long rows wait for the newer map of a node that sent them. After that they are asked for again.
+const MAP_PATIENCE: Duration = Duration::from_millis(30);
 
 pub(crate) struct Lookups {
     limits: Limits,
@@ -60,7 +62,15 @@ impl Embeddings for Lookups {
                 Err(Error::TableDropped(_)) if !left(deadline).is_zero() => {
                     client.tables(left(deadline)).await.map_err(status)?;
                 }
-                other => break (other.map_err(status)?, share),
+                other => {
+                    if let Some(rows) = other.map_err(status)? {
+                        break (rows, share);
+                    } else if left(deadline).is_zero() {
+                        return Err(Status::unavailable(
+                            "the tables' names may just have changed; try again",
+                        ));
+                    }
+                }
             }
         };
         rows.iter().for_each(|rows| self.metrics.count_ids(rows));
@@ -121,23 +131,29 @@ async fn open(client: &Client, request: &LookupRequest, deadline: Instant) -> Re
     Ok(tables)
 }
 
+/// `None` unless the tables still have those names, by a map as new as that of any node which sent rows.
 async fn look_up(
     client: &Client,
     tables: &[Table],
     request: &LookupRequest,
     timeout: Duration,
-) -> Result<Vec<proto::Rows>, Error> {
+) -> Result<Option<Vec<proto::Rows>>, Error> {
     let keys =
         Vec::from_iter(tables.iter().zip(&request.keys).map(|(table, it)| Keys { table, ids: &it.ids }));
     let skip = if request.skip_unavailable { Skip::Unavailable } else { Skip::Nothing };
     let rows = client.lookup_many(&keys, skip, timeout)?.await?;
+    let Some(map) = client.map_as_of(rows.map_version(), MAP_PATIENCE).await? else { return Ok(None) };
+    let name_of = |table: &Table| map.tables.get(table.id).map(|it| &it.name);
+    if tables.iter().zip(&request.keys).any(|(table, keys)| name_of(table) != Some(&keys.table)) {
+        return Ok(None);
+    }
     let answer = |(nth, values): (usize, _)| proto::Rows {
         dim: tables[nth].spec.dim,
         values: Bytes::from_owner(Floats(values)),
         found: rows.found(nth),
         available: rows.available(nth),
     };
-    Ok(rows.to_vecs().into_iter().enumerate().map(answer).collect())
+    Ok(Some(rows.to_vecs().into_iter().enumerate().map(answer).collect()))
 }
 
 fn status(error: Error) -> Status {

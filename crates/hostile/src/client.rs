@@ -3,11 +3,14 @@
 //! Made-up requests seldom name a session, a claim, a cut or a bookmark that exists. These do, so a small change to
 //! one of them gets past the first checks.
 
+use bytes::Bytes;
 use embedps_protocol::{
-    Answer, Batch, Claims, CutStep, Epoch, KnownMap, Op, PushTag, Request, Response, RestoreStep, SessionId,
-    ShardId, SignedClaim, WriterOp, WriterState, WriterTag,
+    Answer, Batch, Claims, CutStep, Epoch, FillContent, KnownMap, Op, PushTag, Request, Response,
+    RestoreStep, Routing, SessionId, ShardId, SignedClaim, WriterOp, WriterState, WriterTag,
 };
-use embedps_table::{Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec};
+use embedps_table::{
+    Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec, batch,
+};
 
 use crate::dice::Dice;
 use crate::forge::NAMES;
@@ -20,6 +23,7 @@ const WRITER: &str = "writer";
 /// The IDs of requests. A push has its [`push_request`], and the attacker's have 0.
 const CUT_REQUEST: u64 = u64::MAX;
 pub(crate) const READ_CUT_REQUEST: u64 = u64::MAX - 1;
+pub(crate) const FILL_REQUEST: u64 = u64::MAX - 3;
 const OTHER_REQUEST: u64 = u64::MAX - 2;
 
 /// It names the session too, or a late answer from an earlier one would count for the next.
@@ -31,6 +35,9 @@ pub(crate) struct Client {
     name: &'static str,
     spec: TableSpec,
     table: TableId,
+    shard: ShardId,
+    /// Once there are several shards.
+    routing: Option<Routing>,
     tag: PushTag,
     claim: Option<SignedClaim>,
     map_claim: Option<SignedClaim>,
@@ -45,7 +52,19 @@ impl Client {
     pub(crate) fn new(name: &'static str, spec: TableSpec) -> Self {
         let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
         let (claim, map_claim, seen, cut, bookmark) = Default::default();
-        Self { name, spec, table: TableId(0), tag, claim, map_claim, seen, cut, bookmark }
+        Self {
+            name,
+            spec,
+            table: TableId(0),
+            shard: SHARD,
+            routing: None,
+            tag,
+            claim,
+            map_claim,
+            seen,
+            cut,
+            bookmark,
+        }
     }
 
     pub(crate) fn request(op: Op) -> Request {
@@ -53,6 +72,7 @@ impl Client {
             Op::Push { tag, .. } => push_request(tag),
             Op::Cut { step: CutStep::Take { .. }, .. } => CUT_REQUEST,
             Op::Scan { cut: Some(_), .. } => READ_CUT_REQUEST,
+            Op::Fill(ref fill) if matches!(fill.content, FillContent::Rows(_)) => FILL_REQUEST,
             _ => OTHER_REQUEST,
         };
         Request {
@@ -84,7 +104,9 @@ impl Client {
                 }
             }
             Answer::Writers(page) => self.seen = page.index,
-            Answer::Changes { page, .. } => self.bookmark = page.as_ref().map(|page| page.next),
+            Answer::Changes { pages, .. } => {
+                self.bookmark = pages.iter().flatten().next().map(|page| page.next)
+            }
             _ => {}
         }
         if response.id == push_request(self.tag)
@@ -94,28 +116,51 @@ impl Client {
         }
     }
 
+    /// Now and then it turns to another shard.
+    pub(crate) fn follow_splits(&mut self, dice: &mut Dice, routing: &Routing) {
+        let shards = Vec::from_iter(routing.shard_ids());
+        self.routing = (shards.len() > 1).then(|| routing.clone());
+        if shards.len() > 1 && dice.one_in(8) {
+            self.shard = shards[dice.below(shards.len())];
+        }
+    }
+
+    pub(crate) fn is_saved_by_child(&self, response: &Response) -> bool {
+        let is_saved = matches!(response.result, Ok(Answer::Saved { .. }));
+        is_saved && self.shard != SHARD && response.id == push_request(self.tag)
+    }
+
     pub(crate) fn open_table(&self) -> Op {
         Op::CreateTable { name: self.name.into(), spec: Box::new(self.spec) }
     }
 
     pub(crate) fn open_session(&self) -> Op {
-        Op::OpenSession { shard: SHARD, key: KEY }
+        Op::OpenSession { shard: self.shard, key: KEY }
     }
 
     pub(crate) fn push(&self, dice: &mut Dice, writer: Option<Box<WriterTag>>) -> Op {
-        let (tag, batch) = (self.tag, sound_push(dice, self.table, &self.spec));
-        Op::Push { shard: SHARD, tag, writer, claims: self.claims(), tables_version: self.table.0, batch }
+        let is_own = |id| self.routing.as_ref().is_none_or(|it| it.shard_of(id) == self.shard);
+        let (tag, batch) = (self.tag, with_own_ids(&sound_push(dice, self.table, &self.spec), is_own));
+        Op::Push {
+            shard: self.shard,
+            tag,
+            writer,
+            claims: self.claims(),
+            tables_version: self.table.0,
+            batch,
+        }
     }
 
     /// `tables` are the catalog's.
     pub(crate) fn any_op(&self, dice: &mut Dice, tables: &TableSet) -> Op {
         let known =
             self.map_claim.map(|signed| KnownMap { claim: signed.claim, tables_version: self.table.0 });
-        let (shard, claims) = (SHARD, self.claims());
+        let (shard, claims) = (self.shard, self.claims());
         match dice.below(32) {
             0..=10 => self.push(dice, None),
             11..=13 => {
-                let (number, follows) = (self.tag.sequence, dice.below(2) as u64);
+                // Some batches come twice, as they do from a writer that has restarted.
+                let (number, follows) = (self.tag.sequence / 4, dice.below(2) as u64);
                 let batch = Some(Batch { number, tables: vec![(self.table, follows)] });
                 self.push(dice, Some(WriterTag { name: WRITER.into(), holder: KEY, batch }.into()))
             }
@@ -126,11 +171,13 @@ impl Client {
             16 | 17 => Op::Writers { shard, op: self.writer_op(dice) },
             18..=21 => self.snapshot_op(dice),
             22 | 23 => {
-                Op::Changes { shard, claims, query: change_query(dice, self.table, self.bookmark).into() }
+                let query = change_query(dice, self.table, self.bookmark);
+                Op::Changes { shard, claims, queries: vec![query.clone(); 1 + query.max_bytes as usize % 3] }
             }
             24 => self.restore_op(dice, tables.version),
             29 if dice.one_in(2) => edit_op(dice, tables),
             25 => Op::Offer { shard, tag: self.tag, bytes: dice.below(1 << 16) as u32 },
+            26 if self.tag.sequence % 4 == 3 => Op::DiskSize,
             26 => Op::Barrier { shard },
             27 if dice.one_in(2) => Op::WorkerMap { known, claims: self.map_claim.into_iter().collect() },
             27 if dice.one_in(2) => Op::LatestWorkerMap { known },
@@ -161,13 +208,19 @@ impl Client {
     }
 
     fn snapshot_op(&self, dice: &mut Dice) -> Op {
-        let (shard, key) = (SHARD, KEY);
+        let (shard, key) = (self.shard, KEY);
         let from = Cursor { table: self.table, hash: u32::from(dice.byte()) << 24 };
         match dice.below(8) {
             0..=2 => Op::Cut { shard, step: CutStep::Take { key, tables: vec![self.table] } },
             3 => Op::Cut { shard, step: CutStep::Advance { key, to: [from, Cursor::END][dice.below(2)] } },
             4 => Op::CutWriters { shard, key, index: self.cut, skip: 0 },
-            kind => Op::Scan { shard, claims: self.claims(), from, cut: (kind > 5).then_some(self.cut) },
+            kind => Op::Scan {
+                shard,
+                claims: self.claims(),
+                from,
+                then: vec![self.table; kind % 3],
+                cut: (kind > 5).then_some(self.cut),
+            },
         }
     }
 
@@ -187,9 +240,20 @@ impl Client {
             3 | 4 => self.finish_restore(),
             5 => Op::Restore(RestoreStep::Abandon { key: KEY }),
             6 => Op::Restore(RestoreStep::Renew { key: KEY }),
-            _ => Op::AwaitTables { shard: SHARD, tables_version },
+            _ => Op::AwaitTables { shard: self.shard, tables_version },
         }
     }
+}
+
+/// Replaces the IDs of a batch of one section by some that its shard owns.
+pub(crate) fn with_own_ids(batch: &[u8], is_own: impl Fn(u64) -> bool) -> Bytes {
+    let count = batch::sections(batch).flatten().map(|section| section.ids.len()).sum();
+    let mut bytes = batch.to_vec();
+    for id in bytes[batch::HEADER_BYTES..].as_chunks_mut().0.iter_mut().take(count) {
+        let mut tried = (u64::from_le_bytes(*id)..).step_by(1 << 10).take(1 << 8);
+        *id = tried.find(|it| is_own(*it)).map_or(*id, u64::to_le_bytes);
+    }
+    bytes.into()
 }
 
 fn edit_op(dice: &mut Dice, tables: &TableSet) -> Op {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::peer::Frame;
-use embedps_protocol::{Address, Identity, Op, Request, Response, ShardId, Time};
+use embedps_protocol::{Address, Identity, Levels, Op, Request, Response, ShardId, Time};
 use embedps_replica::disk::{DiskEvent, Ticket, Trust};
 use embedps_replica::{
     Config, ConnectionId, Limits, Node, Output, ReadPermit, RowJob, RowResult, RowWorker, Screened,
@@ -42,8 +42,9 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    fn start(number: usize, mut disk: Disk, trust: Trust, now: Time) -> Self {
+    fn start(number: usize, mut disk: Disk, trust: Trust, levels: Levels, now: Time) -> Self {
         let limits = Limits {
+            levels,
             tick: 4 * ROUND,
             election_ticks: 4,
             announce: 8 * ROUND,
@@ -67,17 +68,27 @@ impl Machine {
 }
 
 impl Cluster {
-    pub(crate) fn new(nodes: usize) -> Self {
+    pub(crate) fn new(nodes: usize, levels: Levels) -> Self {
         let now = Time::default() + Duration::from_secs(1);
-        let machines = (0..nodes).map(|number| Machine::start(number, Disk::default(), Trust::Unproven, now));
+        let machines =
+            (0..nodes).map(|number| Machine::start(number, Disk::default(), Trust::Unproven, levels, now));
         Self { now, machines: machines.collect(), in_flight: Vec::new(), responses: Vec::new() }
     }
 
-    /// Without a `trust`, on an empty disk.
+    /// With this release and, without a `trust`, on an empty disk.
     pub(crate) fn restart(&mut self, number: usize, trust: Option<Trust>) {
         self.now = self.now + ROUND;
         let disk = trust.map(|_| std::mem::take(&mut self.machines[number].disk)).unwrap_or_default();
-        self.machines[number] = Machine::start(number, disk, trust.unwrap_or_default(), self.now);
+        self.machines[number] =
+            Machine::start(number, disk, trust.unwrap_or_default(), Levels::OURS, self.now);
+    }
+
+    /// Restarts every node without its replica of this shard.
+    pub(crate) fn lose(&mut self, shard: ShardId) {
+        for number in 0..self.machines.len() {
+            self.machines[number].disk.lose(shard);
+            self.restart(number, Some(Trust::Current));
+        }
     }
 
     pub(crate) fn begin_stop(&mut self, number: usize) {
@@ -140,6 +151,9 @@ impl Cluster {
                         let striping = Striping { stripes: 1 << number, min_rows: 8 };
                         let done = rows.entry(shard).or_insert_with(|| RowWorker::new(striping)).run(job);
                         row_results.extend(done.map(|(ticket, result)| (shard, ticket, result)));
+                    }
+                    Output::Page(shard, ticket, draft) => {
+                        row_results.push((shard, ticket, embedps_table::PageDraft::finish_all(draft).into()))
                     }
                     // A node that is told of another cluster may decide to stop, with an explanation.
                     Output::Fatal(_) => {}

@@ -9,15 +9,22 @@ pub(crate) struct Dice<'a> {
     bytes: &'a [u8],
     /// Numbers that mean something in this run, such as IDs and nonces, which no fuzzer would guess.
     pub(crate) known: Vec<u64>,
+    /// For each enum that was forged: its name, its variants, and the one that was drawn.
+    pub(crate) drawn: Vec<(&'static str, &'static [&'static str], usize)>,
 }
 
 impl<'a> Dice<'a> {
     pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, known: Vec::new() }
+        Self { bytes, known: Vec::new(), drawn: Vec::new() }
     }
 
     pub(crate) fn is_spent(&self) -> bool {
         self.bytes.is_empty()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn left(&self) -> usize {
+        self.bytes.len()
     }
 
     /// 0 once the bytes are spent.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Entry, ShardId};
+use embedps_protocol::{Entry, FolderLevels, ShardId};
 use embedps_replica::disk::{
     CheckpointHead, CheckpointOp, Damaged, DiskEvent, Found, LogOp, Meta, Record, Trust,
 };
@@ -13,6 +13,7 @@ type Checkpoint = (CheckpointHead, Vec<Piece>);
 #[derive(Default)]
 pub(crate) struct Disk {
     map: Option<std::sync::Arc<embedps_protocol::ClusterMap>>,
+    levels: FolderLevels,
     metas: BTreeMap<ShardId, Meta>,
     entries: BTreeMap<ShardId, Vec<Entry>>,
     drafts: BTreeMap<ShardId, Checkpoint>,
@@ -22,7 +23,7 @@ pub(crate) struct Disk {
 impl Disk {
     pub(crate) fn open(&mut self, trust: Trust) -> Found {
         self.drafts.clear();
-        let mut found = Found { trust, map: self.map.clone(), ..Found::default() };
+        let mut found = Found { trust, map: self.map.clone(), levels: self.levels, ..Found::default() };
         for (shard, meta) in &mut self.metas {
             meta.trust = meta.trust.max(trust);
             let entries = self.entries.get(shard).into_iter().flatten();
@@ -31,6 +32,11 @@ impl Disk {
         }
         found.checkpoints.extend(self.checkpoints.iter().map(|(shard, (head, _))| (*shard, head.clone())));
         found
+    }
+
+    pub(crate) fn lose(&mut self, shard: ShardId) {
+        self.apply(Record::Clear(shard));
+        self.checkpoint(shard, CheckpointOp::Delete);
     }
 
     pub(crate) fn log(&mut self, op: LogOp) -> Option<DiskEvent> {
@@ -58,7 +64,8 @@ impl Disk {
             Record::Map(map) => self.map = Some(map),
             Record::MapDeltas(deltas) => embedps_protocol::disk::follow_deltas(&mut self.map, &deltas),
             // No node restarts here before it has a cluster.
-            Record::Pledge(_) | Record::Levels(_) => {}
+            Record::Pledge(_) => {}
+            Record::Levels(levels) => self.levels = levels,
             Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
             Record::Entry(shard, entry) => {
                 let entries = self.entries.entry(shard).or_default();

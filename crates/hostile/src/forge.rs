@@ -78,7 +78,7 @@ fn varint(mut value: u64) -> Vec<u8> {
 
 struct Forger<'a, 'b>(&'a mut Dice<'b>);
 
-/// This many forged items, fields or pairs.
+/// This many forged items, fields or pairs, or this variant.
 struct Items<'a, 'b>(&'a mut Dice<'b>, usize);
 
 macro_rules! forge_with {
@@ -96,6 +96,7 @@ impl<'de> de::Deserializer<'de> for Forger<'_, '_> {
     forge_with! {
         deserialize_any() => |dice, visitor| visitor.visit_u64(dice.number());
         deserialize_u8() => |dice, visitor| visitor.visit_u8(dice.number() as u8);
+        deserialize_u16() => |dice, visitor| visitor.visit_u16(dice.number() as u16);
         deserialize_u32() => |dice, visitor| visitor.visit_u32(dice.number() as u32);
         deserialize_bool() => |dice, visitor| visitor.visit_bool(dice.one_in(2));
         deserialize_f32() => |dice, visitor| visitor.visit_f32(FLOATS[dice.below(FLOATS.len())]);
@@ -114,6 +115,7 @@ impl<'de> de::Deserializer<'de> for Forger<'_, '_> {
             visitor.visit_map(Items(dice, count))
         };
         deserialize_tuple(usize) => |dice, visitor| visitor.visit_seq(Items(dice, usize::MAX));
+        deserialize_tuple_struct(&'static str, usize) => |dice, visitor| visitor.visit_seq(Items(dice, usize::MAX));
         deserialize_struct(&'static str, &'static [&'static str]) => |dice, visitor| {
             visitor.visit_seq(Items(dice, usize::MAX))
         };
@@ -121,15 +123,21 @@ impl<'de> de::Deserializer<'de> for Forger<'_, '_> {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &'static str,
+        name: &'static str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_enum(Items(self.0, variants.len()))
+        let variant = self.0.below(variants.len());
+        self.0.drawn.push((name, variants, variant));
+        visitor.visit_enum(Items(self.0, variant))
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u16 u64 f64 char str bytes unit unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 i64 u64 f64 char str bytes unit unit_struct identifier ignored_any
     }
 }
 
@@ -160,7 +168,7 @@ impl<'de, 'a, 'b> de::EnumAccess<'de> for Items<'a, 'b> {
     type Variant = Forger<'a, 'b>;
 
     fn variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<(T::Value, Self::Variant), Error> {
-        let variant = U32Deserializer::<Error>::new(self.0.below(self.1) as u32);
+        let variant = U32Deserializer::<Error>::new(self.1 as u32);
         Ok((seed.deserialize(variant)?, Forger(self.0)))
     }
 }

@@ -9,13 +9,18 @@ mod dice;
 mod disk;
 mod files;
 mod forge;
+#[cfg(test)]
+mod golden;
+mod lifetimes;
 mod node;
+mod operator;
 mod rows;
 #[cfg(test)]
 mod stories;
 mod wire;
 
 pub use files::attack_files;
-pub use node::{attack_by_frames, attack_by_requests};
+pub use lifetimes::attack_lifetimes;
+pub use node::{attack_by_frames, attack_by_requests, attack_splits};
 pub use rows::attack_rows;
 pub use wire::attack_wire;

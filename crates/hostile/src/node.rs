@@ -10,21 +10,24 @@ use std::time::Duration;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Access, Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, LevelOffer, Levels,
-    MapDelta, MapUpdate, Op, Order, Position, Refusal, Request, Response, Role, Settings, ShardId, Source,
+    Access, Answer, ClusterId, ClusterMap, Decline, Durability, LevelOffer, Levels, MapDelta, MapUpdate, Op,
+    Position, Refusal, Request, Response, Role, Settings,
 };
 use embedps_replica::disk::Trust;
 
-use crate::client::{Client, READ_CUT_REQUEST, SHARD};
+use crate::client::{Client, FILL_REQUEST, READ_CUT_REQUEST, SHARD};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::forge::{NAMES, forge, mutate, numbers};
+use crate::operator;
 use crate::rows::SPECS;
 
 const MAX_STEPS: usize = 400;
 /// Several elections and announcements.
 const SETTLING_ROUNDS: usize = 60;
 const MAX_WAITING_ROUNDS: usize = 2_000;
+/// An order is carried out only if it is repeated.
+const MAX_REPEATS: usize = 8;
 const MAX_KNOWN_NUMBERS: usize = 64;
 
 /// Sends a cluster of one or three nodes hostile requests, and then checks that it still saves a push.
@@ -44,6 +47,24 @@ pub fn attack_by_requests(input: &[u8]) -> BTreeSet<&'static str> {
 /// Also changes, forges and repeats the frames between the nodes, restarts them, and plays the operator.
 pub fn attack_by_frames(input: &[u8]) -> BTreeSet<&'static str> {
     let mut attack = Attack::begin(input);
+    // By chance alone, no shard is ever left without a replica while a node still has the map.
+    if input.len().is_multiple_of(8) {
+        attack.cluster.lose(SHARD);
+        (0..SETTLING_ROUNDS).for_each(|_| attack.round());
+        attack.operate();
+    }
+    forge_frames(attack)
+}
+
+/// As [`attack_by_frames`], while the shard is split again and again.
+pub fn attack_splits(input: &[u8]) -> BTreeSet<&'static str> {
+    let mut attack = Attack::begin(input);
+    attack.until(|it| it.client.push(&mut it.dice, None), |_| true);
+    attack.until(|_| Op::SetShards { shards: 4 }, |_| true);
+    forge_frames(attack)
+}
+
+fn forge_frames(mut attack: Attack) -> BTreeSet<&'static str> {
     attack.run(|attack| match attack.dice.below(16) {
         0 => attack.hostile_request(true),
         1 | 2 => attack.fault(),
@@ -71,10 +92,27 @@ impl<'a> Attack<'a> {
         let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (1, 1)][dice.below(4)];
         let durability = if dice.one_in(4) { Durability::Memory } else { Durability::Disk };
         let settings = Settings { shards: 1, replicas, durability, grace: Duration::from_millis(300) };
-        let (cluster, client) = (Cluster::new(nodes), Client::new("honest", SPECS[dice.below(SPECS.len())]));
+        // Some clusters were made by the last release, and their upgrade is yet to be finalized.
+        let is_upgraded = input.len() % 4 == 3 && durability == Durability::Disk;
+        let levels = Levels {
+            newest: if is_upgraded { Levels::OURS.oldest } else { Levels::OURS.newest },
+            ..Levels::OURS
+        };
+        let (cluster, client) =
+            (Cluster::new(nodes, levels), Client::new("honest", SPECS[dice.below(SPECS.len())]));
         let mut attack = Self { dice, cluster, client, paths: BTreeSet::new(), specimens: BTreeMap::new() };
         let init = Op::Init { cluster: ClusterId(9), nodes: nodes as u32, settings };
         attack.until(|_| init.clone(), |answer| matches!(answer, Answer::Map(_)));
+        for node in (0..nodes).filter(|_| is_upgraded) {
+            (0..SETTLING_ROUNDS).for_each(|_| attack.round());
+            attack.cluster.restart(node, Some(Trust::Current));
+        }
+        if attack.client.open_table().level() > levels.newest {
+            for op in operator::finalize(NAMES[..nodes].iter().map(|name| (*name).into()).collect()) {
+                attack.until(|_| op.clone(), |answer| matches!(answer, Answer::Done));
+            }
+            attack.paths.insert("level raised");
+        }
         attack.start_client();
         attack
     }
@@ -143,6 +181,7 @@ impl<'a> Attack<'a> {
         let seen = self.cluster.responses.len();
         self.cluster.round();
         for response in &self.cluster.responses[seen..] {
+            self.paths.extend(self.client.is_saved_by_child(response).then_some("push saved by a child"));
             self.client.hear(response);
             self.paths.extend(rare_answer(response));
         }
@@ -161,8 +200,16 @@ impl<'a> Attack<'a> {
     }
 
     fn honest_request(&mut self) -> Request {
-        let tables = self.cluster.machines[0].node.map().map(|map| map.tables.clone()).unwrap_or_default();
-        Client::request(self.client.any_op(&mut self.dice, &tables))
+        let map = self.cluster.machines[0].node.map();
+        map.inspect(|map| self.client.follow_splits(&mut self.dice, map));
+        let op = self.client.any_op(&mut self.dice, &map.map(|map| map.tables.clone()).unwrap_or_default());
+        self.in_epoch(op)
+    }
+
+    fn in_epoch(&self, op: Op) -> Request {
+        let epoch = self.cluster.machines[0].node.map().map(|map| map.ranges.epoch_for(&op));
+        let request = Client::request(op);
+        Request { epoch: epoch.unwrap_or(request.epoch), ..request }
     }
 
     fn hostile_request(&mut self, as_operator: bool) {
@@ -170,12 +217,18 @@ impl<'a> Attack<'a> {
         self.learn(honest.clone());
         let op = match self.dice.below(8) {
             0..=2 => mutate(&mut self.dice, honest).map(|request| request.op),
-            3 | 4 if as_operator => self.recovery_order(),
+            3 | 4 if as_operator => return self.operate(),
             _ => forge(&mut self.dice),
         };
         match op {
-            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::SetQuota { .. } | Op::Recover(_))
-                if !as_operator => {}
+            Some(
+                Op::SetNodeState { .. }
+                | Op::SetRepairs { .. }
+                | Op::SetQuota { .. }
+                | Op::SetShards { .. }
+                | Op::Split { .. }
+                | Op::Recover(_),
+            ) if !as_operator => {}
             // That many shards are allowed, and take seconds.
             Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
             Some(mut op) => {
@@ -186,37 +239,23 @@ impl<'a> Attack<'a> {
                 let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
                 let relay = self.dice.one_in(4);
                 for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {
-                    self.cluster.ask(to, Request { cluster, relay, id: 0, ..Client::request(op.clone()) });
+                    self.cluster.ask(to, Request { cluster, relay, id: 0, ..self.in_epoch(op.clone()) });
                 }
             }
         }
     }
 
-    fn recovery_order(&mut self) -> Option<Op> {
-        let node = &self.dice.pick(&self.cluster.machines)?.node;
-        let (map, report) = (node.map()?.clone(), node.report(self.cluster.now));
-        let shard = if self.dice.one_in(2) { SHARD } else { ShardId::CATALOG };
-        let replica = report.replicas.iter().find(|it| it.shard == shard && it.whole);
-        let relic = report.relics.iter().find(|it| it.shard == shard);
-        let op = Op::Recover(Box::new(Order {
-            shard,
-            step: embedps_protocol::OrderStep::Begin,
-            replica: forge(&mut self.dice)?,
-            history: History::after(HistoryId(self.dice.number()), self.dice.number(), [HistoryId(0)]),
-            source: match (replica, relic) {
-                (Some(replica), _) => Source::Replica(replica.last),
-                (None, Some(relic)) => Source::DamagedRelic(relic.position),
-                (None, None) => Source::Nothing,
-            },
-            map,
-            tables: Vec::new(),
-            voters: Vec::new(),
-            given_up: Vec::new(),
-            force: !self.dice.one_in(4),
-            survivors: Vec::new(),
-        }));
-        let request = Request { id: 0, ..Client::request(op) };
-        Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
+    /// Sends a node the requests of one of the operator's commands, and changes some of them.
+    fn operate(&mut self) {
+        let to = self.dice.below(self.cluster.machines.len());
+        for op in operator::command(&mut self.dice, &self.cluster.machines[to].node, self.cluster.now) {
+            let honest = Client::request(op);
+            let request = if self.dice.one_in(4) { mutate(&mut self.dice, honest) } else { Some(honest) };
+            for request in std::iter::repeat_n(request, self.dice.below(MAX_REPEATS)).flatten() {
+                self.cluster.ask(to, request);
+                (0..4).for_each(|_| self.round());
+            }
+        }
     }
 
     fn fault(&mut self) {
@@ -373,10 +412,14 @@ fn rare_answer(response: &Response) -> Option<&'static str> {
         Ok(Answer::Writers(page)) if page.writers.iter().any(|it| !it.positions.is_empty()) => {
             "positions read"
         }
-        Ok(Answer::Changes { page: Some(page), .. }) if !page.next.is_scanning() => "changes followed",
+        Ok(Answer::Changes { pages, .. }) if pages.iter().flatten().any(|it| !it.next.is_scanning()) => {
+            "changes followed"
+        }
         Ok(Answer::Refused(Refusal::Fenced)) => "writer fenced",
         Ok(Answer::Table { table, .. }) if table.origin != table.id => "table restored",
         Ok(Answer::Rows(_)) if response.id == READ_CUT_REQUEST => "cut read",
+        Ok(Answer::Done) if response.id == FILL_REQUEST => "rows of a snapshot loaded",
+        Err(Decline::WrongEpoch(_)) => "old range declined",
         Err(Decline::LacksPush) => "forged claim declined",
         _ => return None,
     })

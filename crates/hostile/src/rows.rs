@@ -4,8 +4,9 @@
 use bytes::Bytes;
 use embedps_table::batch::{self, Action};
 use embedps_table::{
-    Admission, Bookmark, Capacity, ChangeQuery, Cursor, Eviction, Init, Optimizer, Rows, Storage, Striping,
-    Sweep, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire, mix,
+    Admission, Bookmark, Capacity, ChangeQuery, Cursor, Eviction, Init, MemoryDisk, Optimizer, PageDraft,
+    Rows, SpoolBounds, Spools, StateStorage, Storage, Striping, Sweep, Table, TableId, TableSet, TableSpec,
+    USE_FLOATS, Wire, mix,
 };
 
 use crate::dice::Dice;
@@ -19,7 +20,7 @@ const SPEC: TableSpec = TableSpec::new(
 );
 
 /// The plainest table, and others that have each feature between them.
-pub(crate) const SPECS: [TableSpec; 4] = [
+pub(crate) const SPECS: [TableSpec; 5] = [
     SPEC,
     TableSpec {
         storage: Storage::Float16,
@@ -31,6 +32,12 @@ pub(crate) const SPECS: [TableSpec; 4] = [
     TableSpec {
         optimizer: Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.99, eps: 1e-8 },
         admission: Some(Admission { pushes: 2, candidates: *Admission::CANDIDATES.start() }),
+        ..SPEC
+    },
+    TableSpec {
+        optimizer: Optimizer::Adagrad { lr: 0.1, eps: 1e-8, decay: 0.9 },
+        state: StateStorage::Bfloat16,
+        initial_accumulator: 0.1,
         ..SPEC
     },
 ];
@@ -125,6 +132,9 @@ pub fn attack_rows(input: &[u8]) {
     source.set_tables(&tables);
     source.limit_changes(1024);
     copy.set_tables(&tables);
+    let spools = Spools::default();
+    spools.attach(std::sync::Arc::new(MemoryDisk::default()));
+    spools.limit(SpoolBounds { run_bytes: 256, ..SpoolBounds::default() });
     let (mut next, mut bookmark, mut frozen_at) = (Cursor::START, None, 0);
     for index in 1..=64 {
         let Table { id: table, spec, .. } = tables.tables[dice.below(2)];
@@ -139,10 +149,13 @@ pub fn attack_rows(input: &[u8]) {
             11 => forge(dice).into_iter().for_each(|from| _ = (source.digest(from), source.cut(from, 0, 0))),
             16 => {
                 frozen_at = index - 1;
-                source.freeze(frozen_at, &[table], Default::default());
+                source.freeze(frozen_at, &[table], spools.open());
             }
             17 => source.thaw(frozen_at, if dice.one_in(4) { forge(dice).unwrap_or(place) } else { place }),
-            18 | 19 => drop(source.scan_frozen(frozen_at, place, dice.below(256))),
+            18 | 19 => {
+                spools.work();
+                drop(source.scan_frozen(frozen_at, place, dice.below(256)).and_then(PageDraft::finish));
+            }
             20..=22 => {
                 let after = if dice.one_in(4) { forge(dice) } else { bookmark };
                 let mut query = change_query(dice, table, after);

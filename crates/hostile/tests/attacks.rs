@@ -39,6 +39,11 @@ fn rows() {
 }
 
 #[test]
+fn lifetimes() {
+    run("lifetimes", embedps_hostile::attack_lifetimes, 500, 1_000);
+}
+
+#[test]
 fn files() {
     let verdicts = Mutex::new(BTreeSet::new());
     let attack = |input: &[u8]| {
@@ -70,6 +75,7 @@ fn requests() {
         "changes followed",
         "cut read",
         "forged claim declined",
+        "level raised",
         "positions read",
         "push answered through a relay",
         "table restored",
@@ -83,12 +89,26 @@ fn frames() {
     let paths = [
         "copy taken under writes",
         "entry committed early",
+        "group recovered by the operator",
         "halt proposed",
         "learner promoted",
         "recover refused by the group",
         "replica halts",
         "replica on the disk moves to memory",
+        "rows of a snapshot loaded",
         "uncommitted entries replaced",
     ];
     run_through("frames", embedps_hostile::attack_by_frames, (500, 3_000), &paths);
+}
+
+#[test]
+fn splits() {
+    let paths = [
+        "old range declined",
+        "push saved by a child",
+        "split: abandoned",
+        "split: ceded rows are freed",
+        "split: recorded",
+    ];
+    run_through("splits", embedps_hostile::attack_splits, (120, 3_000), &paths);
 }

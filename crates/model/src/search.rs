@@ -18,9 +18,13 @@ pub(crate) trait Model {
     fn check(&self, state: &Self::State) -> Result<(), &'static str>;
     /// Such a state must be within reach of every other.
     fn is_settled(&self, state: &Self::State) -> bool;
+    /// Giving up settles too. So a settled state that has succeeded must be within reach of each that has a try left.
+    fn has_succeeded(&self, state: &Self::State) -> bool;
+    fn has_try_left(&self, state: &Self::State) -> bool;
 }
 
 pub(crate) const STUCK: &str = "no settled state can be reached";
+pub(crate) const FUTILE: &str = "no try can succeed";
 
 #[derive(Debug)]
 pub(crate) struct Failure {
@@ -29,23 +33,27 @@ pub(crate) struct Failure {
 }
 
 /// What is remembered of a state. States are told apart by a 64-bit hash.
+#[derive(Default)]
 struct Visit {
     first_from: usize,
     first_step: &'static str,
     sources: Vec<u32>,
-    can_settle: bool,
+    is_settled: bool,
+    has_succeeded: bool,
+    has_try_left: bool,
 }
 
 /// Returns the number of states.
 pub(crate) fn explore(model: &impl Model) -> Result<usize, Failure> {
     let (hasher, start) = (BuildHasherDefault::<DefaultHasher>::new(), model.start());
-    let visit =
-        |first_from, first_step| Visit { first_from, first_step, sources: Vec::new(), can_settle: false };
+    let visit = |first_from, first_step| Visit { first_from, first_step, ..Visit::default() };
     let mut numbers = HashMap::from([(hasher.hash_one(&start), 0)]);
     let (mut visits, mut queue, mut steps) = (vec![visit(0, "")], VecDeque::from([(0, start)]), Steps::new());
     while let Some((from, state)) = queue.pop_front() {
         model.check(&state).map_err(|what| failure(&visits, from, what))?;
-        visits[from].can_settle = model.is_settled(&state);
+        visits[from].is_settled = model.is_settled(&state);
+        visits[from].has_succeeded = model.has_succeeded(&state);
+        visits[from].has_try_left = model.has_try_left(&state);
         model.steps(&state, &mut steps);
         let sound_steps = steps.len();
         model.faults(&state, &mut steps);
@@ -63,19 +71,25 @@ pub(crate) fn explore(model: &impl Model) -> Result<usize, Failure> {
             }
         }
     }
-    first_stuck(&mut visits).map_or(Ok(visits.len()), |stuck| Err(failure(&visits, stuck, STUCK)))
+    if let Some(stuck) = first_cut_off(&visits, |_| true, |it| it.is_settled) {
+        return Err(failure(&visits, stuck, STUCK));
+    }
+    let futile = first_cut_off(&visits, |it| it.has_try_left, |it| it.is_settled && it.has_succeeded);
+    futile.map_or(Ok(visits.len()), |at| Err(failure(&visits, at, FUTILE)))
 }
 
-fn first_stuck(visits: &mut [Visit]) -> Option<usize> {
-    let mut open: Vec<_> = (0..visits.len()).filter(|&it| visits[it].can_settle).collect();
+/// The first state that `must` lead to a goal, and leads to none.
+fn first_cut_off(visits: &[Visit], must: fn(&Visit) -> bool, is_goal: fn(&Visit) -> bool) -> Option<usize> {
+    let mut leads_there: Vec<_> = visits.iter().map(is_goal).collect();
+    let mut open: Vec<_> = (0..visits.len()).filter(|&it| leads_there[it]).collect();
     while let Some(next) = open.pop() {
-        for source in std::mem::take(&mut visits[next].sources) {
-            if !std::mem::replace(&mut visits[source as usize].can_settle, true) {
+        for &source in &visits[next].sources {
+            if !std::mem::replace(&mut leads_there[source as usize], true) {
                 open.push(source as usize);
             }
         }
     }
-    visits.iter().position(|it| !it.can_settle)
+    visits.iter().zip(leads_there).position(|(visit, leads_there)| must(visit) && !leads_there)
 }
 
 fn failure(visits: &[Visit], at: usize, what: &'static str) -> Failure {

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Role};
+use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Prefix, Role};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -298,6 +298,11 @@ impl Credentials {
 
     fn role(&self) -> Role {
         self.held().secrets()[0].role()
+    }
+
+    /// That of the tables which a token is confined to.
+    pub fn prefix(&self) -> Option<Prefix> {
+        self.held().secrets()[0].scope().1
     }
 
     /// Fails if this is only a token.

@@ -120,7 +120,7 @@ pub(crate) async fn call(
         return Err(if says(b"expired") { Error::Expired } else { Error::WrongSecret });
     }
     ours.agree(theirs, purpose)?;
-    Ok(pass(role, Terms::parse(terms).unwrap_or_default(), ours, secret))
+    Ok(pass(role, Terms::parse(terms).unwrap_or_default(), theirs, secret))
 }
 
 /// The side that listened, with all of the cluster's secrets.
@@ -168,8 +168,8 @@ pub(crate) async fn answer(
     Err(Error::WrongSecret)
 }
 
-fn pass(role: Role, terms: Terms, caller: Versions, secret: &Secret) -> Pass {
-    let access = Access { role, prefix: terms.prefix.clone(), levels: caller.levels.speaks };
+fn pass(role: Role, terms: Terms, theirs: Versions, secret: &Secret) -> Pass {
+    let access = Access { role, prefix: terms.prefix.clone(), levels: theirs.levels.speaks };
     Pass { access, terms, secret: secret.clone() }
 }
 

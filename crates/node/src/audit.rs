@@ -38,6 +38,8 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),
         Op::RaiseLevel { level, .. } => format!("raise the level to {level}"),
+        Op::SetShards { shards: 0 } => "cancel a split".into(),
+        Op::SetShards { shards } => format!("split into {shards} shards"),
         Op::SetQuota { .. } => "change a quota".into(),
         _ => return None,
     })

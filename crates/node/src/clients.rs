@@ -49,7 +49,7 @@ pub(crate) async fn serve(
     inbox: &Inbox,
     shards: &Shards,
 ) -> Result<(), Error> {
-    let outlet = Outlet::new(from, guest.role, access.prefix.clone(), guest.reserve(), inbox.answers.clone());
+    let outlet = Outlet::new(from, access.clone(), guest.reserve(), inbox.answers.clone());
     let open = Open { id, outlet, access, guest, inbox, shards };
     inbox.opened(id, open.outlet.clone());
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.

@@ -227,7 +227,7 @@ impl Driver {
     }
 
     fn look_at_memory(&mut self, now: Time) {
-        if let Some(free_bytes) = self.memory.look(now) {
+        if let Some(free_bytes) = self.memory.look(now, self.node.replica_count()) {
             self.node.note_process_room(free_bytes);
         }
     }
@@ -242,8 +242,8 @@ impl Driver {
             self.node.note_cpu_times(machine::cpu_times());
             self.node.note_disk_room(self.store.room());
             self.count_permitted_pulls(now);
+            self.node.map().into_iter().for_each(|map| self.watch.follow_ranges(&map.ranges));
         }
-        // No request of a token with a prefix is admitted without a map.
         let (mut has_pushes, map) = (false, self.node.map().cloned());
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
@@ -260,6 +260,7 @@ impl Driver {
                     has_pushes |= matches!(job, RowJob::Apply { .. });
                     self.rows.run(shard, job);
                 }
+                Output::Page(shard, ticket, draft) => self.rows.finish_page(shard, ticket, draft),
                 Output::Permit(shard, permit) => self.rows.permit(shard, permit),
                 Output::Fatal(why) => return Err(Error::Fatal(why)),
             }
@@ -281,8 +282,8 @@ fn respond(
     store: &Store,
 ) {
     let send = |clients: &Clients, mut response: Response| {
-        if let (Some(prefix), Ok(answer), Some(map)) = (clients.prefix(id), &mut response.result, map) {
-            prefix.redact(answer, map);
+        if let (Some(access), Ok(answer)) = (clients.access(id), &mut response.result) {
+            access.fit(answer, map);
         }
         clients.respond(id, response);
     };

@@ -14,6 +14,7 @@
 mod allowance;
 mod audit;
 mod clients;
+mod cores;
 mod driver;
 mod express;
 mod http;
@@ -98,6 +99,17 @@ pub struct Options {
     pub insecure: bool,
 }
 
+/// For all nodes of this machine or container.
+pub fn default_memory_limit_bytes() -> u64 {
+    machine::memory_bytes() / 5 * 4
+}
+
+/// For a node with this memory limit, among so many on its machine.
+pub fn default_threads(memory_bytes: u64, nodes: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.div_ceil(nodes).min(Budget::new(memory_bytes).default_threads())
+}
+
 /// Why a node did not start, or could not go on.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -128,11 +140,11 @@ pub fn serve(options: Options) -> Result<(), Error> {
         std::process::abort();
     }));
     embedps_net::raise_descriptor_limit();
-    let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
+    let memory_bytes = options.memory_limit_bytes.unwrap_or_else(default_memory_limit_bytes);
+    let budget = Budget::new(memory_bytes);
     let memory = Gauge::new(&budget, options.set_frugal);
 
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = options.threads.unwrap_or(cores.min(budget.default_threads())).max(1);
+    let threads = options.threads.unwrap_or_else(|| default_threads(memory_bytes, 1)).max(1);
     let mut builder = if threads == 1 {
         runtime::Builder::new_current_thread()
     } else {
@@ -204,6 +216,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let limits = Limits { threads, log_grows_with_rows, ..budget.limits(log_bytes) };
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
+    embedps_store::serve_spools(&options.data, node.spools())?;
     let express = Express::new(threads);
     let own = OwnIdentity::new(address.clone(), options.credentials.clone(), &node);
     let exchange =

@@ -3,6 +3,8 @@
 //! Rows get what is left after generous slack, and the buffers only a part of that slack. The rest is for
 //! pushes that were already under way when the limit was reached, for the allocator and for the kernel's
 //! socket buffers: a node must refuse pushes before the kernel would kill it.
+//!
+//! The shares are only ceilings. When several are reached at once, the ledger in `replica/ledger.rs` says who gives way.
 
 use embedps_net::descriptor_limit;
 use embedps_protocol::codec::MAX_MESSAGE_BYTES;
@@ -105,7 +107,7 @@ impl Budget {
             session_bytes: (self.row_bytes / 4) as usize,
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
-            checkpoint_bytes: self.slack_bytes / 32,
+            all_piece_bytes: self.share(16, usize::MAX),
             log_bytes,
             log_block_bytes: embedps_store::BLOCK_BYTES,
             log_entries: self.slack_bytes / 8 / INDEXED_ENTRY_BYTES,

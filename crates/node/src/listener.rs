@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use embedps_net::{Connection, Credentials, Error, Purpose};
 use embedps_protocol::Role;
-use embedps_protocol::peer::Lane;
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -90,7 +89,7 @@ impl Door {
         let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
         let (door, role) = (self.clone(), connection.pass.access.role);
-        self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
+        self.express.spawn(purpose, async move {
             door.serve(id, from, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
         });
         Ok(role > Role::Read)

@@ -59,7 +59,12 @@ pub(crate) fn cpu_times() -> CpuTimes {
     let runtime = tokio::runtime::Handle::current().metrics();
     let threads = runtime.num_workers();
     let busy: Duration = (0..threads).map(|thread| runtime.worker_total_busy_duration(thread)).sum();
-    CpuTimes { busy: busy / threads as u32, used: used_cpu() }
+    CpuTimes {
+        busy: busy / threads as u32,
+        used: used_cpu(),
+        cores_busy_percent: crate::cores::busy_percent(),
+        cores: crate::cores::count(),
+    }
 }
 
 /// Adds what the IO-free node cannot know.

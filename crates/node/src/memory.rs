@@ -29,6 +29,8 @@ const RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// To give back free memory, the allocator walks all of it. That takes at most this part of the driver's time.
 const PAUSES_PER_PURGE: u32 = 50;
 const MIN_PURGE_PAUSE: Duration = Duration::from_millis(25);
+/// However small its share is, each of a replica's queues takes something in. Under overload it grows by up to this much.
+const BYTES_OWED_TO_REPLICA: u64 = 16 << 10;
 
 /// How much speed the allocator gives up to keep the process small.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,13 +81,14 @@ impl Gauge {
     }
 
     /// What the process may take until it is too near its limit for pushes, if it is time for another look.
-    pub(crate) fn look(&mut self, now: Time) -> Option<u64> {
+    pub(crate) fn look(&mut self, now: Time, replicas: usize) -> Option<u64> {
         if now < self.due {
             return None;
         }
         self.due = now + self.period;
         let mut held_bytes = self.gate.held_bytes()?;
-        let is_near = held_bytes >= self.frugal_bytes;
+        let owed_bytes = replicas as u64 * BYTES_OWED_TO_REPLICA;
+        let is_near = held_bytes + owed_bytes >= self.frugal_bytes;
         let frugality = match self.frugality {
             Frugality::Compact => Frugality::Compact,
             _ if is_near => Frugality::Frugal,
@@ -99,7 +102,7 @@ impl Gauge {
             self.purge_due = now + MIN_PURGE_PAUSE.max(thread_cpu().saturating_sub(began) * PAUSES_PER_PURGE);
             held_bytes = self.gate.held_bytes()?;
         }
-        Some(self.full_bytes.saturating_sub(held_bytes))
+        Some(self.full_bytes.saturating_sub(held_bytes + owed_bytes))
     }
 }
 

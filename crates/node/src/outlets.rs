@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use embedps_net::Outbox;
 use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
-use embedps_protocol::{Answer, Decline, Prefix, Refusal, Response, Role, Time};
+use embedps_protocol::{Access, Answer, Decline, Refusal, Response, Role, Time};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -57,7 +57,7 @@ pub(crate) struct Way {
     pub(crate) outbox: Outbox,
     pub(crate) from: SocketAddr,
     pub(crate) role: Role,
-    prefix: Option<Prefix>,
+    access: Access,
     answers: Arc<Answers>,
     /// Its role's room for the answers to clients that keep up.
     reserve: Pool,
@@ -100,16 +100,18 @@ impl Deref for Outlet {
 }
 
 impl Outlet {
-    pub(crate) fn new(
-        from: SocketAddr,
-        role: Role,
-        prefix: Option<Prefix>,
-        reserve: Pool,
-        answers: Arc<Answers>,
-    ) -> Self {
+    pub(crate) fn new(from: SocketAddr, access: Access, reserve: Pool, answers: Arc<Answers>) -> Self {
         // There is room for acknowledgements even behind the largest answer.
         let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
-        Self(Arc::new(Way { outbox, from, role, prefix, answers, reserve, paid_chunks: Arc::default() }))
+        Self(Arc::new(Way {
+            outbox,
+            from,
+            role: access.role,
+            access,
+            answers,
+            reserve,
+            paid_chunks: Arc::default(),
+        }))
     }
 
     pub(crate) fn may_ask(&self) -> bool {
@@ -204,8 +206,8 @@ impl Clients {
         self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
     }
 
-    pub(crate) fn prefix(&self, id: ConnectionId) -> Option<&Prefix> {
-        self.outlets.get(&id)?.prefix.as_ref()
+    pub(crate) fn access(&self, id: ConnectionId) -> Option<&Access> {
+        self.outlets.get(&id).map(|outlet| &outlet.access)
     }
 
     /// Whether it must do without maps and reports for now. See [`crate::allowance`].
@@ -247,7 +249,8 @@ mod tests {
     }
 
     fn open(answers: &Arc<Answers>, role: Role, reserve: &Pool) -> Outlet {
-        Outlet::new(([127, 0, 0, 1], 0).into(), role, None, reserve.clone(), answers.clone())
+        let access = Access { role, prefix: None, levels: embedps_protocol::Levels::OURS };
+        Outlet::new(([127, 0, 0, 1], 0).into(), access, reserve.clone(), answers.clone())
     }
 
     #[test]

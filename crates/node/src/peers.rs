@@ -123,7 +123,7 @@ impl Exchange {
         Ok(connection)
     }
 
-    /// Rows are written by a task in `tasks`, so that each direction can have a core to itself.
+    /// With several threads, rows are written by a task in `tasks`, so that each direction can have a core to itself.
     async fn carry(
         &self,
         lane: Lane,
@@ -132,7 +132,7 @@ impl Exchange {
         tasks: &mut JoinSet<Result<(), Error>>,
     ) -> Result<(), Error> {
         let writing = async {
-            if lane == Lane::Control {
+            if lane == Lane::Control || self.threads == 1 {
                 return writer.drain(outbox).await;
             }
             let outbox = outbox.clone();
@@ -218,7 +218,7 @@ impl Peers {
             let (outbox, reached) = (self.exchange.outbox(lane), Arc::new(AtomicU64::new(NOBODY)));
             let calling =
                 keep_calling(self.exchange.clone(), to.clone(), lane, outbox.clone(), reached.clone());
-            self.express.spawn(lane == Lane::Control, calling);
+            self.express.spawn(Purpose::Peer(lane), calling);
             Call { outbox, reached, was_used: true }
         });
         call.was_used = true;

@@ -246,7 +246,7 @@ pub enum DiskEvent {
     /// This write and all before it are durable.
     Synced(Ticket),
     /// Comes before a [`Damaged`] that stands for an error of the disk. The bytes may be sound, and readable later.
-    ReadFailed(ShardId),
+    ReadFailed(ShardId, Ticket),
     /// Empty if the first entry is no longer there.
     Entries { shard: ShardId, ticket: Ticket, entries: Result<Vec<Entry>, Damaged> },
     /// If not `ok`, say on a full disk, the draft is gone and the finished checkpoint is as it was.

@@ -1,13 +1,13 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use embedps_table::{Cursor, Sweep, TableChanges, TableId};
+use embedps_table::{Cursor, ShrinkStep, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
 use crate::{
-    Change, Claim, CutStep, History, Level, Loss, Member, Position, Progress, ShardId, WriterOp, WriterState,
-    WriterTag,
+    Change, Claim, CutStep, History, Level, Loss, Member, Position, Progress, ShardId, SplitStep, WriterOp,
+    WriterState, WriterTag,
 };
 
 /// One client's stream of pushes to one shard.
@@ -135,6 +135,10 @@ pub enum Command {
     ForgetStrays,
     /// From here on the shard applies, checkpoints and fingerprints by the rules of this level.
     Level(Level),
+    /// A step of a split, in the parent's log or the child's.
+    Split(Box<SplitStep>),
+    /// Takes a large table a step towards a lower capacity.
+    Shrink(TableId, ShrinkStep),
 }
 
 /// One entry of a log.
@@ -143,7 +147,7 @@ pub enum Command {
 pub struct Entry {
     pub position: Position,
     pub command: Command,
-    /// The batch of a [`Command::Push`] or a [`Command::Write`], as the client sent it, or that of a [`Command::Refuse`]. Otherwise empty.
+    /// The batch of a [`Command::Push`] or a [`Command::Write`], as the client sent it, or that of a [`Command::Refuse`] or a [`crate::Bequest`]. Otherwise empty.
     #[serde(skip)]
     pub payload: Bytes,
 }
@@ -155,7 +159,7 @@ impl Command {
             Self::Catalog(changes) => !changes.iter().all(Change::is_of_placement),
             Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
             Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
-            Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) => false,
+            Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) | Self::Shrink(..) => false,
             _ => true,
         }
     }
@@ -177,6 +181,7 @@ impl Command {
             Self::AddTables(change) => list_bytes(std::slice::from_ref(&**change)),
             Self::Write(_, writer) => writer.bytes(),
             Self::Writers { op, .. } => op.bytes(),
+            Self::Split(step) => list_bytes(std::slice::from_ref(&**step)),
             other => encoded_bytes(other),
         }
     }

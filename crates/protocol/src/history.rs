@@ -252,6 +252,7 @@ pub enum Holder {
     Client,
     Catalog,
     Node(Address),
+    Parent,
 }
 
 impl fmt::Display for Holder {
@@ -260,6 +261,7 @@ impl fmt::Display for Holder {
             Self::Client => f.write_str("a client"),
             Self::Catalog => f.write_str("the catalog"),
             Self::Node(node) => node.fmt(f),
+            Self::Parent => f.write_str("the shard that it was split from"),
         }
     }
 }

@@ -53,7 +53,7 @@ impl Default for Level {
 
 impl Levels {
     /// The levels of this program.
-    pub const OURS: Self = Self::new(1, 1);
+    pub const OURS: Self = Self::new(1, 2);
     /// Its versions of the workers' protocol: the [`crate::WorkerMap`], and the requests that do not [follow the level](crate::Op::follows_level).
     pub const OF_WORKERS: Self = Self::new(1, 1);
 

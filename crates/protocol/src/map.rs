@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
-    RestoreStep, ShardId, Verdict, routing_hash,
+    RestoreStep, Routing, ShardId, SplitChange, Splitting, Verdict,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -240,8 +240,6 @@ pub struct ClusterMap {
     pub version: u64,
     /// Of the changes so far. A catalog that was rolled back uses the same versions again, for other maps.
     pub lineage: Lineage,
-    /// Seeds the hashes that spread IDs over shards and segments.
-    pub seed: u64,
     pub settings: Settings,
     /// Whether an operator has paused repairs and balancing.
     pub repairs_paused: bool,
@@ -251,11 +249,12 @@ pub struct ClusterMap {
     /// By shard number.
     pub shards: Vec<Placement>,
     /// Of as many shards.
-    pub ranges: Ranges,
+    pub routing: Routing,
     pub catalog: Placement,
     pub tables: TableSet,
     /// See [`Change::Quota`].
     pub quotas: BTreeMap<Prefix, u64>,
+    pub splitting: Splitting,
 }
 
 /// One edit of the map.
@@ -292,6 +291,7 @@ pub enum Change {
     Level(Level),
     /// Sets what the tables under the prefix may [reserve](Prefix::reserved), in bytes, or lifts that bound.
     Quota(Prefix, Option<u64>),
+    Split(SplitChange),
 }
 
 impl Change {
@@ -326,28 +326,23 @@ impl ClusterMap {
             cluster,
             version: 1,
             lineage: Lineage::default(),
-            seed: 0,
             settings,
             repairs_paused: false,
             level: Level::FIRST,
             quotas: BTreeMap::new(),
+            splitting: Splitting::default(),
             nodes: BTreeMap::new(),
-            ranges: Ranges::even(shards.len()),
+            routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
             catalog,
             tables: TableSet::default(),
         }
     }
 
-    /// The shard that holds the row with this ID, in every table.
-    #[inline]
-    pub fn shard_of(&self, id: u64) -> ShardId {
-        self.ranges.shard_at(routing_hash(self.seed, id))
-    }
-
-    /// The shards that have rows.
-    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.ranges.owners()
+    /// See [`Routing::seed`].
+    pub fn with_seed(mut self, seed: u64) -> Self {
+        self.seed = seed;
+        self
     }
 
     /// Of a shard or the catalog.
@@ -355,9 +350,13 @@ impl ClusterMap {
         if shard == ShardId::CATALOG { Some(&self.catalog) } else { self.shards.get(shard.0 as usize) }
     }
 
-    /// Every shard, and then the catalog.
+    /// Every shard that owns a range or is pending, and then the catalog.
     pub fn placements(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
-        (0..).map(ShardId).zip(&self.shards).chain([(ShardId::CATALOG, &self.catalog)])
+        (0..)
+            .map(ShardId)
+            .zip(&self.shards)
+            .filter(|(shard, _)| !self.ranges.is_abandoned(*shard))
+            .chain([(ShardId::CATALOG, &self.catalog)])
     }
 
     /// Applies the delta if it starts from this version, and says whether it did.
@@ -449,6 +448,7 @@ impl ClusterMap {
             }
             Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
             Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),
+            Change::Split(change) => self.edit_split(change),
             Change::Level(level) => self.level = self.level.max(*level),
             Change::Repairs { paused, grace } => {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);
@@ -475,7 +475,7 @@ impl ClusterMap {
         if shard == ShardId::CATALOG {
             Some(&mut self.catalog)
         } else {
-            self.shards.get_mut(shard.0 as usize)
+            self.shards.get_mut(shard.0 as usize).filter(|_| !self.routing.ranges.is_abandoned(shard))
         }
     }
 }

@@ -11,7 +11,10 @@ use embedps_table::TableSet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Settings};
+use crate::{
+    Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Routing, Settings,
+    Splitting,
+};
 
 #[derive(Serialize, Deserialize)]
 struct Encoded<'a> {
@@ -40,6 +43,7 @@ enum Addition {
     Ranges(Ranges),
     Level(Level),
     Quotas(BTreeMap<Prefix, u64>),
+    Splitting(Splitting),
 }
 
 impl Serialize for ClusterMap {
@@ -48,14 +52,14 @@ impl Serialize for ClusterMap {
             cluster,
             version,
             lineage,
-            seed,
             settings,
             repairs_paused,
             level,
             quotas,
+            splitting,
             nodes,
             shards,
-            ranges,
+            routing: Routing { seed, ranges },
             catalog,
             tables,
         } = self;
@@ -64,6 +68,7 @@ impl Serialize for ClusterMap {
             (!ranges.is_even()).then(|| Addition::Ranges(ranges.clone())),
             (*level != Level::FIRST).then_some(Addition::Level(*level)),
             (!quotas.is_empty()).then(|| Addition::Quotas(quotas.clone())),
+            (*splitting != Splitting::default()).then(|| Addition::Splitting(splitting.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -89,11 +94,11 @@ impl<'de> Deserialize<'de> for ClusterMap {
         let mut map = Self {
             version,
             lineage: lineage.into_owned(),
-            seed,
             nodes: nodes.into_owned(),
             tables: tables.into_owned(),
             ..Self::new(cluster, settings, shards.into_owned(), catalog.into_owned())
         };
+        map.seed = seed;
         let additions = match flags {
             Flags::None => Vec::new(),
             Flags::RepairsPaused => vec![Addition::RepairsPaused],
@@ -104,6 +109,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::RepairsPaused => map.repairs_paused = true,
                 Addition::Level(level) => map.level = level,
                 Addition::Quotas(quotas) => map.quotas = quotas,
+                Addition::Splitting(splitting) => map.splitting = splitting,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

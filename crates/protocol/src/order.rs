@@ -7,7 +7,9 @@ use bytes::Bytes;
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterMap, History, Position, ReplicaId, ShardId, WriterState};
+use crate::{
+    Address, ClusterMap, HashRange, History, Placement, Position, Ranges, ReplicaId, ShardId, WriterState,
+};
 
 /// A node gives its turn to one run of `embedps recover` at a time, until that has not renewed it for so long.
 pub const TURN_LEASE: Duration = Duration::from_secs(3);
@@ -22,6 +24,10 @@ pub struct Order {
     pub history: History,
     /// What the operator has accepted. A node that has less refuses the order.
     pub source: Source,
+    /// What a shard is to own. Its source may be from before any number of splits.
+    pub range: Option<HashRange>,
+    /// For the catalog.
+    pub found: Option<FoundShards>,
     /// The newest that any node holds.
     pub map: Arc<ClusterMap>,
     /// For the catalog, and for [`Source::Snapshot`]: tables to keep besides those of `map`, from maps that contradict it.
@@ -34,6 +40,15 @@ pub struct Order {
     pub force: bool,
     /// The last entries of the whole replicas and checkpoints that other nodes have.
     pub survivors: Vec<Position>,
+}
+
+/// The children of splits that replicas or checkpoints know of, and no map does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FoundShards {
+    /// Of all shards.
+    pub ranges: Ranges,
+    /// Of those that come after the map's.
+    pub placements: Vec<Placement>,
 }
 
 /// How far an order goes. Each step includes those before it.

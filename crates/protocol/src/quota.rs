@@ -49,7 +49,8 @@ impl ClusterMap {
         if self.quotas.is_empty() && !matches!(change, Change::Quota(..)) {
             return Ok(());
         }
-        let (mut changed, shards) = (self.clone(), self.shards.len());
+        let (mut changed, shards) =
+            (self.clone(), self.shard_ids().count().max(self.splitting.wanted_shards as usize));
         changed.edit(change);
         for (prefix, max_bytes) in &changed.quotas {
             let (before, after) =

@@ -3,6 +3,7 @@
 //! An ID has one 64-bit routing hash, and the shards' ranges tile those hashes: each has exactly one owner. A [`Ranges`]
 //! that says otherwise can be neither made nor decoded. Shards are never renumbered, so a number implies no range.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_table::mix;
@@ -12,12 +13,6 @@ use crate::{Op, Settings, ShardId};
 
 /// With two buckets for each range, few buckets hold more than one boundary.
 const BUCKETS_PER_RANGE: usize = 2;
-
-/// What picks an ID's shard, in every table. `seed` is the cluster's.
-#[inline]
-pub fn routing_hash(seed: u64, id: u64) -> u64 {
-    mix(id ^ seed)
-}
 
 /// The routing hashes from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +47,7 @@ impl Epoch {
 
 impl HashRange {
     /// One of so many equal ones.
-    pub(crate) fn even(nth: usize, count: usize) -> Self {
+    pub fn even(nth: usize, count: usize) -> Self {
         let start = |nth: usize| ((nth as u128) << u64::BITS).div_ceil(count as u128);
         Self { first: start(nth) as u64, last: (start(nth + 1) - 1) as u64 }
     }
@@ -63,16 +58,31 @@ impl HashRange {
         (self.first..=self.last).contains(&hash)
     }
 
+    /// Whether all of that range is in it.
+    pub fn covers(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
     /// How many of the 2⁶⁴ hashes it has.
     pub fn width(self) -> u128 {
         u128::from(self.last - self.first) + 1
     }
 
     /// What is left without this upper end, unless it is none or leaves nothing.
-    fn without(self, end: Self) -> Option<Self> {
+    pub fn without(self, end: Self) -> Option<Self> {
         (self.first < end.first && end.first <= end.last && end.last == self.last)
             .then(|| Self { first: self.first, last: end.first - 1 })
     }
+}
+
+/// What a shard says of itself when it [declines](crate::Decline::WrongEpoch) a request that was made for another range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// Of its own range.
+    pub epoch: Epoch,
+    /// The child to which it last ceded a range, once a majority of its replicas know of that. The asker could not tell from
+    /// its map, whose pending child may since have been given up for another.
+    pub heir: Option<ShardId>,
 }
 
 /// What one shard owns.
@@ -118,6 +128,8 @@ struct Index {
     /// For each value of a hash's leading bits, the first of `ends` that reaches it.
     buckets: Box<[u16]>,
     shift: u32,
+    /// The pending ones, by their parents.
+    children: BTreeMap<ShardId, (ShardId, HashRange)>,
 }
 
 const _: () = assert!(Settings::MAX_SHARDS <= 1 << u16::BITS);
@@ -144,7 +156,7 @@ impl Ranges {
         self.index.is_none()
     }
 
-    /// The owner of this [`routing_hash`].
+    /// The owner of this [`crate::routing_hash`].
     #[inline]
     pub fn shard_at(&self, hash: u64) -> ShardId {
         match &self.index {
@@ -179,25 +191,72 @@ impl Ranges {
         (0..self.tenures.len() as u32).map(ShardId).filter(move |shard| ranges.of(*shard).is_some())
     }
 
-    /// The ranges after the pending split that gives `shard` this epoch, if there is one. So whoever is
-    /// [declined](crate::Decline::WrongEpoch) by a parent can go on without the catalog.
-    pub fn after_split(&self, shard: ShardId, epoch: Epoch) -> Option<Self> {
-        let left = |range| self.of(shard)?.without(range);
-        let (child, _, range) =
-            self.pending().find(|(_, parent, range)| *parent == shard && Epoch::of(left(*range)) == epoch)?;
-        let mut tenures = self.tenures.to_vec();
-        tenures[shard.0 as usize] = Tenure::Owns(left(range)?);
+    /// The owners of these hashes in their order, each with those that it has.
+    pub fn shares(&self, range: HashRange) -> impl Iterator<Item = (ShardId, HashRange)> {
+        let share = move |first| {
+            let shard = self.shard_at(first);
+            Some((shard, HashRange { first, last: self.of(shard)?.last.min(range.last) }))
+        };
+        std::iter::successors(share(range.first), move |(_, it)| {
+            share((it.last < range.last).then(|| it.last + 1)?)
+        })
+    }
+
+    /// The owners that have another range in those, or none, each with the range that it has here.
+    pub fn changed_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (ShardId, HashRange)> {
+        self.owners()
+            .filter_map(|shard| Some((shard, self.of(shard).filter(|it| Some(*it) != other.of(shard))?)))
+    }
+
+    /// The ranges once this pending shard has taken over its own.
+    pub fn with_opened(&self, child: ShardId) -> Option<Self> {
+        let ((parent, range), mut tenures) = (self.parent_of(child)?, self.tenures.to_vec());
+        tenures[parent.0 as usize] = Tenure::Owns(self.of(parent)?.without(range)?);
         tenures[child.0 as usize] = Tenure::Owns(range);
         Self::new(tenures).ok()
     }
 
-    /// Each pending shard, its parent and its range.
-    fn pending(&self) -> impl Iterator<Item = (ShardId, ShardId, HashRange)> {
-        (0..).zip(&*self.tenures).filter_map(|(child, tenure)| match *tenure {
-            Tenure::Pending { parent, range } => Some((ShardId(child), parent, range)),
-            Tenure::Owns(_) | Tenure::Abandoned => None,
-        })
+    /// The ranges after the pending split that explains what `shard` says, if there is one. So whoever is declined by a
+    /// parent can go on without the catalog.
+    pub fn after_split(&self, shard: ShardId, said: Ownership) -> Option<Self> {
+        self.with_opened(said.heir?)
+            .filter(|it| it.epoch(shard) == said.epoch && self.epoch(shard) != said.epoch)
     }
+
+    /// The ranges once this pending shard is given up.
+    pub fn with_abandoned(&self, child: ShardId) -> Option<Self> {
+        let mut tenures = self.parent_of(child).map(|_| self.tenures.to_vec())?;
+        tenures[child.0 as usize] = Tenure::Abandoned;
+        Self::new(tenures).ok()
+    }
+
+    /// Whether the shard's split was given up.
+    pub fn is_abandoned(&self, shard: ShardId) -> bool {
+        self.tenures.get(shard.0 as usize) == Some(&Tenure::Abandoned)
+    }
+
+    /// Of a pending shard, with the range that is to change hands.
+    pub fn parent_of(&self, child: ShardId) -> Option<(ShardId, HashRange)> {
+        let Tenure::Pending { parent, range } = *self.tenures.get(child.0 as usize)? else { return None };
+        Some((parent, range))
+    }
+
+    /// The shard that is pending for a part of this one's range, and that part.
+    pub fn child_of(&self, parent: ShardId) -> Option<(ShardId, HashRange)> {
+        self.index.as_ref()?.children.get(&parent).copied()
+    }
+
+    /// Each pending shard, its parent and its range.
+    pub fn pending(&self) -> impl Iterator<Item = (ShardId, ShardId, HashRange)> {
+        pending(&self.tenures)
+    }
+}
+
+fn pending(tenures: &[Tenure]) -> impl Iterator<Item = (ShardId, ShardId, HashRange)> {
+    (0..).zip(tenures).filter_map(|(child, tenure)| match *tenure {
+        Tenure::Pending { parent, range } => Some((ShardId(child), parent, range)),
+        Tenure::Owns(_) | Tenure::Abandoned => None,
+    })
 }
 
 fn even_tenures(shards: usize) -> impl Iterator<Item = Tenure> {
@@ -219,7 +278,8 @@ impl Index {
         let count = (BUCKETS_PER_RANGE * ends.len()).next_power_of_two() as u64;
         let shift = u64::BITS - count.ilog2();
         let first_end = |bucket| ends.partition_point(|(last, _)| *last < bucket << shift) as u16;
-        Ok(Self { buckets: (0..count).map(first_end).collect(), ends, shift })
+        let children = pending(tenures).map(|(child, parent, range)| (parent, (child, range))).collect();
+        Ok(Self { buckets: (0..count).map(first_end).collect(), ends, shift, children })
     }
 
     #[inline]

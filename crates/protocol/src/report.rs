@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Address, Claim, ClusterId, FolderLevels, History, Level, Levels, Loss, Member, Membership,
-    Position, ReplicaId, ShardId, Shortfall,
+    Position, ReplicaId, ShardId, Shortfall, Tenancy,
 };
 
 /// One node, now.
@@ -51,6 +51,8 @@ pub struct NodeReport {
     pub relics: Vec<Relic>,
     /// From the catalog's leader, while some moves wait for memory.
     pub shortfall: Option<Shortfall>,
+    /// From the catalog's leader, while more shards are wanted and no split can begin: why not.
+    pub split_hold_up: Option<String>,
     /// Filled in by the node's driver.
     pub activity: Activity,
 }
@@ -125,6 +127,10 @@ pub struct ReplicaReport {
     pub applied: u64,
     /// As of that entry.
     pub level: Level,
+    /// Likewise. The catalog has none, and nor has a child's replica before its copy begins.
+    pub tenancy: Option<Tenancy>,
+    /// The rows that it has ceded and not yet freed. They count in `row_bytes` alone.
+    pub ceded_rows: u64,
     /// The newest that it knows.
     pub members: Membership,
     /// The nodes of the voters that it does not hear, or that have lost their replica.
@@ -236,4 +242,15 @@ pub struct Relic {
     pub damaged: bool,
     /// Whether all its pushes were surely committed.
     pub is_committed: bool,
+    /// `None` if no split has touched the shard, which then owns its [first range](crate::ClusterMap::first_range).
+    pub tenancy: Option<Tenancy>,
+}
+
+/// The room that a node has on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSize {
+    /// What the node's files could take together; `u64::MAX` if that is unknown.
+    pub bytes: u64,
+    /// Whether it refuses rows for lack of that room, which it does not with `--log-limit`.
+    pub limits_rows: bool,
 }

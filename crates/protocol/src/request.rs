@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, Epoch, Fill, FillContent, HistoryAge, KnownMap, Level,
-    MapUpdate, NodeReport, NodeState, Order, Prefix, PushTag, Refusal, RestoreStep, SessionId, Settings,
-    ShardId, SignedClaim, WorkerMapUpdate, WriterOp, WriterPage, WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, DiskSize, Epoch, Fill, FillContent, HistoryAge, KnownMap,
+    Level, MapUpdate, NodeReport, NodeState, Order, Ownership, Prefix, PushTag, Refusal, RestoreStep,
+    SessionId, Settings, ShardId, SignedClaim, SplitStep, Tenancy, WorkerMapUpdate, WriterOp, WriterPage,
+    WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -98,9 +99,10 @@ pub enum Op {
     /// To the leader, for an [`Answer::Saved`] whose index is past every push acknowledged before the request.
     /// The catalog answers as it does [`Op::LatestMap`]. Neither writes to a log.
     Barrier { shard: ShardId },
-    /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table: as it is, or
-    /// as it was at the `cut` with that index, whose claim must then be among `claims`.
-    Scan { shard: ShardId, claims: Claims, from: Cursor, cut: Option<u64> },
+    /// As [`Op::Pull`], for [`Answer::Rows`] that are [pages](embedps_table::batch::Page::all): the one that starts at `from`, and
+    /// while tables end, the first of as many of `then` as fit. The rows are as they are, or as they were at the `cut` with that
+    /// index, whose claim must then be among `claims`.
+    Scan { shard: ShardId, claims: Claims, from: Cursor, then: Vec<TableId>, cut: Option<u64> },
     /// To the leader, for [`Answer::Saved`].
     Cut { shard: ShardId, step: CutStep },
     /// To any voter, for the [`Answer::CutWriters`] of the cut with this key and index, after the first `skip`.
@@ -110,7 +112,7 @@ pub enum Op {
     /// To the leader, for an [`Answer::Saved`] whose entry follows this version of the tables in the log.
     AwaitTables { shard: ShardId, tables_version: u64 },
     /// As [`Op::Pull`], for [`Answer::Changes`].
-    Changes { shard: ShardId, claims: Claims, query: Box<ChangeQuery> },
+    Changes { shard: ShardId, claims: Claims, queries: Vec<ChangeQuery> },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's standing grant, or before several.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
@@ -133,6 +135,19 @@ pub enum Op {
     RaiseLevel { level: Level, nodes: Vec<Address> },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Quota`].
     SetQuota { prefix: Prefix, max_bytes: Option<u64> },
+    /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]: splits until there are so many. 0 cancels that.
+    SetShards { shards: u32 },
+    /// To the leader, for the [`Answer::Tenancy`] after the step. A parent's leader sends it to the child's. Only for
+    /// `embedps recover` may a client renounce, open or cancel, under any epoch. For a lost parent, it sends
+    /// the renunciation to the catalog, for [`Answer::Done`].
+    Split {
+        shard: ShardId,
+        step: Box<SplitStep>,
+        #[serde(skip)]
+        payload: Bytes,
+    },
+    /// To any node, for [`Answer::DiskSize`]. Since level 2.
+    DiskSize,
 }
 
 impl Request {
@@ -143,6 +158,11 @@ impl Request {
 }
 
 impl Op {
+    /// The most tables in one [`Op::Scan`] or [`Op::Changes`].
+    pub const MAX_READ_TABLES: usize = 512;
+    /// The most [IDs to check](ChangeQuery::to_check) in one [`Op::Changes`].
+    pub const MAX_CHECKED_BYTES: usize = 128 << 10;
+
     /// The group that it names.
     pub fn shard(&self) -> Option<ShardId> {
         match self {
@@ -159,6 +179,7 @@ impl Op {
             | Self::CutWriters { shard, .. }
             | Self::AwaitTables { shard, .. }
             | Self::Changes { shard, .. }
+            | Self::Split { shard, .. }
             | Self::Offer { shard, .. }
             | Self::Writers { shard, .. } => Some(*shard),
             _ => None,
@@ -194,7 +215,7 @@ pub struct Response {
     pub id: u64,
     /// Who leads the shard that the request was about, if this node knows.
     pub leader: Option<LeaderHint>,
-    /// Of this node's map, so that the client notices when its own is old.
+    /// Of this node's map, so that the client notices when its own is old. Rows may bring a later one.
     pub map_version: u64,
     /// Beside a map or a table, for the map that it comes from.
     pub map_claim: Option<Box<SignedClaim>>,
@@ -226,10 +247,11 @@ pub enum Answer {
     Done,
     /// The rows of the keys, in their order.
     Rows(#[serde(skip)] Bytes),
-    /// `claim` is for the state that was read. There is no page if the replica does not reach back to the bookmark.
+    /// `claim` is for the state that was read. It answers the first queries, as many as fit. One gets no page if the replica
+    /// does not reach back to its bookmark.
     Changes {
         claim: SignedClaim,
-        page: Option<Box<ChangePage>>,
+        pages: Vec<Option<ChangePage>>,
     },
     /// Acknowledged: every state that holds `claim` holds it.
     /// `credit_bytes` is a standing grant: how much the client may have in flight to this shard without an [`Op::Offer`].
@@ -274,6 +296,9 @@ pub enum Answer {
     Turn(Option<u64>),
     WorkerMap(Arc<WorkerMapUpdate>),
     CutWriters(WriterPage),
+    /// A majority know that this is committed.
+    Tenancy(Box<Tenancy>),
+    DiskSize(DiskSize),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier
@@ -337,9 +362,9 @@ pub enum Decline {
         "after `embedps recover` nothing is saved until a majority of the replicas are rebuilt; see `embedps status`"
     )]
     TooFewReplicas(HistoryAge),
-    /// With the shard's own. Choose the IDs anew once that is understood, or ask another replica if this one lags.
+    /// Choose the IDs anew once that is understood, or ask another replica if this one lags.
     #[error("the shard owns another range of IDs than the request was made for, since it has been split")]
-    WrongEpoch(Epoch),
+    WrongEpoch(Ownership),
 }
 
 /// Why a claim is of no more use.
@@ -355,10 +380,12 @@ pub enum ClaimFate {
 
 impl Message for Request {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &mut self.op {
+        if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } | Op::Split { payload, .. } =
+            &mut self.op
+        {
             visit(payload);
-        } else if let Op::Changes { query, .. } = &mut self.op {
-            visit(&mut query.to_check);
+        } else if let Op::Changes { queries, .. } = &mut self.op {
+            queries.iter_mut().for_each(|query| visit(&mut query.to_check));
         } else if let Op::Fill(fill) = &mut self.op
             && let FillContent::Rows(batch) = &mut fill.content
         {
@@ -371,8 +398,8 @@ impl Message for Response {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Ok(Answer::Rows(rows)) = &mut self.result {
             visit(rows);
-        } else if let Ok(Answer::Changes { page: Some(page), .. }) = &mut self.result {
-            visit(&mut page.batch);
+        } else if let Ok(Answer::Changes { pages, .. }) = &mut self.result {
+            pages.iter_mut().flatten().for_each(|page| visit(&mut page.batch));
         }
     }
 }

@@ -31,10 +31,16 @@ pub fn max_push_bytes(row_limit_bytes: u64) -> u64 {
     share_bytes.max((share_bytes + MIB).clamp(5 * MIB, 17 * MIB))
 }
 
+impl From<HashRange> for Portion {
+    fn from(HashRange { first, last }: HashRange) -> Self {
+        Self { first, last }
+    }
+}
+
 impl ClusterMap {
     /// The shard's part of each table's capacity.
     pub fn portion(&self, shard: ShardId) -> Portion {
-        self.ranges.of(shard).map_or(Portion::NONE, |HashRange { first, last }| Portion { first, last })
+        self.ranges.of(shard).map_or(Portion::NONE, Portion::from)
     }
 
     /// The largest part of a push that these voters take. It must fit the smallest, whether that is up or not.

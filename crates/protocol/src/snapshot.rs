@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embedps_table::{Cursor, Rate, Table, TableId, TableSet, TableSpec};
+use embedps_table::{Cursor, Loss, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 /// What a snapshot asks of one shard. `key` is drawn by the asker, so nobody else can end its cut.
@@ -21,10 +21,28 @@ pub enum CutStep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum CutFate {
-    #[error("the rows that changed since the cut took more memory than a snapshot may have")]
+    #[error("it has too little memory for so many snapshots at once")]
     OutOfRoom,
     #[error("it has restarted or was built since the cut, or gave it up for its silence or for later ones")]
     Unknown,
+    #[error("its disk was too slow for the rows that training changed since the cut")]
+    SlowDisk,
+    #[error("its disk has no room for the rows that training changed since the cut")]
+    FullDisk,
+    #[error("its disk failed to keep the rows that training changed since the cut")]
+    BadDisk,
+}
+
+impl From<Loss> for CutFate {
+    fn from(loss: Loss) -> Self {
+        match loss {
+            Loss::Ended => Self::Unknown,
+            Loss::NoMemory => Self::OutOfRoom,
+            Loss::SlowDisk => Self::SlowDisk,
+            Loss::FullDisk => Self::FullDisk,
+            Loss::BadDisk => Self::BadDisk,
+        }
+    }
 }
 
 /// A restore or a clone loads *staged* tables, which no client sees, and then puts all of them in place with one change of the

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Change, Claim, ClusterId, ClusterMap, HashRange, History, HistoryId, Lineage, Placement, Ranges,
-    Settings, ShardId, Tenure, Verdict, routing_hash,
+    Routing, Settings, ShardId, Tenure, Verdict,
 };
 
 /// A worker's copy of the map. It may be out of date, like any other.
@@ -22,10 +22,9 @@ pub struct WorkerMap {
     pub cluster: ClusterId,
     /// That of the [`ClusterMap`].
     pub version: u64,
-    pub seed: u64,
     /// How many each shard should have.
     pub replicas: u32,
-    pub ranges: Ranges,
+    pub routing: Routing,
     /// With the largest part of a push that each takes, unless it is given up for dead.
     pub nodes: BTreeMap<Address, Option<u64>>,
     /// By shard number.
@@ -87,7 +86,9 @@ struct Places {
 impl WorkerMapUpdate {
     /// For a worker that has no map, or a very old one.
     pub fn whole(map: &ClusterMap) -> Self {
-        Self::listing(map, map.nodes.keys(), map.placements(), map.tables.clone())
+        // With those that were abandoned, since a shard's number is its place in the list.
+        let groups = (0..).map(ShardId).zip(&map.shards).chain([(ShardId::CATALOG, &map.catalog)]);
+        Self::listing(map, map.nodes.keys(), groups, map.tables.clone())
     }
 
     /// For a worker whose map these changes have turned into `map`.
@@ -102,6 +103,7 @@ impl WorkerMapUpdate {
             match change {
                 Change::Node(node, _) => _ = nodes.insert(node),
                 Change::Target(shard, _) | Change::Members(shard, _) => _ = shards.insert(*shard),
+                Change::Split(change) => shards.extend(change.shards()),
                 // These show in the version of each table that they touch.
                 Change::CreateTable(..)
                 | Change::SetRate { .. }
@@ -143,8 +145,10 @@ impl WorkerMapUpdate {
         let describe = |(shard, Placement { members, target }): (ShardId, &'a Placement)| {
             let tenure = map.ranges.tenures().get(shard.0 as usize).copied();
             let voters = members.voters.iter().map(|voter| number(&voter.node)).collect();
-            let location =
-                Location { history: members.history.id, voters, leader: target.first().map(&mut number) };
+            // A child begins with a history of its own, but has not been through `recover`.
+            let history =
+                if members.history.first_index == 0 { HistoryId::default() } else { members.history.id };
+            let location = Location { history, voters, leader: target.first().map(&mut number) };
             (shard, tenure.filter(|it| Some(*it) != first_tenure(shard, map.settings.shards)), location)
         };
         let groups = groups.map(describe).collect();
@@ -205,9 +209,8 @@ impl WorkerMapUpdate {
         Some(WorkerMap {
             cluster: self.cluster,
             version: self.version,
-            seed: self.seed,
             replicas: self.replicas,
-            ranges: same_ranges.or_else(|| Ranges::new(tenures).ok())?,
+            routing: Routing { seed: self.seed, ranges: same_ranges.or_else(|| Ranges::new(tenures).ok())? },
             nodes,
             shards,
             catalog: catalog?,
@@ -226,17 +229,6 @@ impl WorkerMap {
     /// What a worker would make of this map. `None` if that has no shards.
     pub fn of(map: &ClusterMap) -> Option<Arc<Self>> {
         WorkerMapUpdate::whole(map).apply(None)
-    }
-
-    /// The shard that holds the row with this ID, in every table.
-    #[inline]
-    pub fn shard_of(&self, id: u64) -> ShardId {
-        self.ranges.shard_at(routing_hash(self.seed, id))
-    }
-
-    /// The shards that have rows.
-    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.ranges.owners()
     }
 
     /// Of a shard or the catalog.

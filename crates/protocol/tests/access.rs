@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::*;
-use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSet, TableSpec, batch};
+use embedps_table::{Init, Optimizer, Rate, StateStorage, Table, TableId, TableSet, TableSpec, batch};
 
 const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 const OWN: TableId = TableId(1);
@@ -143,4 +143,20 @@ fn a_program_of_another_level_works_but_does_not_operate() {
             .into_iter()
             .any(may)
     );
+}
+
+#[test]
+fn a_worker_of_level_1_is_told_of_a_table_with_bfloat16_state_as_if_that_were_float32() {
+    let answers = |state| {
+        let mut map = ClusterMap::clone(&map());
+        map.tables.tables[0].spec.state = state;
+        let table = Answer::Table { table: map.tables.tables[0].clone().into(), tables_version: 1 };
+        [table, Answer::WorkerMap(WorkerMapUpdate::whole(&map).into())]
+    };
+    for (newest, state) in [(1, StateStorage::Float32), (2, StateStorage::Bfloat16)] {
+        let access = Access { role: Role::Train, prefix: None, levels: Levels::new(1, newest) };
+        let mut told = answers(StateStorage::Bfloat16);
+        told.iter_mut().for_each(|answer| access.fit(answer, Some(&map())));
+        assert_eq!(told, answers(state));
+    }
 }

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode, encoded_bytes, message_bytes};
-use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage, Start};
+use embedps_protocol::peer::{Body, Frame, KeptPayload, Note, Parcel, RaftKind, RaftMessage, Start};
 use embedps_protocol::{
     Address, Answer, ClusterId, Command, Decline, Entry, Epoch, LevelOffer, Member, Membership, Op,
     Placement, Position, PushTag, ReplicaId, Request, Response, SessionId, Settings, ShardId,
@@ -40,10 +40,16 @@ fn frame() -> Frame {
         reject_hint: 0,
         handover: false,
         entries: vec![entry("first"), entry(""), entry("third")],
+        kept: vec![KeptPayload { index: 9, number: 7 }],
     };
     let piece = Piece { rows: "rows".into(), ..Piece::empty(Cursor::START, Cursor::END, 9) };
     let start = Some(Start { position, state: "state".into() });
-    let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
+    let from = embedps_protocol::peer::Reached {
+        committed: Position::default(),
+        has_begun: false,
+        rows: Cursor::START,
+    };
+    let parcel = Parcel { from, start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
     let note = |body| Note::Replica {
         history: Default::default(),
         committed: None,
@@ -57,7 +63,7 @@ fn frame() -> Frame {
     let notes = vec![
         note(Body::Raft(append)),
         Note::WantMap,
-        note(Body::Parcel { nonce: 8, parcel: Some(Box::new(parcel)) }),
+        note(Body::Parcel { nonce: 8, number: 1, parcel: Some(Box::new(parcel)) }),
     ];
     Frame {
         levels: LevelOffer::OURS,

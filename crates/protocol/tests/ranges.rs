@@ -1,6 +1,6 @@
 //! Every hash has one owner, which is the one that earlier releases computed until a shard is split.
 
-use embedps_protocol::{Epoch, HashRange, Ranges, ShardId, Tenure};
+use embedps_protocol::{Epoch, HashRange, Ownership, Ranges, ShardId, Tenure};
 use embedps_table::mix;
 
 /// Adds a pending child that is to take a random upper end of the parent.
@@ -38,8 +38,11 @@ fn a_parents_new_epoch_is_enough_to_route_across_any_series_of_splits() {
         let Some((reserved, left)) = reserve(&ranges, parent, mix(!step)) else { continue };
         assert!(reserved.owners().eq(ranges.owners()), "a pending shard owns something");
         assert_routes_to_owners(&reserved);
-        assert_eq!(reserved.after_split(parent, ranges.epoch(parent)), None);
-        ranges = reserved.after_split(parent, Epoch::of(Some(left))).unwrap();
+        let child = reserved.tenures().len() as u32 - 1;
+        let said = Ownership { epoch: Epoch::of(Some(left)), heir: Some(ShardId(child)) };
+        assert_eq!(reserved.after_split(parent, Ownership { epoch: ranges.epoch(parent), ..said }), None);
+        assert_eq!(reserved.after_split(parent, Ownership { heir: Some(ShardId(child + 1)), ..said }), None);
+        ranges = reserved.after_split(parent, said).unwrap();
         assert_eq!(ranges.of(parent), Some(left));
         assert_routes_to_owners(&ranges);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&ranges).unwrap()), Ok(ranges.clone()));

@@ -83,8 +83,7 @@ fn a_worker_follows_a_split_from_its_reservation_to_its_end() {
     follow(&mut map, &mut worker, vec![touch(child)]);
     assert!(worker.location(child).is_some() && worker.shard_ids().count() == 2);
 
-    let epoch = Epoch::of(Some(HashRange { first: 0, last: range.first - 1 }));
-    map.ranges = worker.ranges.after_split(parent, epoch).unwrap();
+    map.ranges = worker.ranges.with_opened(child).unwrap();
     follow(&mut map, &mut worker, vec![touch(parent), touch(child)]);
     assert!((0..100).any(|id| worker.shard_of(id) == child));
 }

@@ -251,16 +251,16 @@ impl Client {
         ))
     }
 
-    /// Also returns the shards that were left out. A partial push takes no number and no factors.
-    fn push(
+    /// Also returns which IDs were sent, if any were left out. A partial push takes no number and no factors.
+    fn push<'py>(
         &self,
-        py: Python,
+        py: Python<'py>,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>, PyReadonlyArray2<f32>)>,
         rate_factors: Vec<f32>,
         partial: bool,
         batch: Option<u64>,
         timeout: f64,
-    ) -> PyResult<(Ack, Vec<u32>)> {
+    ) -> PyResult<(Ack, Option<Bound<'py, PyArray1<bool>>>)> {
         let gradients = batches.iter().map(|(table, ids, values)| {
             Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
         });
@@ -278,9 +278,12 @@ impl Client {
             };
             wait.time(|| block_on(py, pushing))?.map(|ack| (ack, Vec::new()))
         };
-        pushed
-            .map(|(ack, skipped)| (Ack::new(ack, wait.clone(), client.losses()), errors::shards(&skipped)))
-            .map_err(exception)
+        let (ack, skipped) = pushed.map_err(exception)?;
+        let is_sent =
+            |id: &u64| skipped.binary_search_by_key(&ack.routing().shard_of(*id), |it| it.shard).is_err();
+        let sent = || py.detach(|| gradients.iter().flat_map(|it| it.ids).map(is_sent).collect());
+        let sent = (!skipped.is_empty()).then(|| PyArray1::from_vec(py, sent()));
+        Ok((Ack::new(ack, wait.clone(), client.losses()), sent))
     }
 
     /// Finds the distinct IDs of so many tables, and sets each ID's place among them. The IDs come in runs.
@@ -426,8 +429,21 @@ impl Client {
         Transfer::snapshot(self.client.get()?.clone(), self.config.clone(), target, of, seconds(timeout))
     }
 
-    fn restore(&self, location: String, names: Option<Vec<String>>, timeout: f64) -> PyResult<Transfer> {
-        Transfer::restore(self.config.clone(), location, names, seconds(timeout))
+    fn restore(
+        &self,
+        location: String,
+        part: &str,
+        tables: Option<Vec<String>>,
+        drop_first: bool,
+        timeout: f64,
+    ) -> PyResult<Transfer> {
+        let source = (location, part.parse().map_err(PyValueError::new_err)?);
+        Transfer::restore(
+            self.config.clone(),
+            source,
+            embedps_export::RestoreOptions { tables, drop_first },
+            seconds(timeout),
+        )
     }
 
     /// Whether one more push might be more than `max_unacknowledged` for some shard and table.

@@ -1,6 +1,6 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
-use embedps_client::{Error, Losses, Rows};
+use embedps_client::{Losses, Rows};
 use numpy::PyArray1;
 use pyo3::prelude::*;
 
@@ -82,10 +82,10 @@ impl Ack {
 
     /// Waits, and raises if it has failed.
     fn check(&self, py: Python) -> PyResult<()> {
-        let report = self.waited.time(|| block_on(py, self.ack.get()?.wait()))?;
+        self.waited.time(|| block_on(py, self.ack.get()?.wait()))?;
         losses::warn(py, &self.losses)?;
         self.ack.get()?.mark_seen();
-        if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
+        self.ack.get()?.error().map_or(Ok(()), |error| Err(exception(error)))
     }
 }
 

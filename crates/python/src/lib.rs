@@ -6,6 +6,7 @@
 mod allocator;
 mod callers;
 mod changes;
+mod checksums;
 mod client;
 mod command;
 mod errors;
@@ -26,6 +27,8 @@ mod waits;
 mod _native {
     #[pymodule_export]
     use crate::callers::Caller;
+    #[pymodule_export]
+    use crate::checksums::checksum_at;
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]

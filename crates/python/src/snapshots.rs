@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use embedps_admin::{Admin, Purpose};
 use embedps_client::{Client, Config, Error};
-use embedps_export::{Cloned, Job, Moment, Notes, Part, Restored, Target, Ticket};
+use embedps_export::{Cloned, Job, Moment, Notes, Part, RestoreOptions, Restored, Target, Ticket};
 use embedps_net::Credentials;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -82,12 +82,12 @@ impl Transfer {
 
     pub(crate) fn restore(
         config: Config,
-        location: String,
-        names: Option<Vec<String>>,
+        (location, part): (String, Part),
+        options: RestoreOptions,
         patience: Duration,
     ) -> PyResult<Self> {
         let work = async move |job: &Job| {
-            embedps_export::restore(&Job { location: &location, ..*job }, names.as_deref()).await
+            embedps_export::restore(&Job { location: &location, part, ..*job }, &options).await
         };
         Self::load(config, Purpose::Restore, patience, work)
     }
@@ -131,7 +131,7 @@ impl Transfer {
         std::thread::Builder::new().name("embedps-snapshot".into()).spawn(move || {
             let ending = async {
                 tokio::select! {
-                    end = work(&progress) => end,
+                    end = Box::pin(work(&progress)) => end,
                     () = progress.cancelled.notified() => Err(anyhow::anyhow!("it was interrupted")),
                 }
             };

@@ -19,6 +19,7 @@ pub(crate) struct Definition<'py> {
     lifetime: Lifetime,
     wire: String,
     storage: String,
+    state: String,
 }
 
 /// It goes to Python as a dict.
@@ -74,6 +75,11 @@ impl Table {
     #[getter]
     fn storage(&self) -> String {
         self.0.spec.storage.to_string()
+    }
+
+    #[getter]
+    fn state(&self) -> String {
+        self.0.spec.state.to_string()
     }
 
     #[getter]
@@ -167,6 +173,7 @@ impl Definition<'_> {
             },
             wire: self.wire.parse().map_err(PyValueError::new_err)?,
             storage: self.storage.parse().map_err(PyValueError::new_err)?,
+            state: self.state.parse().map_err(PyValueError::new_err)?,
             altered: embedps_table::Aspects::NONE,
         })
     }

@@ -136,9 +136,11 @@ pub struct Limits {
     pub checkpoint_period: Duration,
     /// The rows in one piece of a checkpoint or a copy.
     pub piece_bytes: usize,
-    /// No further checkpoint begins while the pieces of those under way may take so much memory. It must not be 0.
-    pub checkpoint_bytes: u64,
-    /// The rows a second that the node copies from others, over all its shards.
+    /// The pieces that all of a node's checkpoints may have under way, and likewise its copies. There is always room for one.
+    pub all_piece_bytes: usize,
+    /// Cuts write old rows to the disk once so many bytes of them wait, or more on a node with many rows.
+    pub spool_run_bytes: u64,
+    /// The most rows a second that the node copies from others, over all its shards, however much time it has.
     pub copy_bytes_per_s: u64,
 }
 
@@ -168,6 +170,11 @@ impl Limits {
 
     pub(crate) fn election_timeout(&self) -> Duration {
         self.tick * self.election_ticks as u32
+    }
+
+    /// For the node: the parcels and pieces that are under way to its replicas, besides one for each.
+    pub(crate) fn transfer_window_bytes(&self) -> usize {
+        2 * self.replication_bytes
     }
 
     /// A parcel that takes longer speaks for another source.
@@ -234,8 +241,9 @@ impl Default for Limits {
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),
             piece_bytes: 1 << 20,
-            checkpoint_bytes: u64::MAX,
-            copy_bytes_per_s: 400 << 20,
+            all_piece_bytes: usize::MAX,
+            spool_run_bytes: 4 << 20,
+            copy_bytes_per_s: u64::MAX,
         }
     }
 }

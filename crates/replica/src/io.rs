@@ -1,11 +1,13 @@
 //! What a node asks its driver to do.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{
-    ChangePage, ChangeQuery, Cursor, CutRoom, Digest, Piece, Portion, Sweep, TableChanges, TableId, TableSet,
-    Usage,
+    ChangePage, ChangeQuery, Cursor, Digest, Loss, PageDraft, Piece, Portion, ShrinkStep, Spool, Sweep,
+    TableChanges, TableId, TableSet, Usage,
 };
 
 use crate::ReadPermit;
@@ -30,6 +32,8 @@ pub enum Output {
     Checkpoint(ShardId, CheckpointOp),
     /// For the shard's one `RowWorker`, on any thread, in order.
     Rows(ShardId, RowJob),
+    /// [Finish](PageDraft::finish_all) them where a wait for the disk holds up nothing else, and hand in the outcome as the ticket's [`RowResult`].
+    Page(ShardId, Ticket, Vec<PageDraft>),
     /// From here on the driver may answer the shard's pulls that this covers, without the node. It need not.
     Permit(ShardId, Option<ReadPermit>),
     /// The node must not go on: tell the operator this, and exit.
@@ -64,10 +68,18 @@ pub enum RowJob {
         index: u64,
         sweep: Sweep,
     },
-    /// Ends in [`RowResult::Gathered`].
+    /// Likewise.
+    Shrink {
+        ticket: Ticket,
+        index: u64,
+        table: TableId,
+        step: ShrinkStep,
+    },
+    /// Ends in [`RowResult::Gathered`], at a cut by way of [`Output::Page`].
     Scan {
         ticket: Ticket,
         from: Cursor,
+        then: Vec<TableId>,
         frozen_at: Option<u64>,
         max_bytes: usize,
     },
@@ -75,7 +87,8 @@ pub enum RowJob {
     Changes {
         ticket: Ticket,
         claim: SignedClaim,
-        query: Box<ChangeQuery>,
+        queries: Vec<ChangeQuery>,
+        max_bytes: usize,
     },
     /// See [`embedps_table::Rows::limit_changes`].
     LimitChanges(usize),
@@ -83,7 +96,7 @@ pub enum RowJob {
     Freeze {
         index: u64,
         tables: Vec<TableId>,
-        room: CutRoom,
+        spool: Arc<Spool>,
     },
     Thaw {
         index: u64,
@@ -126,6 +139,7 @@ pub enum RowJob {
     ListFilled {
         ticket: Ticket,
     },
+    Split(crate::SplitJob),
 }
 
 /// The result of a [`RowJob`] that had a ticket.
@@ -134,7 +148,7 @@ pub enum RowJob {
 pub enum RowResult {
     Applied,
     Gathered(Bytes),
-    Changes(SignedClaim, Option<Box<ChangePage>>),
+    Changes(SignedClaim, Vec<Option<ChangePage>>),
     Cut(Piece),
     Installed {
         sound: bool,
@@ -144,13 +158,23 @@ pub enum RowResult {
         bytes: u64,
         staged_bytes: u64,
         largest_crowd: u64,
+        ceded_rows: u64,
+        /// Whether the rows should be measured again, which has them [do another](embedps_table::Rows::do_chore).
+        has_chores: bool,
         change_bytes: u64,
         tables: Vec<(TableId, Usage)>,
-        frozen_bytes: Vec<(u64, u64)>,
-        lost_cuts: Vec<u64>,
     },
     Weighed(embedps_table::Growth),
-    /// The answer to a scan of a cut that is among [`embedps_table::Rows::lost_cuts`].
-    CutLost,
+    /// One of the two answers to a scan of a cut.
+    Drafted(Vec<PageDraft>),
+    CutLost(Loss),
     Filled(Vec<TableId>),
+    /// See [`embedps_table::Rows::flow_out`].
+    Delivery(Option<embedps_table::Delivery>),
+}
+
+impl From<Result<Bytes, Loss>> for RowResult {
+    fn from(page: Result<Bytes, Loss>) -> Self {
+        page.map_or_else(Self::CutLost, Self::Gathered)
+    }
 }

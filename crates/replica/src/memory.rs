@@ -13,7 +13,7 @@
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
 //! as every replica does, and stays behind if there is none.
 //!
-//! Snapshots and restores give way to pushes. A cut takes only what is free, and is given up when that shrinks. What a restore
+//! Caches, cuts and restores [give way](crate::ledger) to pushes. What a restore
 //! has staged makes no node full. It makes it **crowded**: the restore's rows are refused, the catalog drops its tables, and
 //! a want that only they are in the way of waits for that.
 
@@ -21,9 +21,10 @@ use std::collections::VecDeque;
 
 use embedps_protocol::Time;
 use embedps_protocol::peer::{Room, Want};
-use embedps_table::CutRoom;
+use embedps_table::Spools;
 
 use crate::Limits;
+use crate::ledger::Ledger;
 
 /// A leader tells the charges of so many ticks apart. Older ones count together.
 const MAX_CHARGE_TICKS: usize = 64;
@@ -37,14 +38,9 @@ pub(crate) struct Memory {
     counted_bytes: u64,
     /// The most that has been handed to the rows since they were measured.
     unmeasured_bytes: u64,
-    /// What the process may still take, by the kernel's measure, if there is one.
-    process_free_bytes: Option<u64>,
-    /// What old rows took at that look.
-    seen_cut_bytes: u64,
+    pub(crate) ledger: Ledger,
     pub(crate) out_of_memory: bool,
-    /// Whether the process is near its memory limit by the kernel's measure, whatever the node has counted.
-    pub(crate) process_is_full: bool,
-    pub(crate) cut_room: CutRoom,
+    pub(crate) spools: Spools,
     /// The key of the last restore that has crowded this node, or another that has said so.
     pub(crate) unfit_restore: Option<u64>,
     /// The key of the restore that has crowded this node and is still here, and for how many ticks.
@@ -71,34 +67,12 @@ impl Memory {
         (self.counted_bytes, self.unmeasured_bytes) = (counted_bytes, unmeasured_bytes);
     }
 
-    /// Returns whether the process is full, and would be without its cuts. Those may have been thawed just after the look.
-    pub(crate) fn note_process(&mut self, free_bytes: u64) -> bool {
-        self.process_free_bytes = Some(free_bytes);
-        let earlier_bytes = std::mem::replace(&mut self.seen_cut_bytes, self.cut_room.taken_bytes());
-        free_bytes == 0 && earlier_bytes == 0 && self.seen_cut_bytes == 0
-    }
-
-    /// Whether the process is so near to refusing new rows that snapshots and restores must go.
-    pub(crate) fn is_process_tight(&self, limits: &Limits) -> bool {
-        self.process_free_bytes.is_some_and(|bytes| bytes <= limits.overdraft_bytes / 2)
-    }
-
-    /// What cuts may take in all before it is.
-    pub(crate) fn process_cut_bytes(&self, limits: &Limits) -> u64 {
-        let bytes = |free_bytes: u64| match self.is_process_tight(limits) {
-            true => 0,
-            false => self.seen_cut_bytes.saturating_add(free_bytes - limits.overdraft_bytes / 2),
-        };
-        self.process_free_bytes.map_or(u64::MAX, bytes)
-    }
-
-    /// What pushes may still add. Buffers and all else may have left less than the count says, but cuts give way.
+    /// What pushes may still add. Buffers and all else may have left less than the count says.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
         // Only a backup gets rows into a full node. See [`embedps_protocol::load_limit_bytes`].
         let load_bytes = if self.counted_bytes >= limits.row_bytes { limits.overdraft_bytes / 3 } else { 0 };
         let most_bytes = limits.row_bytes.saturating_add(limits.overdraft_bytes).saturating_add(load_bytes);
-        let process_bytes = self.process_free_bytes.map(|bytes| bytes.saturating_add(self.seen_cut_bytes));
-        most_bytes.saturating_sub(self.counted_bytes).min(process_bytes.unwrap_or(u64::MAX))
+        most_bytes.saturating_sub(self.counted_bytes).min(self.ledger.for_rows())
     }
 
     /// Whether the rows may take so much more now, for something that can no longer be refused.
@@ -111,7 +85,7 @@ impl Memory {
             .saturating_add(limits.overdraft_bytes)
             .saturating_add(limits.overdraft_bytes / 2);
         let room_bytes =
-            most_bytes.saturating_sub(self.counted_bytes).max(self.process_free_bytes.unwrap_or(0));
+            most_bytes.saturating_sub(self.counted_bytes).max(self.ledger.free_bytes().unwrap_or(0));
         bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)
     }
 
@@ -305,7 +279,7 @@ mod tests {
             (Memory::default(), Limits { row_bytes: 1000, overdraft_bytes: 200, ..Limits::default() });
         memory.tick(700, 0);
         let free = [900, 300].map(|bytes| {
-            memory.note_process(bytes);
+            memory.ledger.note_process(&limits, bytes, 0);
             memory.free_bytes(&limits)
         });
         assert_eq!(free, [500, 300], "the room is not there");
@@ -318,7 +292,7 @@ mod tests {
         memory.tick(900, 100);
         memory.take(200);
         assert!(memory.has_room(&limits, 100) && !memory.has_room(&limits, 101));
-        memory.note_process(500);
+        memory.ledger.note_process(&limits, 500, 0);
         assert!(memory.has_room(&limits, 200) && !memory.has_room(&limits, 201));
     }
 }

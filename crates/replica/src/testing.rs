@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{
     ClusterId, ClusterMap, Command, Durability, Entry, Epoch, HashRange, HistoryAge, Member, Membership,
-    Placement, Position, PushTag, Ranges, ReplicaId, SessionId, Settings, ShardId, Tenure, Time,
+    Ownership, Placement, Position, PushTag, ReplicaId, SessionId, Settings, ShardId, SplitStep, Time,
 };
 use embedps_table::{Init, Optimizer, Table, TableId, TableSet, TableSpec, batch};
 
@@ -64,7 +64,6 @@ impl Scene {
         let tables = TableSet { version: 1, tables: vec![Table::new(TABLE, "t".into(), spec)] };
         let mut env = Env::new(member(1).node, Limits::default(), Time::default());
         env.map = Some(Arc::new(ClusterMap {
-            seed: 1,
             tables: tables.clone(),
             ..ClusterMap::new(
                 ClusterId(1),
@@ -77,6 +76,7 @@ impl Scene {
                 vec![placement.clone()],
                 placement,
             )
+            .with_seed(1)
         }));
         let mut machine = Machine::new(SHARD);
         let mut state = State::default();
@@ -128,10 +128,12 @@ impl Scene {
     }
 
     /// Gives half of the range to another shard, and returns the new epoch.
-    pub(crate) fn halve_range(&mut self) -> Epoch {
-        let halves = [0, 1 << 63].map(|first| Tenure::Owns(HashRange { first, last: first + u64::MAX / 2 }));
-        self.map_mut().ranges = Ranges::new(halves.into()).unwrap();
-        Epoch::of(self.view().range())
+    pub(crate) fn halve_range(&mut self) -> Ownership {
+        while self.apply_next().is_some() {}
+        let (range, seal) = (HashRange { first: 1 << 63, last: u64::MAX }, self.engine.log().last());
+        self.apply(Command::Split(SplitStep::Cede { child: ShardId(1), range, seal }.into()), Bytes::new());
+        [2, 3].into_iter().for_each(|id| self.hear(id).knows = seal.index + 1);
+        Ownership { epoch: Epoch::of(self.view().range()), heir: Some(ShardId(1)) }
     }
 
     pub(crate) fn map_mut(&mut self) -> &mut ClusterMap {

@@ -1,10 +1,14 @@
 //! Runs the jobs that a replica hands to its rows, wherever the driver has a thread for them.
 
 use bytes::Bytes;
-use embedps_table::{Census, Pass, Rows, Striping};
+use embedps_table::batch::Page;
+use embedps_table::{Census, ChangePage, Cutting, PageDraft, Pass, Rows, Striping};
 
 use crate::disk::Ticket;
 use crate::{RowJob, RowResult};
+
+/// Only a shard with several threads cuts so much at once. It takes over a millisecond.
+const OVERLAPPING_CUT_BYTES: usize = 2 << 20;
 
 /// Holds one shard's rows and runs its [`RowJob`]s.
 pub struct RowWorker {
@@ -18,13 +22,17 @@ pub struct BegunJob(Rest);
 enum Rest {
     Apply(Ticket, Pass<Bytes>),
     Gather(Ticket, Pass<Bytes>),
+    Cut(Ticket, Box<Cutting>),
     Nothing(Option<(Ticket, RowResult)>),
 }
 
 impl RowJob {
     /// Whether it may begin while earlier jobs have stripes left to visit.
     pub fn may_overlap(&self) -> bool {
-        matches!(self, Self::Apply { .. } | Self::Gather { .. })
+        matches!(
+            self,
+            Self::Apply { .. } | Self::Gather { .. } | Self::Cut { max_bytes: OVERLAPPING_CUT_BYTES.., .. }
+        )
     }
 }
 
@@ -38,14 +46,22 @@ impl BegunJob {
     pub fn unvisited(&self) -> u32 {
         match &self.0 {
             Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.unvisited(),
+            Rest::Cut(_, cutting) => cutting.unvisited(),
             Rest::Nothing(_) => 0,
         }
     }
 
+    /// Those of them that it should visit next.
+    pub fn next_stripes(&self) -> u32 {
+        if let Rest::Cut(_, cutting) = &self.0 { cutting.next_stripes() } else { self.unvisited() }
+    }
+
     /// Does its work in one of those.
     pub fn visit(&mut self, stripe: usize) {
-        if let Rest::Apply(_, pass) | Rest::Gather(_, pass) = &mut self.0 {
-            pass.visit(stripe);
+        match &mut self.0 {
+            Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.visit(stripe),
+            Rest::Cut(_, cutting) => cutting.visit(stripe),
+            Rest::Nothing(_) => {}
         }
     }
 
@@ -57,6 +73,7 @@ impl BegunJob {
                 Some((ticket, RowResult::Applied))
             }
             Rest::Gather(ticket, pass) => Some((ticket, RowResult::Gathered(pass.finish()))),
+            Rest::Cut(ticket, cutting) => Some((ticket, RowResult::Cut(cutting.finish()))),
             Rest::Nothing(result) => result,
         }
     }
@@ -74,6 +91,11 @@ impl RowWorker {
         Self { rows: Rows::hollow(0), striping }
     }
 
+    /// For a simulation to look at.
+    pub fn rows(&self) -> &Rows {
+        &self.rows
+    }
+
     /// Runs the next job from its beginning to its end, in all stripes at once. No earlier one has a stripe left.
     pub fn run(&mut self, job: RowJob) -> Option<(Ticket, RowResult)> {
         match job {
@@ -82,6 +104,9 @@ impl RowWorker {
                 Some((ticket, RowResult::Applied))
             }
             RowJob::Gather { ticket, keys } => Some((ticket, RowResult::Gathered(self.rows.gather(&keys)))),
+            RowJob::Cut { ticket, from, stamp, max_bytes } => {
+                Some((ticket, RowResult::Cut(self.rows.cut(from, stamp, max_bytes))))
+            }
             other => self.begin(other).finish(),
         }
     }
@@ -95,6 +120,9 @@ impl RowWorker {
             }
             RowJob::Gather { ticket, keys } => {
                 return BegunJob(Rest::Gather(ticket, rows.begin_gather(keys)));
+            }
+            RowJob::Cut { ticket, from, stamp, max_bytes } => {
+                return BegunJob(Rest::Cut(ticket, Box::new(rows.begin_cut(from, stamp, max_bytes))));
             }
             RowJob::Reset { seed, portion, whole } => {
                 let empty = if whole { Rows::new(seed) } else { Rows::hollow(seed) };
@@ -113,41 +141,46 @@ impl RowWorker {
                 rows.set_age(age_s);
                 None
             }
+            RowJob::Shrink { ticket, index, table, step } => {
+                rows.shrink(index, table, step);
+                Some((ticket, RowResult::Applied))
+            }
             RowJob::Sweep { ticket, index, sweep } => {
                 rows.sweep(index, &sweep);
                 Some((ticket, RowResult::Applied))
             }
-            RowJob::Scan { ticket, from, frozen_at: None, max_bytes } => {
-                Some((ticket, RowResult::Gathered(rows.scan(from, max_bytes))))
+            RowJob::Scan { ticket, from, then, frozen_at: None, max_bytes } => {
+                let pages =
+                    Page::join(from, &then, max_bytes, |from, left_bytes| rows.scan(from, left_bytes));
+                Some((ticket, RowResult::Gathered(pages)))
             }
-            RowJob::Changes { ticket, claim, query } => {
-                let page = rows.changes(&query, claim.claim.position.index);
-                Some((ticket, RowResult::Changes(claim, page.map(Box::new))))
+            RowJob::Changes { ticket, claim, queries, max_bytes } => {
+                let pages = ChangePage::join(queries, max_bytes, |query| {
+                    rows.changes(query, claim.claim.position.index)
+                });
+                Some((ticket, RowResult::Changes(claim, pages)))
             }
             RowJob::LimitChanges(max_bytes) => {
                 rows.limit_changes(max_bytes);
                 None
             }
-            RowJob::Scan { ticket, frozen_at: Some(index), .. } if rows.lost_cuts().contains(&index) => {
-                Some((ticket, RowResult::CutLost))
+            RowJob::Scan { ticket, from, then, frozen_at: Some(index), max_bytes } => {
+                let read = |from, left_bytes| rows.scan_frozen(index, from, left_bytes);
+                let drafts = PageDraft::join(from, &then, max_bytes, read);
+                Some((ticket, drafts.map_or_else(RowResult::CutLost, RowResult::Drafted)))
             }
-            RowJob::Scan { ticket, from, frozen_at: Some(index), max_bytes } => {
-                Some((ticket, RowResult::Gathered(rows.scan_frozen(index, from, max_bytes))))
-            }
-            RowJob::Freeze { index, tables, room } => {
-                rows.freeze(index, &tables, room);
+            RowJob::Freeze { index, tables, spool } => {
+                rows.freeze(index, &tables, spool);
                 None
             }
             RowJob::Thaw { index, to } => {
                 rows.thaw(index, to);
                 None
             }
-            RowJob::Cut { ticket, from, stamp, max_bytes } => {
-                Some((ticket, RowResult::Cut(rows.cut(from, stamp, max_bytes))))
-            }
             RowJob::Install { ticket, piece } => {
                 Some((ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() }))
             }
+            RowJob::Split(job) => job.run(rows),
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
             RowJob::ListFilled { ticket } => Some((ticket, RowResult::Filled(rows.filled_tables()))),
             RowJob::Weigh { ticket, batch, node_bytes } => {
@@ -155,17 +188,19 @@ impl RowWorker {
             }
             RowJob::Measure { ticket, node_bytes } => {
                 rows.collect_evicted();
-                let Census { bytes, staged_bytes, largest_crowd, tables } = rows.census(node_bytes);
+                let has_chores = rows.do_chore();
+                let Census { bytes, staged_bytes, largest_crowd, ceded_rows, tables } =
+                    rows.census(node_bytes);
                 Some((
                     ticket,
                     RowResult::Measured {
                         bytes,
                         largest_crowd,
+                        ceded_rows,
                         staged_bytes,
+                        has_chores,
                         change_bytes: rows.change_bytes(),
                         tables,
-                        frozen_bytes: rows.frozen_bytes(),
-                        lost_cuts: rows.lost_cuts(),
                     },
                 ))
             }

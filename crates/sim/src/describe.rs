@@ -28,14 +28,14 @@ pub(crate) fn input(input: &Input) {
         Input::Disk(DiskEvent::Entries { shard, ticket, entries }) => {
             trace!(%shard, "disk read {ticket:?}: {:?}", entries.as_deref().map(span));
         }
-        Input::Disk(DiskEvent::ReadFailed(shard)) => trace!(%shard, "a read fails"),
+        Input::Disk(DiskEvent::ReadFailed(shard, _)) => trace!(%shard, "a read fails"),
         Input::Disk(DiskEvent::Piece { shard, ticket, piece }) => {
             trace!(%shard, "disk read {ticket:?}: {:?}", piece.as_ref().map(range));
         }
         Input::Disk(DiskEvent::Written { shard, ticket, ok }) => trace!(%shard, ok, "written {ticket:?}"),
         Input::Disk(DiskEvent::Synced(ticket)) => trace!("synced {ticket:?}"),
         Input::Seed(seed, nodes, _) => trace!("{seed} leads to {nodes:?}"),
-        Input::Disk(DiskEvent::Head { .. }) | Input::Rows(..) | Input::Stop => {}
+        Input::Disk(DiskEvent::Head { .. }) | Input::Rows(..) | Input::Page(..) | Input::Stop => {}
     }
 }
 
@@ -76,7 +76,7 @@ pub(crate) fn output(output: &Output) {
         },
         Output::MarkLife(life) => trace!("marks {life:?}"),
         Output::Permit(shard, None) => trace!(%shard, "its read permit is withdrawn"),
-        Output::Meet(_) | Output::Rows(..) | Output::Permit(..) | Output::Fatal(_) => {}
+        Output::Meet(_) | Output::Rows(..) | Output::Page(..) | Output::Permit(..) | Output::Fatal(_) => {}
     }
 }
 

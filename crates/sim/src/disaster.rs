@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Restart, Review};
+use embedps_admin::{Force, RecoveryOptions, RecoveryPlan, Reports, Restart, Review};
 use embedps_protocol::{ClusterMap, Durability, OrderStep, Phase, ShardId};
 use tracing::info;
 
@@ -60,9 +60,7 @@ impl World {
     /// Works out which groups the faults just dealt have left without a majority, and returns them. From now
     /// until [`Self::recover`] it is a failure for one of them to serve. Call it before any victim starts again.
     pub fn expect_refusal(&mut self) -> Vec<ShardId> {
-        let running = self.map();
-        let stored = self.machines.iter().filter_map(|machine| machine.disk.image.map.clone());
-        let map = stored.chain(running).max_by_key(|map| map.version).expect("some node keeps the map");
+        let map = self.newest_map().expect("some node keeps the map");
         for (shard, placement) in map.placements() {
             let members = &placement.members;
             let standings = members.voters.iter().map(|voter| {
@@ -140,6 +138,28 @@ impl World {
         self.recovered.insert(shard);
     }
 
+    pub(crate) fn expect_restart(&mut self, restart: &Restart) {
+        self.expect_recover_of(restart.shard);
+        // A child may have been lost together with every map that had it.
+        let is_gone =
+            |shard: &ShardId| self.running().iter().all(|node| self.replica(*node, *shard).is_none());
+        let gone = Vec::from_iter(self.referee.tenancies.shards().filter(is_gone));
+        gone.into_iter().chain(restart.undoes).for_each(|it| self.referee.tenancies.forget(it));
+        self.referee.tenancies.expect_restart(restart.shard);
+    }
+
+    /// As [`Self::begin_epoch`], for the range that the restart names.
+    pub(crate) fn excuse_losses(&mut self, restart: &Restart) {
+        self.referee.forget_acknowledged(restart.shard);
+        let lanes = restart.range.map(|range| self.lanes_in(range));
+        lanes.into_iter().flatten().for_each(|lane| self.ledger.begin_epoch(lane));
+    }
+
+    /// Whether the operator has started the shard anew, or one from which it has its rows and sessions.
+    pub(crate) fn was_recovered(&self, shard: ShardId) -> bool {
+        self.referee.tenancies.ancestry(shard).any(|it| self.recovered.contains(&it))
+    }
+
     /// Carries out one restart, beginning with its node. That must lose no acknowledged push.
     pub fn give_order(&mut self, node: usize, restart: &Restart) {
         assert_eq!(node, self.numbers[&restart.node]);
@@ -148,17 +168,18 @@ impl World {
 
     /// Takes the command's steps. The nodes that are given up stay out of the operator's sight.
     pub fn restart_group(&mut self, mut restart: Restart, map: &Arc<ClusterMap>) {
-        self.expect_recover_of(restart.shard);
+        self.expect_restart(&restart);
         let random = self.dice.bits();
         let tell = |world: &mut Self, restart: &Restart, step| {
-            let node = world.numbers[&restart.node];
+            let (node, newest) = (world.numbers[&restart.node], world.map().expect("a node runs"));
+            let map = restart.map_for_order(map, &newest);
             world.insist("recover", |_| Some(node), &restart.step(step, random, map.clone()));
         };
         tell(self, &restart, OrderStep::Stop);
         self.eventually(|world| {
             let mut reports = world.reports();
             reports.retain(|node, _| !restart.given_up.contains(node));
-            match Review::of([&restart], map, &reports).remove(0) {
+            match Review::of([&restart], &world.map().expect("a node runs"), &reports).remove(0) {
                 Review::Begin => Ok(()),
                 Review::StopAgain(better) => {
                     world.count("disaster: another source is chosen after the stop");
@@ -166,15 +187,39 @@ impl World {
                     tell(world, &restart, OrderStep::Stop);
                     Err("recover keeps choosing again".into())
                 }
+                Review::RuleOut(leader, op) => {
+                    world.count("disaster: a split is ruled out");
+                    world.tell(world.numbers[&leader], op);
+                    Err("recover cannot rule a split out".into())
+                }
                 Review::Wait(why) => Err(why),
                 Review::Abandon(why) => panic!("recover is abandoned: {why}"),
             }
         });
+        let pending = restart.undoes.filter(|child| self.ranges().parent_of(*child).is_some());
+        assert!(pending.is_none(), "a late message could still end a split that recover undoes: {pending:?}");
         tell(self, &restart, OrderStep::Begin);
+        self.referee.tenancies.saw_restart(restart.shard);
     }
 
-    /// The plan of `embedps recover --empty` after these surveys. Of the rates that it shows for a table, the operator takes the lowest.
-    fn plan_recovery(&self, map: &ClusterMap, surveys: &[Reports]) -> RecoveryPlan {
+    /// Watches as `embedps recover` does, and returns its plan with the map that it goes by.
+    pub fn watch_and_plan(&mut self, options: &RecoveryOptions) -> Option<(RecoveryPlan, Arc<ClusterMap>)> {
+        let pause = if options.force == Force::default() { ms(1000) } else { ms(0) };
+        let mut survey = || {
+            self.run_for(pause);
+            self.reports()
+        };
+        let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
+        self.map().map(|map| (self.plan_recovery(&map, &surveys, options), map))
+    }
+
+    /// Of the rates that it shows for a table, the operator takes the lowest.
+    fn plan_recovery(
+        &self,
+        map: &ClusterMap,
+        surveys: &[Reports],
+        options: &RecoveryOptions,
+    ) -> RecoveryPlan {
         let held = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
         let held: Vec<_> = held.cloned().collect();
         let draw = |options: &RecoveryOptions| {
@@ -182,23 +227,21 @@ impl World {
             plan.keep_tables(map, &held, &self.reports(), options);
             plan
         };
-        let disputes = draw(&RecoveryOptions::emptying()).rates;
+        let disputes = draw(options).rates;
         let rates = disputes.into_iter().map(|it| (it.table.name, it.rates[0])).collect();
-        draw(&RecoveryOptions { rates, ..RecoveryOptions::emptying() })
+        draw(&RecoveryOptions { rates, ..options.clone() })
     }
 
     fn start_anew(&mut self, may_lose: bool) {
-        let doomed: Vec<_> = self.referee.doomed.keys().copied().collect();
         let mut drawn = None;
         self.eventually(|world| {
-            let mut survey = || {
-                world.run_for(ms(1000));
-                world.reports()
-            };
-            let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
-            let map = world.map().ok_or("no node has a map")?;
-            let plan = world.plan_recovery(&map, &surveys);
+            let (plan, map) =
+                world.watch_and_plan(&RecoveryOptions::emptying()).ok_or("no node has a map")?;
+            world.expect_late_halt_of_catalog();
+            let doomed: Vec<_> = world.referee.doomed.keys().copied().collect();
             let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
+            // Only the plan can tell whether a child that the map does not show as an owner has become one.
+            named.retain(|it| doomed.contains(it) || *it == ShardId::CATALOG || map.ranges.of(*it).is_some());
             named.sort();
             drawn = Some((plan, map));
             (named == doomed)
@@ -207,16 +250,21 @@ impl World {
         });
         let (plan, map) = drawn.expect("the check has passed");
         let problems = self.status().expect("a node has the map").problems;
-        for shard in &doomed {
+        for shard in self.referee.doomed.keys() {
             let is_advised = problems.iter().any(|problem| advises_recover(problem, *shard));
             assert!(is_advised, "status does not name recover: shard {shard}, {problems:?}");
+        }
+        // A new catalog may at once send the workers back to a parent.
+        for restart in plan.restarts.iter().filter(|_| may_lose && self.plan.splits).collect::<Vec<_>>() {
+            self.expect_restart(restart);
+            self.excuse_losses(restart);
         }
         for restart in &plan.restarts {
             let (shard, node) = (restart.shard, self.numbers[&restart.node]);
             info!(%shard, "RECOVERS on n{node}");
             self.referee.doomed.remove(&shard);
-            if may_lose && shard != ShardId::CATALOG {
-                self.begin_epoch(shard);
+            if may_lose {
+                self.excuse_losses(restart);
             }
             self.restart_group(restart.clone(), &map);
             self.count("disaster: group recovered");

@@ -158,8 +158,15 @@ impl Harm<'_> {
     }
 }
 
-fn groups(world: &World) -> impl Iterator<Item = ShardId> + use<> {
-    world.shards().into_iter().chain([ShardId::CATALOG])
+/// A child counts from its first replica on, since it may come to own a range at any moment.
+pub(crate) fn groups(world: &World) -> impl Iterator<Item = ShardId> + use<> {
+    let exists = |child: &ShardId| {
+        (0..world.machines.len()).any(|node| {
+            world.machines[node].disk.image.meta(*child).is_some() || world.replica(node, *child).is_some()
+        })
+    };
+    let children = Vec::from_iter(world.ranges().pending().map(|(child, ..)| child).filter(exists));
+    world.shards().into_iter().chain(children).chain([ShardId::CATALOG])
 }
 
 /// How many voters a removal leaves that no member has heard the end of, or that a leader may propose at any moment.

@@ -73,7 +73,7 @@ impl World {
     /// Ends every fault that can be ended, and the bad weather.
     pub fn mend_all(&mut self) {
         info!("ALL FAULTS END");
-        self.weather = Weather::CALM;
+        (self.weather, self.splits.is_growing) = (Weather::CALM, false);
         self.network.mend_all();
         self.replace_stranded_workers();
         for node in 0..self.machines.len() {
@@ -99,7 +99,10 @@ impl World {
     /// Mends everything, and holds the cluster and its whole history to every promise.
     pub fn finish(&mut self) {
         self.mend_all();
+        // A new layout makes a copy start over, which is a documented limit. A slow copy must end in the time that is left.
+        self.alterations_end = self.now + PATIENCE / 3;
         self.settle();
+        self.split_once_more();
         self.await_service(&self.shards());
         info!("THE WORKERS REST");
         self.workers.iter_mut().flatten().for_each(|worker| worker.resting = true);
@@ -120,6 +123,9 @@ impl World {
             });
         }
         self.ledger.judge_finally();
+        if self.plan.splits {
+            self.require_no_foreign_rows();
+        }
         // A stall from the bad weather can outlast it, and keep one voter from its leader. So can a sync that a slowed disk began.
         let ends = self.machines.iter().map(|machine| machine.disk_busy_until);
         self.run_for(ends.fold(self.network.clear_at(), Duration::max).saturating_sub(self.now));
@@ -225,6 +231,7 @@ impl World {
                 return complain("a group has no leader");
             }
         }
+        self.check_splits_settled(&map)?;
         let status = self.status().ok_or("no node has a map")?;
         if let Some(shortfall) = &status.shortfall {
             return Err(format!("status still asks for memory: {shortfall:?}"));
@@ -262,6 +269,7 @@ impl World {
                     let role = if members.is_voter(member.id) { "" } else { "(learner)" };
                     _ = write!(line, " {}/{:04x}{role}", member.node, member.id.0 & 0xffff);
                 }
+                line.extend(it.tenancy.filter(|_| self.plan.splits).map(|tenancy| format!(" {tenancy:x?}")));
                 lines.push(line);
             }
         }

@@ -15,7 +15,8 @@
 //! No node is full, since its shards would rightly refuse pushes. But in some seeds pushes must ask for room all the same.
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
-//! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
+//! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing. The
+//! answers to relayed pushes rely on that too, so a node that a worker cannot reach has its connections for small notes replaced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +53,7 @@ struct Lasting {
 }
 
 /// Returns the world with the minority's faults still in place, unless it may have needed `recover`.
-pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
+pub(crate) fn suffer_lasting_faults(seed: u64, splits: bool) -> World {
     let mut dice = Dice::new(!seed);
     let mut plan = Plan::draw(seed);
     if plan.settings.replicas == 1 {
@@ -61,7 +62,8 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     // A short grace has the catalog replace a node, and so hides how the group does with it.
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
-    let (world, (minority, mute, given_up, lost_of_two)) = (World::found(plan), Default::default());
+    let (world, (minority, mute, given_up, lost_of_two)) =
+        (World::found(plan.splitting(splits)).growing(), Default::default());
     let (wiped, rebooted) = Default::default();
     let mut lasting = Lasting { world, dice, minority, mute, given_up, lost_of_two, wiped, rebooted };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
@@ -96,7 +98,8 @@ impl Lasting {
             return;
         }
         self.minority.push(node);
-        if self.dice.chance(0.25) {
+        let needs_relays = self.dice.chance(0.25);
+        if needs_relays {
             let mut sides = [[Host::Node(node)], [Host::Worker(self.dice.below(self.world.workers.len()))]];
             sides.rotate_left(self.dice.below(2));
             self.world.cut(&sides[0], &sides[1], self.dice.chance(0.5), None);
@@ -120,11 +123,11 @@ impl Lasting {
             self.world.run_for(self.dice.span(ms(1)..=ms(1000)));
         }
         for _ in 0..self.dice.pick(&[1, 1, 1, 2, 3]) {
-            self.deal_lasting_fault(node);
+            self.deal_lasting_fault(node, needs_relays);
         }
     }
 
-    fn deal_lasting_fault(&mut self, node: usize) {
+    fn deal_lasting_fault(&mut self, node: usize, needs_relays: bool) {
         let lost_in_a_crash = self.losses_of_two(node, false);
         let Self { world, dice, mute, lost_of_two, rebooted, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
@@ -153,7 +156,12 @@ impl Lasting {
                     [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
                 let lanes = dice.pick(&lanes);
                 mute.extend((lanes != [Lane::Log]).then_some(node));
-                links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
+                for (from, to) in links {
+                    match lanes {
+                        [Lane::Control] if needs_relays && from == node => world.stall_connection(from, to),
+                        _ => lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)),
+                    }
+                }
             }
         }
     }
@@ -229,13 +237,13 @@ impl Lasting {
     }
 
     fn reboot_another(&mut self) {
-        let (node, groups) = (self.aim(), self.groups());
+        let node = self.aim();
         let Self { world, dice, minority, mute, .. } = self;
         if minority.contains(&node) || !world.is_on_disk(ShardId(0)) || dice.chance(0.3) {
             return;
         }
         let has_witnesses = |world: &World| {
-            let replicas = groups.iter().filter_map(|group| world.replica(node, *group));
+            let replicas = world.report(node).into_iter().flat_map(|report| report.replicas);
             let members: Vec<_> = replicas.map(|replica| replica.members).collect();
             members.iter().flat_map(|it| it.members()).all(|it| !mute.contains(&world.numbers[&it.node]))
         };
@@ -267,7 +275,7 @@ impl Lasting {
             groups.all(|(group, (before, after))| *after <= before + MAX_TERMS || self.is_excused(group));
         assert!(is_steady, "a minority keeps a group electing: from terms {before:?} to {after:?}");
         for group in self.groups() {
-            let is_whole = self.has_sound_majority(group) || self.is_excused(group);
+            let is_whole = self.are_mostly_sound(&self.world.voters(group)) || self.is_excused(group);
             assert!(
                 is_whole,
                 "a minority has removed a sound voter: shard {group}\n{}",
@@ -313,15 +321,20 @@ impl Lasting {
     }
 
     /// Whether the group has no sound majority, for want of a sound voter of its own that was given up while it was away.
+    /// A promotion that only the minority has applied is no help to the others.
     fn is_excused(&self, group: ShardId) -> bool {
-        let voters = self.world.voters(group);
-        let is_missed = |node| !voters.contains(node) && !self.minority.contains(node);
-        !self.has_sound_majority(group)
-            && self.given_up.iter().any(|(node, of)| *of == group && is_missed(node))
+        let sound = (0..self.world.machines.len()).filter(|node| !self.minority.contains(node));
+        let known = sound.filter_map(|node| Some(self.world.replica(node, group)?.members));
+        let known = (known.max_by_key(|members| members.index))
+            .map(|members| Vec::from_iter(members.voters.iter().map(|it| self.world.numbers[&it.node])));
+        known.into_iter().chain([self.world.voters(group)]).any(|voters| {
+            let is_missed = |node| !voters.contains(node) && !self.minority.contains(node);
+            !self.are_mostly_sound(&voters)
+                && self.given_up.iter().any(|(node, of)| *of == group && is_missed(node))
+        })
     }
 
-    fn has_sound_majority(&self, group: ShardId) -> bool {
-        let voters = self.world.voters(group);
+    fn are_mostly_sound(&self, voters: &[usize]) -> bool {
         2 * voters.iter().filter(|voter| self.minority.contains(voter)).count() < voters.len()
     }
 

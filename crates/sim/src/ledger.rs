@@ -1,6 +1,7 @@
 //! What the workers sent and got back, in true time, and the checker's verdict on it.
 //!
-//! `embedps recover` may lose pushes, and says so. The shard then begins a new epoch with oracle rows of its
+//! The oracle rows lie in *lanes*, which are ranges of hashes that always have one owner. Without splits they are the shards.
+//! `embedps recover` may lose pushes, and says so. The shard's lanes then begin a new epoch with oracle rows of its
 //! own. The old epoch is still judged, up to that moment.
 //!
 //! A worker that dies leaves pushes whose fate it never learned. If dozens are refused here and there, the
@@ -8,10 +9,11 @@
 //! That only takes choices away: no pull may show such a push.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use embedps_checker::{History, Outcome, Pull, Push, check};
-use embedps_protocol::{ClusterMap, Settings, ShardId};
+use embedps_protocol::{HashRange, MAX_STALENESS, Settings, ShardId, routing_hash};
 use embedps_table::batch;
 
 use crate::World;
@@ -23,7 +25,9 @@ pub(crate) const ORACLE_DIM: usize = 2 * MAX_WORKERS;
 #[derive(Default)]
 pub(crate) struct Ledger {
     history: History,
-    epochs: BTreeMap<ShardId, Epoch>,
+    lanes: Vec<Lane>,
+    /// Of the routing hash.
+    pub(crate) seed: u64,
     /// IDs below this have been considered for an epoch.
     next_row: u64,
     reads: Vec<Read>,
@@ -31,21 +35,22 @@ pub(crate) struct Ledger {
     applied: BTreeSet<(u32, i32, u64)>,
     /// Between a rollback and its verdict, a worker is promised only its own pushes.
     is_rolled_back: bool,
-    /// The pushes that had no answer at a rollback, each with the number of pulls until then.
-    open_at_rollback: Vec<(usize, usize)>,
+    /// The pushes that had no answer at a rollback, each with the number of pulls until then, and its time.
+    open_at_rollback: Vec<(usize, usize, Duration)>,
     /// The pulls of those times, without the other workers' columns.
     own_pulls: Vec<Pull>,
 }
 
-struct Epoch {
-    /// What the checker knows as the shard.
+struct Lane {
+    hashes: HashRange,
+    /// What the checker knows as the shard. Each epoch has another.
     number: u32,
     rows: Vec<u64>,
 }
 
-/// One shard's part of a worker's pull.
+/// One lane's part of a worker's pull.
 struct Read {
-    shard: ShardId,
+    lane: usize,
     began: Duration,
     served: bool,
 }
@@ -69,24 +74,60 @@ fn nanos(time: Duration) -> u64 {
     time.as_nanos() as u64
 }
 
+/// Holds each worker's pulls to its own pushes alone.
+fn judge_own(pushes: &[Push], pulls: &[Pull]) {
+    for worker in pulls.iter().map(|pull| pull.worker).collect::<BTreeSet<_>>() {
+        let pushes = pushes.iter().filter(|push| push.worker == worker).cloned().collect();
+        let pulls = pulls.iter().filter(|pull| pull.worker == worker).cloned().collect();
+        let verdict = check(&[History { pushes, pulls, ..History::default() }]);
+        assert!(verdict.passed(), "a worker misses its own pushes after a rollback: {verdict}");
+    }
+}
+
+fn lane_of(push: &Push) -> usize {
+    (push.shard % Settings::MAX_SHARDS) as usize
+}
+
 impl Ledger {
-    pub(crate) fn begin_epoch(&mut self, map: &ClusterMap, shard: ShardId, rows: usize) {
-        let rows: Vec<_> = (self.next_row..).filter(|id| map.shard_of(*id) == shard).take(rows).collect();
+    pub(crate) fn add_lane(&mut self, seed: u64, hashes: HashRange, rows: usize) {
+        self.seed = seed;
+        let rows = self.new_rows(hashes, rows);
+        self.lanes.push(Lane { hashes, number: self.lanes.len() as u32, rows });
+    }
+
+    pub(crate) fn begin_epoch(&mut self, lane: usize) {
+        self.lanes[lane].rows = self.new_rows(self.lanes[lane].hashes, self.lanes[lane].rows.len());
+        self.lanes[lane].number += Settings::MAX_SHARDS;
+    }
+
+    fn new_rows(&mut self, hashes: HashRange, count: usize) -> Vec<u64> {
+        let rows = Vec::from_iter((self.next_row..).filter(|id| hashes.contains(self.hash(*id))).take(count));
         self.next_row = rows.last().map_or(self.next_row, |last| last + 1);
-        let number = self.epochs.get(&shard).map_or(shard.0, |epoch| epoch.number + Settings::MAX_SHARDS);
-        self.epochs.insert(shard, Epoch { number, rows });
+        rows
     }
 
-    /// The present oracle rows of each shard.
-    pub(crate) fn rows(&self) -> impl Iterator<Item = (ShardId, &[u64])> {
-        self.epochs.iter().map(|(shard, epoch)| (*shard, &epoch.rows[..]))
+    pub(crate) fn hash(&self, id: u64) -> u64 {
+        routing_hash(self.seed, id)
     }
 
-    pub(crate) fn begin_rollback(&mut self) {
+    pub(crate) fn lanes(&self) -> Range<usize> {
+        0..self.lanes.len()
+    }
+
+    /// The present oracle rows.
+    pub(crate) fn rows(&self, lane: usize) -> &[u64] {
+        &self.lanes[lane].rows
+    }
+
+    fn is_present(&self, id: &u64) -> bool {
+        self.lanes.iter().any(|lane| lane.rows.contains(id))
+    }
+
+    pub(crate) fn begin_rollback(&mut self, now: Duration) {
         self.is_rolled_back = true;
         let pushes = self.history.pushes.iter().enumerate();
         let open = pushes.filter(|(_, push)| push.outcome == Outcome::Pending);
-        self.open_at_rollback.extend(open.map(|(number, _)| (number, self.history.pulls.len())));
+        self.open_at_rollback.extend(open.map(|(number, _)| (number, self.history.pulls.len(), now)));
     }
 
     pub(crate) fn end_rollback(&mut self) {
@@ -98,11 +139,11 @@ impl Ledger {
         &mut self,
         now: Duration,
         worker: u32,
-        shard: ShardId,
+        lane: usize,
         rows: Vec<u64>,
         weight: i32,
     ) -> usize {
-        let (shard, sent_ns) = (self.epochs[&shard].number, nanos(now));
+        let (shard, sent_ns) = (self.lanes[lane].number, nanos(now));
         let push = Push {
             worker,
             shard,
@@ -127,6 +168,10 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn is_saved(&self, push: usize) -> bool {
+        self.history.pushes[push].outcome == Outcome::Saved
+    }
+
     /// Records the rows that came back. Those of a past epoch no longer promise anything.
     pub(crate) fn pulled<'a>(
         &mut self,
@@ -136,7 +181,7 @@ impl Ledger {
     ) {
         let (begin_ns, end_ns) = (nanos(began), nanos(now));
         let mut pull = Pull { worker, rows: Vec::new(), begin_ns, end_ns, values: Vec::new() };
-        for (id, values) in rows.filter(|(id, _)| self.rows().any(|(_, rows)| rows.contains(id))) {
+        for (id, values) in rows.filter(|(id, _)| self.is_present(id)) {
             pull.rows.push(id);
             pull.values.extend(values);
         }
@@ -151,25 +196,23 @@ impl Ledger {
         self.own_pulls.push(pull);
     }
 
-    /// One of the shard's oracle rows, and how many pushes to it have been acknowledged to each worker.
-    pub(crate) fn saved_in_first_row(&self, shard: ShardId) -> (u64, BTreeMap<u32, usize>) {
-        let (id, mut counts) = (self.epochs[&shard].rows[0], BTreeMap::new());
+    /// One of the lane's oracle rows, and how many pushes to it have been acknowledged to each worker.
+    pub(crate) fn saved_in_first_row(&self, lane: usize) -> (u64, BTreeMap<u32, usize>) {
+        let (id, mut counts) = (self.rows(lane)[0], BTreeMap::new());
         let saved =
             self.history.pushes.iter().filter(|it| it.outcome == Outcome::Saved && it.rows.contains(&id));
         saved.for_each(|push| *counts.entry(push.worker).or_default() += 1);
         (id, counts)
     }
 
-    /// Whether the shard has saved a push that the worker made at or after `since`.
-    pub(crate) fn has_saved(&self, worker: u32, shard: ShardId, since: Duration) -> bool {
+    /// Whether the lane has saved a push that the worker made at or after `since`.
+    pub(crate) fn has_saved(&self, worker: u32, lane: usize, since: Duration) -> bool {
         let mut recent = self.history.pushes.iter().rev().take_while(|push| push.sent_ns >= nanos(since));
-        recent.any(|it| {
-            (it.worker, it.shard % Settings::MAX_SHARDS, it.outcome) == (worker, shard.0, Outcome::Saved)
-        })
+        recent.any(|it| (it.worker, lane_of(it), it.outcome) == (worker, lane, Outcome::Saved))
     }
 
-    pub(crate) fn read(&mut self, began: Duration, shard: ShardId, served: bool) {
-        self.reads.push(Read { shard, began, served });
+    pub(crate) fn read(&mut self, began: Duration, lane: usize, served: bool) {
+        self.reads.push(Read { lane, began, served });
     }
 
     /// Notes the oracle rows in a batch that a replica applies.
@@ -203,16 +246,20 @@ impl Ledger {
     /// Holds every pull so far to the promises.
     pub(crate) fn judge(&self) {
         let history = self.narrowed();
-        for worker in self.own_pulls.iter().map(|pull| pull.worker).collect::<BTreeSet<_>>() {
-            let pushes = history.pushes.iter().filter(|push| push.worker == worker).cloned().collect();
-            let pulls = self.own_pulls.iter().filter(|pull| pull.worker == worker).cloned().collect();
-            let verdict = check(&[History { pushes, pulls, ..History::default() }]);
-            assert!(verdict.passed(), "a worker misses its own pushes after a rollback: {verdict}");
-        }
         // A rollback can undo a push that was read but never acknowledged, and its retry may then be refused.
-        let mut before = history;
         let is_undone = |push: &Push| push.outcome == Outcome::Refused && self.was_applied(push);
-        for (number, pulls) in self.open_at_rollback.iter().rev() {
+        let (mut pushes, mut own_pulls) = (history.pushes.clone(), self.own_pulls.clone());
+        for (number, _, at) in self.open_at_rollback.iter().rev() {
+            if is_undone(&pushes[*number]) {
+                // A replica that has not gone back shows it until its lease ends.
+                let later = own_pulls.extract_if(.., |pull| pull.begin_ns > nanos(*at + MAX_STALENESS));
+                judge_own(&pushes, &Vec::from_iter(later));
+                pushes[*number].outcome = Outcome::Pending;
+            }
+        }
+        judge_own(&pushes, &own_pulls);
+        let mut before = history;
+        for (number, pulls, _) in self.open_at_rollback.iter().rev() {
             if is_undone(&before.pushes[*number]) {
                 let pulls = before.pulls.split_off(before.pulls.len().min(*pulls));
                 let verdict =
@@ -228,17 +275,25 @@ impl Ledger {
     /// After the final reads: no saved push of a present epoch may have gone unseen.
     pub(crate) fn judge_finally(&self) {
         self.judge();
-        let numbers: BTreeSet<_> = self.epochs.values().map(|epoch| epoch.number).collect();
+        let numbers: BTreeSet<_> = self.lanes.iter().map(|lane| lane.number).collect();
         let mut present = self.narrowed();
         present.pushes.retain(|push| numbers.contains(&push.shard));
-        let is_present = |id: &u64| self.rows().any(|(_, rows)| rows.contains(id));
-        present.pulls.retain(|pull| pull.rows.iter().all(is_present));
+        present.pulls.retain(|pull| pull.rows.iter().all(|id| self.is_present(id)));
         let verdict = check(&[present]);
         assert!(verdict.unread_pushes == 0, "the final reads lack saved pushes: {verdict}");
     }
 }
 
 impl World {
+    /// Those that the shard owns, by the newest map.
+    pub(crate) fn lanes_of(&self, shard: ShardId) -> Vec<usize> {
+        self.ranges().of(shard).map_or(Vec::new(), |range| self.lanes_in(range))
+    }
+
+    pub(crate) fn lanes_in(&self, range: HashRange) -> Vec<usize> {
+        self.ledger.lanes().filter(|lane| range.contains(self.ledger.lanes[*lane].hashes.first)).collect()
+    }
+
     /// How long each of the worker's pushes took that was acknowledged after `since`, the quickest first.
     pub fn acknowledgements(&self, worker: usize, since: Duration) -> Vec<Duration> {
         let own = self.ledger.history.pushes.iter().filter(|push| push.worker as usize == worker);
@@ -251,8 +306,9 @@ impl World {
 
     /// Of the calls begun at or after `since`.
     pub fn service(&self, shard: ShardId, since: Duration) -> Service {
-        let mut service = Service::default();
-        for read in self.ledger.reads.iter().filter(|read| read.shard == shard && read.began >= since) {
+        let (mut service, lanes) = (Service::default(), self.lanes_of(shard));
+        for read in self.ledger.reads.iter().filter(|read| lanes.contains(&read.lane) && read.began >= since)
+        {
             if read.served {
                 service.pulls_served += 1;
             } else {
@@ -260,7 +316,7 @@ impl World {
             }
         }
         let recent = self.ledger.history.pushes.iter().rev().take_while(|push| push.sent_ns >= nanos(since));
-        for push in recent.filter(|push| push.shard % Settings::MAX_SHARDS == shard.0) {
+        for push in recent.filter(|push| lanes.contains(&lane_of(push))) {
             match push.outcome {
                 Outcome::Saved => {
                     let took_ns = push.acked_ns.map_or(0, |acked_ns| acked_ns.saturating_sub(push.sent_ns));
@@ -280,7 +336,7 @@ impl World {
         let earlier = self.ledger.history.pushes.iter().take_while(|push| push.sent_ns < nanos(before));
         earlier.enumerate().filter(|(_, push)| push.outcome == Outcome::Pending).any(|(number, push)| {
             let awaited: Vec<_> = self.workers.iter().flatten().flat_map(|it| it.awaited(number)).collect();
-            awaited.contains(&shard) || (awaited.is_empty() && push.shard % Settings::MAX_SHARDS == shard.0)
+            awaited.contains(&shard) || (awaited.is_empty() && self.lanes_of(shard).contains(&lane_of(push)))
         })
     }
 }

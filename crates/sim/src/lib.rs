@@ -17,13 +17,14 @@
 //! | `plan` | what a seed draws |
 //! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
-//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers`, `lasting` | what can go wrong, who chooses, and within which bounds |
-//! | `referee`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
+//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers`, `lasting`, `splits` | what can go wrong, who chooses, and within which bounds |
+//! | `referee`, `agreement`, `tenancies`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod agreement;
 mod cpu;
+mod cuts;
 mod describe;
 mod dice;
 mod disaster;
@@ -45,6 +46,8 @@ mod referee;
 mod regrowth;
 mod rollbacks;
 mod run;
+mod splits;
+mod tenancies;
 mod time;
 mod trace;
 mod turnover;
@@ -62,8 +65,9 @@ pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
 pub use referee::Moment;
 pub use run::{
-    Failure, Success, run, run_alterations, run_evictions, run_lasting, run_removals, run_rollbacks,
-    run_turnover, run_upgrades, run_writers,
+    Failure, Success, run, run_alterations, run_cuts, run_evictions, run_lasting, run_removals,
+    run_rollbacks, run_splits, run_turnover, run_upgrades, run_writers,
 };
+pub use splits::SPLIT_HITS;
 pub use trace::Trace;
 pub use world::{Coverage, World};

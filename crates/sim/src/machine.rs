@@ -7,14 +7,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, ClusterMap, Identity, Levels, NodeReport, Request, Response, ShardId};
+use embedps_protocol::{
+    Address, ClusterMap, Identity, Levels, NodeReport, Phase, Request, Response, ShardId, Tenancy,
+};
 use embedps_replica::disk::{DiskEvent, Ticket};
 use embedps_replica::{
-    Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened, check_levels,
+    Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened, SplitJob,
+    check_levels,
 };
-use embedps_table::Striping;
+use embedps_table::{PageDraft, Striping, Sweep};
 
 use crate::cpu::Cpu;
+use crate::cuts::Cuts;
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
 use crate::permits::Permits;
@@ -36,6 +40,7 @@ pub(crate) enum Input {
     Seed(Address, Vec<Identity>, bool),
     Disk(DiskEvent),
     Rows(ShardId, Ticket, RowResult),
+    Page(ShardId, Ticket, Vec<PageDraft>),
     Stop,
 }
 
@@ -71,6 +76,7 @@ pub(crate) struct Process {
     wakes_at: Option<Duration>,
     rows: BTreeMap<ShardId, Rows>,
     permits: Permits,
+    pub(crate) cuts: Cuts,
     /// By [`Stream`].
     disk_is_busy: [bool; 2],
 }
@@ -78,6 +84,7 @@ pub(crate) struct Process {
 #[derive(Default)]
 struct Rows {
     worker: RowWorker,
+    age_s: u32,
     busy_until: Duration,
     /// Each with the time that it takes on a core that is not slowed, and that of earlier jobs which have no result.
     unanswered: VecDeque<(Ticket, Duration)>,
@@ -86,6 +93,11 @@ struct Rows {
 }
 
 impl Machine {
+    /// With their age.
+    pub(crate) fn rows(&mut self, shard: ShardId) -> Option<(&mut RowWorker, u32)> {
+        self.process.as_mut()?.rows.get_mut(&shard).map(|it| (&mut it.worker, it.age_s))
+    }
+
     pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.process.iter().flat_map(|process| process.node.coverage()).map(|(name, count)| (*name, *count))
     }
@@ -142,8 +154,10 @@ impl World {
         let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
         let clock = Clock::new(self.now, &mut self.dice);
         machine.starts += 1;
+        let program = Node::new(config, found, self.dice.bits(), clock.read(self.now));
         machine.process = Some(Box::new(Process {
-            node: Node::new(config, found, self.dice.bits(), clock.read(self.now)),
+            cuts: Cuts::new(program.spools()),
+            node: program,
             seeds,
             paused: false,
             stopping: false,
@@ -275,6 +289,12 @@ impl World {
                         None => process.node.handle_rows(now, shard, ticket, result),
                     }
                 }
+                Input::Page(shard, ticket, draft) => process.node.handle_rows(
+                    now,
+                    shard,
+                    ticket,
+                    process.cuts.finish_page(ticket, draft).into(),
+                ),
                 Input::Stop => process.node.begin_stop(now),
             }
         }
@@ -284,8 +304,12 @@ impl World {
         own_outputs.into_iter().rev().for_each(|(at, output)| outputs.insert(first + at, output));
         cpu.pay_for(self.weather.packet_cost, &outputs);
         if self.dice.chance(INSPECTION_CHANCE) {
-            self.referee.saw_report(self.now, &process.node.report(now));
+            self.referee.saw_replicas(self.now, &process.node.replica_reports());
         }
+        let steps = match self.plan.splits {
+            true => self.referee.tenancies.saw(&process.node, !self.referee.is_rolled_back),
+            false => Vec::new(),
+        };
         let due = if process.inbox.is_empty() {
             process.clock.when(process.node.next_tick()).max(self.now + us(1))
         } else {
@@ -295,8 +319,10 @@ impl World {
             self.agenda.add(self.now + us(100), Event::Exit(pid));
         }
         self.deafen_late_founder(node);
+        steps.into_iter().for_each(|(moment, shard)| self.pass_step(moment, node, shard));
         outputs.into_iter().for_each(|output| self.carry_out(pid, output));
         self.drive_disk(node);
+        self.write_spools(node);
         self.wake_by(node, due);
     }
 
@@ -327,6 +353,11 @@ impl World {
                 self.machines[node].disk.submit_checkpoint(shard, op);
             }
             Output::Rows(shard, job) => self.run_rows(pid, shard, job),
+            Output::Page(shard, ticket, draft) => {
+                let delay = self.dice.latency(self.weather.disk_delay) + self.machines[node].disk.delay;
+                self.count("page of a cut is read");
+                self.agenda.add(self.now + delay, Event::Input(pid, Input::Page(shard, ticket, draft)));
+            }
             Output::Permit(shard, permit) => self.process(node).permits.set(shard, permit),
             Output::Fatal(reason) => panic!("a node gives up: {reason}"),
         }
@@ -370,16 +401,20 @@ impl World {
     fn run_rows(&mut self, pid: Pid, shard: ShardId, job: RowJob) {
         let (now, slowdown) = (self.now, self.machines[pid.node].cpu.slowdown);
         let takes = self.dice.latency(self.weather.rows_delay);
-        if let RowJob::Apply { batch, .. } = &job {
-            self.ledger.saw_applied(batch);
-        }
+        let opens_child = self.watch_job(pid.node, shard, &job);
         // The replicas of a shard divide their rows differently, and must be identical all the same.
         let striping = Striping { stripes: self.plan.stripes[pid.node % 3], min_rows: 10 };
-        let rows = (self.process(pid.node).rows.entry(shard))
+        let Process { rows, cuts, .. } = self.process(pid.node);
+        let rows = (rows.entry(shard))
             .or_insert_with(|| Rows { worker: RowWorker::new(striping), ..Rows::default() });
         rows.busy_until = rows.busy_until.max(now) + takes * slowdown;
         rows.later_time += takes;
-        let is_hot = rows.unanswered.len() % 2 == 1;
+        if let RowJob::Age(age_s) | RowJob::Sweep { sweep: Sweep { age_s, .. }, .. } = job {
+            rows.age_s = age_s;
+        }
+        cuts.see_job(shard, &job, &rows.worker);
+        let turn = if let RowJob::Cut { stamp, .. } = job { stamp } else { rows.unanswered.len() as u64 };
+        let is_hot = turn % 2 == 1;
         let done = if is_hot { rows.worker.begin(job).finish() } else { rows.worker.run(job) };
         if let Some((ticket, result)) = done {
             rows.unanswered.push_back((ticket, std::mem::take(&mut rows.later_time)));
@@ -387,6 +422,31 @@ impl World {
             let due = rows.busy_until;
             self.agenda.add(due, Event::Input(pid, Input::Rows(shard, ticket, result)));
         }
+        if let (true, Some(rows)) = (opens_child, self.machines[pid.node].rows(shard))
+            && self.referee.tenancies.saw_inheritance(shard, rows)
+        {
+            self.count("split: the child's rows are compared");
+        }
+    }
+
+    /// Shows the job to the oracles before it runs. Returns whether it opens a child on its leader.
+    fn watch_job(&mut self, node: usize, shard: ShardId, job: &RowJob) -> bool {
+        match job {
+            RowJob::Apply { batch, .. } => self.ledger.saw_applied(batch),
+            RowJob::Split(SplitJob::ReserveFor(_)) => self.pass_step(Moment::Founding, node, shard),
+            RowJob::Split(SplitJob::Purge { .. }) => self.pass_step(Moment::Purging, node, shard),
+            RowJob::Split(SplitJob::Narrow { .. }) if !self.referee.is_rolled_back => {
+                let leader = self.replica(node, shard).filter(|it| it.phase == Phase::Leading);
+                match (leader.and_then(|it| it.tenancy), self.machines[node].rows(shard)) {
+                    (Some(Tenancy::Owns { ceded: Some((child, _)), .. }), Some(rows)) => {
+                        self.referee.tenancies.saw_bequest(child, rows, self.ledger.seed)
+                    }
+                    (tenancy, _) => return tenancy.is_some(),
+                }
+            }
+            _ => {}
+        }
+        false
     }
 
     /// Jobs are timed as they are queued, so those of a slowed core would stay slow for minutes after it is mended.

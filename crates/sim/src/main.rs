@@ -9,9 +9,13 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use embedps_sim::{
-    Coverage, Failure, Success, Trace, run, run_alterations, run_evictions, run_lasting, run_removals,
-    run_rollbacks, run_turnover, run_upgrades, run_writers,
+    Coverage, Failure, SPLIT_HITS, Success, Trace, run, run_alterations, run_cuts, run_evictions,
+    run_lasting, run_removals, run_rollbacks, run_splits, run_turnover, run_upgrades, run_writers,
 };
+
+/// A run makes and frees millions of small blocks.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
 const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
@@ -38,29 +42,35 @@ struct Args {
     #[arg(long, requires = "seeds")]
     fingerprints: bool,
     /// Aim all faults at old disks and changes of members
-    #[arg(long)]
+    #[arg(long, group = "mode")]
     turnover: bool,
     /// Put majorities back on old disks
-    #[arg(long, conflicts_with = "turnover")]
+    #[arg(long, group = "mode")]
     rollbacks: bool,
     /// Add named writers that are killed and resume
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks"])]
+    #[arg(long, group = "mode")]
     writers: bool,
     /// Leave a minority with its faults, and require the others to serve
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers"])]
+    #[arg(long, group = "mode")]
     lasting: bool,
     /// Aim old disks and reboots at a group with a voter that is given up, or stuck
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting"])]
+    #[arg(long, group = "mode")]
     removals: bool,
     /// Alter and rename tables under training
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals"])]
+    #[arg(long, group = "mode")]
     alterations: bool,
     /// Restart nodes with either of two releases, and finalize the upgrade among the faults
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals", "alterations"])]
+    #[arg(long, group = "mode")]
     upgrades: bool,
     /// Hold tables with a capacity to an exact LRU cache
-    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting", "removals", "alterations", "upgrades"])]
+    #[arg(long, group = "mode")]
     evictions: bool,
+    /// Split the shards during runs of the other kinds, and during disasters
+    #[arg(long, group = "mode")]
+    splits: bool,
+    /// Take cuts, and hold their pages to what the rows were
+    #[arg(long, group = "mode")]
+    cuts: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -92,7 +102,9 @@ impl Args {
             Self { removals: true, .. } => (" --removals", run_removals),
             Self { evictions: true, .. } => (" --evictions", run_evictions),
             Self { alterations: true, .. } => (" --alterations", run_alterations),
+            Self { cuts: true, .. } => (" --cuts", run_cuts),
             Self { upgrades: true, .. } => (" --upgrades", run_upgrades),
+            Self { splits: true, .. } => (" --splits", run_splits),
             _ => ("", run),
         }
     }
@@ -183,8 +195,14 @@ fn sweep(seeds: u64, args: &Args) -> bool {
         println!("  cargo run --release -p embedps-sim --{kind} --seed {seed} --trace");
     }
     let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
-    let must_cover = summary.passed >= COVERING_SEEDS && args.mode().0.is_empty();
-    let missed: Vec<_> = REQUIRED_PATHS.lines().filter(is_missed).filter(|_| must_cover).collect();
+    let required: Vec<_> = match args.mode().0 {
+        "" if summary.passed >= COVERING_SEEDS => REQUIRED_PATHS.lines().collect(),
+        _ if args.splits && summary.passed >= 2 * COVERING_SEEDS => {
+            SPLIT_HITS.iter().map(String::as_str).collect()
+        }
+        _ => Vec::new(),
+    };
+    let missed: Vec<_> = required.into_iter().filter(is_missed).collect();
     missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
     let (hours, took) = (summary.simulated.as_secs_f64() / 3600.0, began.elapsed());
     println!("\n{} of {seeds} seeds passed, {hours:.1} simulated hours in {took:.1?}", summary.passed);

@@ -6,8 +6,9 @@ use std::time::Duration;
 use embedps_protocol::{NodeReport, Phase, ShardId};
 
 use crate::dice::{ms, us};
-use crate::fault_model::{FaultModel, Harm};
+use crate::fault_model::{FaultModel, Harm, groups};
 use crate::ledger::MAX_WORKERS;
+use crate::splits::OpenCut;
 use crate::time::Agenda;
 use crate::worker::WorkerEvent;
 use crate::{Cut, DiskHealth, Host, Image, LeftBehind, Moment, World};
@@ -53,6 +54,11 @@ pub enum Fault {
     CatalogDown,
     DropTable,
     ReplaceWorker,
+    /// This and the next two come only with splits.
+    SleepWorker,
+    CancelSplit,
+    /// No fault, but the start of a snapshot that is read later.
+    TakeCut,
 }
 
 impl Fault {
@@ -85,6 +91,7 @@ enum Sequel {
     Retire(usize),
     /// Restarts this node, and then those after it.
     Roll(usize),
+    ReadCut(OpenCut),
 }
 
 pub(crate) struct Nemesis<'a> {
@@ -111,6 +118,7 @@ impl<'a> Nemesis<'a> {
             nemesis.world.push_upgrade_on();
             let fault = nemesis.world.dice.pick(&nemesis.world.plan.faults);
             nemesis.deal(fault);
+            nemesis.world.splits.aimed = None;
         }
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
@@ -155,7 +163,7 @@ impl<'a> Nemesis<'a> {
             self.world.run_for(due.saturating_sub(self.world.now));
             self.follow_up(sequel);
         }
-        self.world.run_for(deadline - self.world.now);
+        self.world.run_for(deadline.saturating_sub(self.world.now));
     }
 
     /// From shorter than a heartbeat to longer than most grace periods.
@@ -182,12 +190,22 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any_group(&mut self) -> ShardId {
-        let groups: Vec<_> = self.world.shards().into_iter().chain([ShardId::CATALOG]).collect();
+        let groups: Vec<_> = groups(self.world).collect();
         self.world.dice.pick(&groups)
     }
 
     /// The victim, and the node that it was dealing with, if any.
     fn aim(&mut self, fault: Fault) -> (usize, Option<usize>) {
+        if self.world.can_split() && self.world.dice.chance(0.6) {
+            let moment = self.world.dice.pick(&Moment::OF_SPLITS);
+            let nodes = self.world.await_split(moment);
+            if let Some(mut nodes) = nodes.filter(|it| it.iter().all(|node| self.world.pid(*node).is_some()))
+            {
+                self.world.splits.aimed = Some((moment, fault));
+                nodes.rotate_left(self.world.dice.below(2));
+                return (nodes[0], Some(nodes[1]).filter(|other| *other != nodes[0]));
+            }
+        }
         let any_moment = self.world.dice.pick(&Moment::ALL);
         let moment = match fault {
             Fault::FailedSync => Some(Moment::Writing),
@@ -310,6 +328,14 @@ impl<'a> Nemesis<'a> {
             Fault::DropTable => {
                 let worker = self.world.dice.below(self.world.workers.len());
                 self.world.run_worker(worker, WorkerEvent::DropScratch);
+            }
+            Fault::SleepWorker => {
+                let (worker, span) = (self.world.dice.below(self.world.workers.len()), self.outage() * 3);
+                self.world.put_worker_to_sleep(worker, span);
+            }
+            Fault::CancelSplit => self.world.cancel_split(),
+            Fault::TakeCut => {
+                self.world.take_cut().into_iter().for_each(|cut| self.later(Sequel::ReadCut(cut)))
             }
             // Two are held back to replace stranded ones.
             Fault::ReplaceWorker if self.world.workers.len() < MAX_WORKERS - 2 => self.replace_worker(),
@@ -457,6 +483,7 @@ impl<'a> Nemesis<'a> {
                 self.sequels.add(self.world.now + pause, Sequel::Roll(node + 1));
             }
             Sequel::Roll(_) => {}
+            Sequel::ReadCut(cut) => _ = self.world.read_cut(cut),
         }
     }
 }

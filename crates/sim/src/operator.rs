@@ -8,7 +8,7 @@ use bytes::Bytes;
 use embedps_admin::Status;
 use embedps_protocol::{
     Address, Answer, ClusterId, ClusterMap, Decline, Epoch, Membership, NodeReport, NodeState, Op, Phase,
-    ReplicaReport, Request, ShardId,
+    Ranges, ReplicaReport, Request, ShardId,
 };
 use embedps_table::batch;
 
@@ -50,8 +50,8 @@ impl World {
         let asked = world.dice.below(nodes - usize::from(world.late_founder == LateFounder::Planned));
         world.insist("init", |_| Some(asked), &init);
         let map = world.map().expect("a node has answered with it");
-        for shard in world.shards() {
-            world.ledger.begin_epoch(&map, shard, world.plan.workload.oracle_rows);
+        for hashes in world.plan.lanes(&map) {
+            world.ledger.add_lane(map.seed, hashes, world.plan.workload.oracle_rows);
         }
         (0..world.plan.workload.workers).for_each(|_| _ = world.add_worker());
         if let LateFounder::Deaf(cut) = world.late_founder {
@@ -80,9 +80,20 @@ impl World {
         Some(self.machines[node].process.as_ref()?.node.map()?.cluster)
     }
 
-    /// Every shard, without the catalog.
+    /// Every shard that owns a range.
     pub fn shards(&self) -> Vec<ShardId> {
-        (0..self.plan.settings.shards).map(ShardId).collect()
+        self.ranges().owners().collect()
+    }
+
+    /// By the newest map in any process or on any disk.
+    pub fn ranges(&self) -> Ranges {
+        self.newest_map()
+            .map_or_else(|| Ranges::even(self.plan.settings.shards as usize), |map| map.ranges.clone())
+    }
+
+    pub(crate) fn newest_map(&self) -> Option<Arc<ClusterMap>> {
+        let stored = self.machines.iter().filter_map(|machine| machine.disk.image.map.clone());
+        stored.chain(self.map()).max_by_key(|map| map.version)
     }
 
     /// The nodes whose process runs, even if it is paused.
@@ -109,7 +120,8 @@ impl World {
 
     /// The node's replica of the shard, if the node runs and has one.
     pub fn replica(&self, node: usize, shard: ShardId) -> Option<ReplicaReport> {
-        self.report(node)?.replicas.into_iter().find(|replica| replica.shard == shard)
+        let replicas = self.machines[node].process.as_ref()?.node.replica_reports();
+        replicas.into_iter().find(|replica| replica.shard == shard)
     }
 
     /// The node that leads the shard in the highest term.
@@ -240,7 +252,7 @@ impl World {
     /// Pulls all the shard's oracle rows from this very node, for the checker. Says whether it got them.
     pub fn read_from(&mut self, node: usize, shard: ShardId) -> bool {
         let ids =
-            self.ledger.rows().find(|(it, _)| *it == shard).expect("every shard has an epoch").1.to_vec();
+            Vec::from_iter(self.lanes_of(shard).into_iter().flat_map(|lane| self.ledger.rows(lane)).copied());
         let began = self.now;
         let Some(values) = self.read_rows(node, shard, &ids) else { return false };
         self.ledger.pulled(

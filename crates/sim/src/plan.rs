@@ -51,6 +51,8 @@ pub struct Plan {
     pub torment: Duration,
     /// Whether the run goes on to a loss that only `embedps recover` can repair.
     pub disaster: bool,
+    /// Whether its shards may be split. See [`Self::splitting`].
+    pub splits: bool,
 }
 
 /// What the workers do.
@@ -70,6 +72,8 @@ pub struct Workload {
     pub model_wire: Wire,
     /// The form in which it is stored.
     pub model_storage: Storage,
+    /// Whether the scratch table has bfloat16 state, which needs level 2.
+    pub scratch_has_state: bool,
     /// Whether the steps also use a table that may be dropped at any time.
     pub scratch: bool,
     /// Whether they also try out the lifetimes of rows, and change a learning rate.
@@ -90,7 +94,7 @@ impl Plan {
             nodes: 3,
             zones: 0,
             settings: Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: ms(60_000) },
-            limits: Limits { piece_bytes: 256, ..Limits::default() },
+            limits: Limits { piece_bytes: 256, spool_run_bytes: 2000, ..Limits::default() },
             memory_limits: Vec::new(),
             stripes: [1, 2, 16],
             tight_memory: false,
@@ -104,6 +108,7 @@ impl Plan {
                 model_rows: 400,
                 model_wire: Wire::Float32,
                 model_storage: Storage::Float32,
+                scratch_has_state: false,
                 scratch: false,
                 lifetimes: false,
                 alterations: false,
@@ -118,6 +123,7 @@ impl Plan {
             fault_gap: ms(1000),
             torment: Duration::ZERO,
             disaster: false,
+            splits: false,
         }
     }
 
@@ -169,6 +175,7 @@ impl Plan {
                 model_rows: dice.scale(10..=500),
                 model_wire: [Wire::Float32, Wire::Float32, Wire::Bfloat16, Wire::Int8][seed as usize % 4],
                 model_storage: [Storage::Float32, Storage::Float32, Storage::Float16][seed as usize % 3],
+                scratch_has_state: false,
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
                 alterations: false,
@@ -183,6 +190,7 @@ impl Plan {
             fault_gap: dice.span(ms(100)..=ms(1600)),
             torment: ms(dice.between(4_000..=20_000)),
             disaster: dice.chance(0.1),
+            splits: false,
         }
     }
 
@@ -194,7 +202,7 @@ impl Plan {
     /// A node stops taking pushes at its limit. Beyond it lie only those already under way, the small entries
     /// that it never turns down, and what a restart has brought back.
     pub(crate) fn most_log_bytes(&self) -> u64 {
-        self.limits.log_bytes + u64::from(self.settings.shards + 1) * (128 << 10)
+        self.limits.log_bytes + u64::from(self.most_shards() + 1) * (128 << 10)
     }
 }
 

@@ -7,15 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Beat, Body, Frame, Note, RaftKind, RaftMessage, Status};
+use embedps_protocol::peer::{Beat, Body, Frame, Note, RaftKind, RaftMessage, RelayedRequest, Status};
 use embedps_protocol::{
-    Answer, Command, Durability, MAX_STALENESS, NodeReport, Op, Position, PushTag, ReplicaId, Request,
-    Response, SessionId, Settings, ShardId,
+    Answer, Command, Durability, Entry, MAX_STALENESS, Op, Position, PushTag, ReplicaId, ReplicaReport,
+    Request, Response, SessionId, Settings, ShardId, SplitStep,
 };
 use embedps_replica::disk::Record;
 
 use crate::Host;
 use crate::agreement::{Agreement, Group};
+use crate::tenancies::Tenancies;
 
 /// A bad time for a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,20 @@ pub enum Moment {
     Writing,
     /// A node is writing or reading a checkpoint.
     Checkpointing,
+    /// A node has just founded a replica of a split's child.
+    Founding,
+    /// A child has just taken in some of its parent's rows.
+    Filling,
+    /// A child has just got ready, so its parent's log is sealed.
+    Sealed,
+    /// A parent's leader has just sent out the entry that decides a split.
+    Deciding,
+    /// It has just applied that.
+    Ceded,
+    /// A child has just opened.
+    Opened,
+    /// A parent's replica frees the rows that it has ceded.
+    Purging,
 }
 
 impl Moment {
@@ -49,6 +64,15 @@ impl Moment {
         Self::Writing,
         Self::Checkpointing,
     ];
+    pub(crate) const OF_SPLITS: [Self; 7] = [
+        Self::Founding,
+        Self::Filling,
+        Self::Sealed,
+        Self::Deciding,
+        Self::Ceded,
+        Self::Opened,
+        Self::Purging,
+    ];
 }
 
 struct Asked {
@@ -60,6 +84,8 @@ struct Asked {
 
 #[derive(Default)]
 struct SyncedPush {
+    /// The lowest at which any log has had it.
+    first_index: Option<u64>,
     /// The nodes that have ever synced it to their logs.
     nodes: BTreeSet<usize>,
     /// The highest at which any has.
@@ -69,6 +95,7 @@ struct SyncedPush {
 pub(crate) struct Referee {
     settings: Settings,
     agreement: Agreement,
+    pub(crate) tenancies: Tenancies,
     /// By shard and term.
     leaders: BTreeMap<(Group, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
@@ -89,7 +116,7 @@ pub(crate) struct Referee {
     /// For each shard: the highest index that the catalog has said it has recorded.
     recorded: BTreeMap<ShardId, u64>,
     /// While a majority may have forgotten its terms, its votes and its entries.
-    is_rolled_back: bool,
+    pub(crate) is_rolled_back: bool,
     pub(crate) may_halt: bool,
     /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
     pub(crate) confirmers: BTreeSet<ReplicaId>,
@@ -107,6 +134,7 @@ impl Referee {
         Self {
             settings,
             agreement: Agreement::default(),
+            tenancies: Tenancies::default(),
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
@@ -141,6 +169,7 @@ impl Referee {
 
     pub(crate) fn end_rollback(&mut self) {
         (self.is_rolled_back, self.agreement, self.leaders, self.recorded) = Default::default();
+        self.tenancies.forget_all();
     }
 
     /// `recover` may lose pushes, and its indexes may be below those of a history that it does not know of.
@@ -154,6 +183,11 @@ impl Referee {
         for note in &frame.notes {
             if let Note::Recorded { shards, .. } = note {
                 self.recorded.extend(shards.iter().map(|(shard, claim)| (*shard, claim.position.index)));
+            }
+            if let Note::Relay(RelayedRequest { op: Op::Split { shard, step, .. }, .. }) = note
+                && let SplitStep::Open { seal } = **step
+            {
+                self.tenancies.saw_opening(*shard, seal, self.settings.majority());
             }
             let Note::Replica { shard, from, to, lives, history, committed, body, .. } = note else {
                 continue;
@@ -220,11 +254,11 @@ impl Referee {
     }
 
     /// A replica that would answer a pull now must be up to date, whether or not anyone pulls.
-    pub(crate) fn saw_report(&self, now: Duration, report: &NodeReport) {
-        if let Some(replica) = report.replicas.iter().find(|replica| replica.halted.is_some()) {
+    pub(crate) fn saw_replicas(&self, now: Duration, replicas: &[ReplicaReport]) {
+        if let Some(replica) = replicas.iter().find(|replica| replica.halted.is_some()) {
             assert!(self.may_halt, "a false alarm: shard {}, {:?}", replica.shard, replica.halted);
         }
-        for replica in report.replicas.iter().filter(|replica| replica.fresh) {
+        for replica in replicas.iter().filter(|replica| replica.fresh) {
             let (shard, applied) = (replica.shard, replica.applied);
             let mut acknowledged = self.acknowledged.get(&shard).into_iter().flatten().rev();
             if let Some((at, index)) = acknowledged.find(|(at, _)| *at + MAX_STALENESS < now) {
@@ -256,6 +290,10 @@ impl Referee {
                     leader == from || self.is_rolled_back,
                     "a term has two leaders: shard {shard}, term {term}"
                 );
+                let cedes = |it: &Entry| matches!(&it.command, Command::Split(step) if matches!(**step, SplitStep::Cede { .. }));
+                if message.entries.iter().any(cedes) {
+                    return Some(Moment::Deciding);
+                }
                 let change = message.entries.iter().rev().find_map(|entry| match &entry.command {
                     Command::Members { voters, .. } => Some((entry.position.index, voters.len())),
                     _ => None,
@@ -288,6 +326,7 @@ impl Referee {
             let push = self.synced.entry((*shard, tag.session, tag.sequence)).or_default();
             push.nodes.insert(node);
             push.index = entry.position.index.max(push.index);
+            push.first_index = push.first_index.into_iter().chain([entry.position.index]).min();
         }
     }
 
@@ -325,12 +364,23 @@ impl Referee {
         }
         self.pass(Moment::Acknowledged, [node; 2]);
         if self.settings.durability == Durability::Disk {
-            let mut nodes = BTreeSet::<usize>::new();
-            if let Some(push) = self.synced.get(&(shard, tag.session, tag.sequence)) {
-                let checkpoints = self.checkpointed.get(&(shard, claim.claim.history)).into_iter().flatten();
-                nodes.extend(checkpoints.filter(|(_, index)| **index >= push.index).map(|(node, _)| node));
-                nodes.extend(&push.nodes);
-            }
+            let holders = |(owner, last_index): (ShardId, u64)| {
+                let push = self.synced.get(&(owner, tag.session, tag.sequence));
+                let push = push.filter(|it| it.first_index <= Some(last_index))?;
+                let histories = self.checkpointed.iter().filter(|((of, history), _)| {
+                    *of == owner && (owner != shard || *history == claim.claim.history)
+                });
+                let checkpoints = histories.flat_map(|(_, it)| it).filter(|(_, index)| **index >= push.index);
+                Some(BTreeSet::from_iter(checkpoints.map(|(node, _)| node).chain(&push.nodes)))
+            };
+            // A child also answers the retries of what its parent had applied at the seal. After that, the same
+            // number names the push's other half there.
+            let nodes = self
+                .tenancies
+                .inherited_logs(shard)
+                .filter_map(holders)
+                .max_by_key(BTreeSet::len)
+                .unwrap_or_default();
             assert!(
                 nodes.len() >= self.settings.majority(),
                 "a push is acknowledged before a majority has synced it: shard {shard}, {tag:?}, nodes {nodes:?}"

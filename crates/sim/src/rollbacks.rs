@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use embedps_admin::RecoveryPlan;
+use embedps_admin::{RecoveryPlan, Status};
 use embedps_protocol::{Phase, ShardId};
 
 use crate::dice::{Dice, ms};
@@ -19,14 +19,14 @@ use crate::{LeftBehind, Plan, World};
 const MAX_RECOVERS: usize = 3;
 
 /// Returns the world with all faults mended, and every group that refused recovered.
-pub(crate) fn suffer_rollbacks(seed: u64) -> World {
+pub(crate) fn suffer_rollbacks(seed: u64, splits: bool) -> World {
     let mut dice = Dice::new(seed.rotate_left(17));
     let mut plan = Plan::calm(seed);
     let replicas = dice.pick(&[1, 3, 3, 3, 5]);
     (plan.nodes, plan.settings.replicas) = (replicas + dice.pick(&[0, 0, 1, 3, 4]), replicas as u32);
     (plan.settings.shards, plan.workload.scratch) = (dice.pick(&[1, 2, 3]), dice.chance(0.5));
     (plan.codec, plan.workload.model_rows, plan.workload.step) = (false, 40, ms(dice.pick(&[30, 80, 400])));
-    let mut world = World::found(plan);
+    let mut world = World::found(plan.splitting(splits)).growing();
     world.run_for(ms(1500));
 
     let mut pasts = Vec::new();
@@ -112,15 +112,17 @@ fn go_back(world: &mut World, dice: &mut Dice, voters: &[usize], disks: &[LeftBe
 }
 
 impl World {
-    fn groups(&self) -> Vec<ShardId> {
-        self.shards().into_iter().chain([ShardId::CATALOG]).collect()
+    /// The shards that `status` lists, which has a child as soon as its parent has ceded, and the catalog.
+    pub(crate) fn groups(&self) -> Vec<ShardId> {
+        let shards = self.status().expect("a node has the map").shards;
+        shards.iter().map(|it| it.id).chain([ShardId::CATALOG]).collect()
     }
 
     /// Call it before a majority goes back to old disks. Until [`Self::see_rollback_through`], a worker's reads are
     /// held only to its own pushes, and if the `catalog_helps`, to what that has recorded.
     pub fn expect_rollback(&mut self, catalog_helps: bool) {
         self.allow_halts();
-        self.ledger.begin_rollback();
+        self.ledger.begin_rollback(self.now);
         self.referee.expect_rollback(catalog_helps);
     }
 
@@ -151,9 +153,8 @@ impl World {
 
     /// Gives the shard new oracle rows, because the operator has accepted the loss of pushes to the old ones.
     pub fn begin_epoch(&mut self, shard: ShardId) {
-        let map = self.map().expect("a node runs");
         self.referee.forget_acknowledged(shard);
-        self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
+        self.lanes_of(shard).into_iter().for_each(|lane| self.ledger.begin_epoch(lane));
     }
 
     /// Waits until each group serves or has refused for long, and recovers those. Returns how often that took.
@@ -162,15 +163,19 @@ impl World {
         for recovers in 0..=MAX_RECOVERS {
             let refusing = self.await_verdicts();
             if refusing.is_empty() {
-                self.ledger.end_rollback();
-                self.referee.end_rollback();
-                self.forbid_halts();
+                self.end_rollback();
                 return recovers;
             }
             refusing.iter().for_each(|group| self.expect_refusal_of(*group));
             self.accept_losses(refusing.into_iter().filter(|group| *group != ShardId::CATALOG).collect());
         }
         panic!("a group keeps halting after recover\n{}", self.picture());
+    }
+
+    pub(crate) fn end_rollback(&mut self) {
+        self.ledger.end_rollback();
+        self.referee.end_rollback();
+        self.forbid_halts();
     }
 
     /// The groups that refuse. If there are none, all have served every worker, and failed none for three seconds on end.
@@ -203,28 +208,41 @@ impl World {
         refusing
     }
 
+    /// A worker with the map of another catalog may take any time to find this one, so it may halt it while `recover` watches.
+    pub(crate) fn expect_late_halt_of_catalog(&mut self) {
+        let is_halted = |status: Status| status.groups().any(|it| it.id == ShardId::CATALOG && it.halted);
+        if self.referee.is_rolled_back
+            && !self.referee.doomed.contains_key(&ShardId::CATALOG)
+            && self.status().is_some_and(is_halted)
+        {
+            self.expect_refusal_of(ShardId::CATALOG);
+        }
+    }
+
     /// A worker that pauses for seconds may be the only one who knows of a loss.
-    fn have_all_shown_their_claims(&self, since: Duration) -> bool {
+    pub(crate) fn have_all_shown_their_claims(&self, since: Duration) -> bool {
         let mut active = (0..).zip(&self.workers).filter(|(_, it)| it.as_ref().is_some_and(|it| !it.resting));
-        active
-            .all(|(worker, _)| self.shards().iter().all(|shard| self.ledger.has_saved(worker, *shard, since)))
+        active.all(|(worker, _)| self.ledger.lanes().all(|lane| self.ledger.has_saved(worker, lane, since)))
     }
 
     fn accept_losses(&mut self, shards: Vec<ShardId>) {
-        let rows: Vec<_> = shards.iter().map(|shard| self.ledger.saved_in_first_row(*shard)).collect();
+        let lanes = shards.into_iter().flat_map(|shard| std::iter::repeat(shard).zip(self.lanes_of(shard)));
+        let rows = Vec::from_iter(lanes.map(|(shard, lane)| (shard, self.ledger.saved_in_first_row(lane))));
         self.workers.iter_mut().flatten().for_each(|worker| worker.warned.clear());
         self.recover();
         let since = self.now;
         self.run_for(ms(6000));
-        for (shard, (id, saved)) in shards.into_iter().zip(rows) {
+        for (recovered, (id, saved)) in rows {
+            let shard = self.ranges().shard_at(self.ledger.hash(id));
             // If it has halted again, the next round looks at it.
             let row = self.leader(shard).and_then(|node| self.read_rows(node, shard, &[id]));
             let Some(row) = row else { continue };
             let in_doubt = self.service(shard, since).pushes_in_doubt;
             assert!(in_doubt == 0, "pushes made after recover are in doubt: {in_doubt} on shard {shard}");
             for (worker, saved) in saved {
-                let is_warned =
-                    self.workers[worker as usize].as_ref().is_none_or(|it| it.warned.contains(&shard));
+                let is_warned = self.workers[worker as usize]
+                    .as_ref()
+                    .is_none_or(|it| it.warned.contains(&recovered) || it.warned.contains(&shard));
                 let is_whole = row[2 * worker as usize] >= saved as f32;
                 assert!(
                     is_whole || is_warned,

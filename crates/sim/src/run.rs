@@ -5,9 +5,12 @@ use std::panic;
 use std::sync::Once;
 use std::time::Duration;
 
+use embedps_table::mix;
+
 use crate::lasting::suffer_lasting_faults;
 use crate::nemesis::Nemesis;
 use crate::rollbacks::suffer_rollbacks;
+use crate::splits::suffer_disasters;
 use crate::turnover::{suffer_removals, suffer_turnover};
 use crate::writers::suffer_restarts;
 use crate::{Coverage, Host, Plan, World, trace};
@@ -52,18 +55,19 @@ thread_local! {
 
 /// Founds the seed's cluster, deals its faults, and judges the outcome.
 pub fn run(seed: u64) -> Result<Success, Failure> {
-    run_after(seed, |_| ())
+    run_after(Plan::draw(seed), |_| ())
 }
 
 /// As [`run`], during a rolling upgrade.
 pub fn run_upgrades(seed: u64) -> Result<Success, Failure> {
-    run_after(seed, World::begin_upgrade)
+    run_after(Plan::draw(seed).upgrading(), World::begin_upgrade)
 }
 
-fn run_after(seed: u64, prepare: fn(&mut World)) -> Result<Success, Failure> {
+fn run_after(plan: Plan, prepare: fn(&mut World)) -> Result<Success, Failure> {
     judge(|| {
-        let mut world = World::found(Plan::draw(seed));
+        let mut world = World::found(plan);
         prepare(&mut world);
+        let mut world = world.growing();
         Nemesis::torment(&mut world);
         if world.plan.disaster {
             world.suffer_disaster();
@@ -82,11 +86,24 @@ pub fn run_evictions(seed: u64) -> Result<Success, Failure> {
     run_with(seed, |plan| plan.workload.evictions = true)
 }
 
-fn run_with(seed: u64, add_work: fn(&mut Plan)) -> Result<Success, Failure> {
+/// As [`run_alterations`], with rows that expire and are evicted, and cuts that are taken and read all the time.
+pub fn run_cuts(seed: u64) -> Result<Success, Failure> {
+    judge(|| {
+        let mut plan = Plan { disaster: false, ..Plan::draw(seed) };
+        (plan.workload.alterations, plan.workload.evictions, plan.workload.lifetimes) = (true, true, true);
+        plan.limits.spool_run_bytes = 100 << (seed % 7);
+        let mut world = World::found(plan.splitting(mix(seed).is_multiple_of(4)));
+        world.use_cuts();
+        Nemesis::torment(&mut world);
+        world
+    })
+}
+
+fn run_with(seed: u64, add_work: impl FnOnce(&mut Plan) + panic::UnwindSafe) -> Result<Success, Failure> {
     judge(|| {
         let mut plan = Plan { disaster: false, ..Plan::draw(seed) };
         add_work(&mut plan);
-        let mut world = World::found(plan);
+        let mut world = World::found(plan).growing();
         Nemesis::torment(&mut world);
         world
     })
@@ -94,7 +111,7 @@ fn run_with(seed: u64, add_work: fn(&mut Plan)) -> Result<Success, Failure> {
 
 /// As [`run`], with all faults aimed at old disks and changes of members.
 pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
-    judge(|| suffer_turnover(seed))
+    judge(|| suffer_turnover(seed, false))
 }
 
 /// As [`run_turnover`], with a voter that is given up, and entries that are stuck.
@@ -104,17 +121,35 @@ pub fn run_removals(seed: u64) -> Result<Success, Failure> {
 
 /// As [`run`], with majorities that go back to old disks.
 pub fn run_rollbacks(seed: u64) -> Result<Success, Failure> {
-    judge(|| suffer_rollbacks(seed))
+    judge(|| suffer_rollbacks(seed, false))
 }
 
 /// As [`run`], with named writers that are killed and resume.
 pub fn run_writers(seed: u64) -> Result<Success, Failure> {
-    judge(|| suffer_restarts(seed))
+    judge(|| suffer_restarts(seed, false))
 }
 
 /// As [`run`], with a minority that keeps its faults while the others must serve.
 pub fn run_lasting(seed: u64) -> Result<Success, Failure> {
-    judge(|| suffer_lasting_faults(seed))
+    judge(|| suffer_lasting_faults(seed, false))
+}
+
+/// One of the other kinds of run, or a disaster, while the shards are being split.
+pub fn run_splits(seed: u64) -> Result<Success, Failure> {
+    // A plan takes some of its features from the seed's remainders.
+    match mix(seed) % 16 {
+        0..=3 => judge(|| suffer_disasters(seed)),
+        4 => judge(|| suffer_rollbacks(seed, true)),
+        5 => judge(|| suffer_turnover(seed, true)),
+        6 => judge(|| suffer_lasting_faults(seed, true)),
+        7..=9 => judge(|| suffer_restarts(seed, true)),
+        13 => run_after(Plan::draw(seed).splitting(true).upgrading(), World::begin_upgrade),
+        kind => run_with(seed, move |plan| {
+            (plan.workload.alterations, plan.workload.evictions) =
+                (matches!(kind, 10 | 11), matches!(kind, 11 | 12));
+            *plan = plan.clone().splitting(true);
+        }),
+    }
 }
 
 fn judge(suffer: impl FnOnce() -> World + panic::UnwindSafe) -> Result<Success, Failure> {

@@ -30,8 +30,8 @@ struct Turnover {
 }
 
 /// Returns the world with all faults mended, and every group that was stuck recovered.
-pub(crate) fn suffer_turnover(seed: u64) -> World {
-    let mut turnover = Turnover::begin(seed);
+pub(crate) fn suffer_turnover(seed: u64, splits: bool) -> World {
+    let mut turnover = Turnover::begin(seed, splits);
     for _ in 0..turnover.dice.between(4..=17) {
         turnover.await_a_bad_time();
         turnover.strike();
@@ -121,14 +121,14 @@ impl Turnover {
     }
 
     /// The members change because nodes are drained, or else because the group grows again after `recover`.
-    fn begin(seed: u64) -> Self {
+    fn begin(seed: u64, splits: bool) -> Self {
         let mut dice = Dice::new(!seed);
         let (replicas, is_move) = (dice.pick(&[3, 5, 5, 5]), dice.chance(0.2));
         let mut plan = Plan::calm(seed);
         let nodes = if is_move { replicas + 2 } else { replicas };
         (plan.nodes, plan.settings.replicas, plan.settings.shards) = (nodes, replicas as u32, 1);
         (plan.codec, plan.workload.model_rows, plan.workload.step) = (false, 40, ms(80));
-        let mut world = World::found(plan);
+        let mut world = World::found(plan.splitting(splits));
 
         let mut suspects = world.voters(SHARD);
         let mut late = Vec::new();
@@ -147,7 +147,7 @@ impl Turnover {
         }
         let minority = (0..replicas / 2).map(|_| suspects.swap_remove(dice.below(suspects.len())));
         let forgetful = minority.map(|node| (node, Vec::new())).collect();
-        Self { world, dice, forgetful, late, cuts: Vec::new() }
+        Self { world: world.growing(), dice, forgetful, late, cuts: Vec::new() }
     }
 
     fn await_a_bad_time(&mut self) {

@@ -1,18 +1,27 @@
 //! Nodes that run different releases, and the operator who finalizes an upgrade.
 //!
-//! A release differs only in the levels that it speaks. What belongs to a level is a map that names it, and a shard's entry
-//! that enters it. No disk may get either while its floor is lower.
+//! A release differs only in the levels that it speaks. What belongs to level 2 is a map that names it, a shard's entry that
+//! enters it, and a table with bfloat16 state, which the workers try to create from the start. No disk may get any of those
+//! while its floor is lower.
 
 use embedps_admin::Upgrade;
 use embedps_protocol::disk::Record;
-use embedps_protocol::{Answer, Change, Command, Level, Levels, Op, ShardId};
+use embedps_protocol::{Answer, Bequest, Change, Command, Level, Levels, Op, ShardId, SplitStep};
 
-use crate::{Weather, World, ms};
+use crate::{Plan, Weather, World, ms};
 
 /// How often each request of `finalize` is tried.
 const TRIES: usize = 20;
-const OLD: Levels = Levels::OURS;
-const NEW: Levels = Levels::new(OLD.newest.0, OLD.newest.0 + 1);
+const NEW: Levels = Levels::OURS;
+const OLD: Levels = Levels::new(NEW.oldest.0, NEW.oldest.0);
+
+impl Plan {
+    /// The release before founds the cluster, and the workers want a table that only this one has.
+    pub fn upgrading(mut self) -> Self {
+        (self.limits.levels, self.workload.scratch, self.workload.scratch_has_state) = (OLD, true, true);
+        self
+    }
+}
 
 impl World {
     /// Restarts every node with the next release.
@@ -86,21 +95,25 @@ impl World {
 
 /// The level that a program must speak to make sense of the record.
 pub(crate) fn level_of(record: &Record) -> Level {
+    let of_changes = |changes: &[Change]| changes.iter().map(Change::level).max().unwrap_or_default();
     match record {
-        Record::Map(map) => map.level,
+        Record::Map(map) => map.level.max(Level::of_tables(&map.tables.tables)),
         Record::MapDeltas(deltas) => {
-            let named =
-                |change: &Change| if let Change::Level(level) = change { *level } else { Level::FIRST };
-            deltas.iter().flat_map(|delta| &delta.changes).map(named).max().unwrap_or_default()
+            deltas.iter().map(|it| of_changes(&it.changes)).max().unwrap_or_default()
         }
         Record::Levels(levels) => levels.active,
-        Record::Entry(_, entry) => {
-            if let Command::Level(level) = entry.command {
-                level
-            } else {
-                Level::FIRST
-            }
-        }
+        Record::Entry(_, entry) => match &entry.command {
+            Command::Level(level) => *level,
+            // Any program can read the entry that raises the map's level, and takes no notice until it is committed.
+            Command::Catalog(changes) if !matches!(changes[..], [Change::Level(_)]) => of_changes(changes),
+            Command::AddTables(change) => change.level(),
+            Command::TablesOf(_, changes) => Level::of_tables(&changes.defined),
+            Command::Split(step) => match &**step {
+                SplitStep::Inherit(_, Bequest::Tables(_, changes)) => Level::of_tables(&changes.defined),
+                _ => Level::FIRST,
+            },
+            _ => Level::FIRST,
+        },
         _ => Level::FIRST,
     }
 }

@@ -24,6 +24,7 @@ use crate::network::Network;
 use crate::operator::LateFounder;
 use crate::packets::Packets;
 use crate::referee::Referee;
+use crate::splits::Splits;
 use crate::time::Agenda;
 use crate::worker::{Signatures, Worker, WorkerEvent};
 use crate::writers::{FIRST_PROCESS, Writers};
@@ -52,6 +53,10 @@ pub(crate) enum Event {
     Exit(Pid),
     Worker(usize, WorkerEvent),
     Operator(Response),
+    /// The operator asks for more shards.
+    Grow,
+    /// Somebody takes, reads or releases a cut.
+    Cut,
 }
 
 /// A cluster, its workers and an operator.
@@ -73,10 +78,13 @@ pub struct World {
     /// `None` once its process has ended.
     pub(crate) workers: Vec<Option<Box<Worker>>>,
     pub(crate) writers: Writers,
+    pub(crate) splits: Splits,
     pub(crate) ledger: Ledger,
     pub(crate) referee: Referee,
     /// The groups that the operator has started anew.
     pub(crate) recovered: BTreeSet<ShardId>,
+    /// From then on, workers make no more random alterations.
+    pub(crate) alterations_end: Duration,
     /// Whether a majority has ever gone back to old disks.
     pub(crate) has_rolled_back: bool,
     pub(crate) signatures: Signatures,
@@ -115,9 +123,11 @@ impl World {
             late_founder: LateFounder::None,
             workers: Vec::new(),
             writers: Writers::default(),
+            splits: Splits::default(),
             ledger: Ledger::default(),
             referee: Referee::new(plan.settings),
             recovered: BTreeSet::new(),
+            alterations_end: Duration::MAX,
             has_rolled_back: false,
             signatures: Signatures::default(),
             coverage: Coverage::new(),
@@ -216,6 +226,8 @@ impl World {
             Event::Exit(pid) if self.is_alive(pid) => self.crash(pid.node),
             Event::Worker(process, event) if process >= FIRST_PROCESS => self.run_writer(process, event),
             Event::Worker(worker, event) => self.run_worker(worker, event),
+            Event::Grow => self.grow(),
+            Event::Cut => self.use_cuts(),
             Event::Operator(response) if response.id == self.question.0 => self.question.1 = Some(response),
             _ => {}
         }
@@ -223,6 +235,9 @@ impl World {
 
     pub(crate) fn count(&mut self, name: &'static str) {
         *self.coverage.entry(name).or_default() += 1;
+        if name.starts_with("fault") {
+            self.count_hit();
+        }
     }
 
     /// Sends a message, which becomes an event each time that it arrives.

@@ -22,7 +22,7 @@ use tracing::info;
 use crate::dice::{ms, us};
 use crate::nemesis::Nemesis;
 use crate::time::Clock;
-use crate::worker::WorkerEvent;
+use crate::worker::{WorkerEvent, outcome_of};
 use crate::world::Event;
 use crate::{Host, Plan, World};
 
@@ -92,8 +92,8 @@ enum Stage {
     Pushing([u64; 2]),
 }
 
-pub(crate) fn suffer_restarts(seed: u64) -> World {
-    let mut world = World::found(Plan::draw(seed));
+pub(crate) fn suffer_restarts(seed: u64, splits: bool) -> World {
+    let mut world = World::found(Plan::draw(seed).splitting(splits)).growing();
     world.writers.mortality = world.dice.pick(&[0.003, 0.02, 0.06]);
     (0..STREAMS).for_each(|stream| world.start_writer(stream));
     Nemesis::torment(&mut world);
@@ -250,24 +250,23 @@ impl World {
         let map = process.core.map().expect("a step waits for the map").clone();
         let plan =
             PushPlan::new(&map, &due.iter().map(gradients).collect::<Vec<_>>()).expect("the batch is valid");
-        let call = match process.core.push(
-            process.clock.read(self.now),
-            &plan.numbered(&map, number),
-            Skip::Nothing,
-        ) {
-            Ok((call, _)) => call,
-            Err(Error::Unavailable(_)) => return,
-            Err(error) => return self.fence(process, &error),
-        };
+        let call =
+            match process.core.push(process.clock.read(self.now), &plan.numbered(number), Skip::Nothing) {
+                Ok((call, _)) => call,
+                Err(Error::Unavailable(_)) => return,
+                Err(error) => return self.fence(process, &error),
+            };
         let (pushes, sent_ns) = (&mut self.writers.history.pushes, self.now.as_nanos() as u64);
         let first = pushes.len();
         for at in due {
             (next[at], stream.sent[at]) = (number + STRIDE, stream.sent[at].max(number + 1));
-            for shard in ids[at].iter().map(|id| map.shard_of(*id)).collect::<BTreeSet<_>>() {
-                let rows = ids[at].iter().copied().filter(|id| map.shard_of(*id) == shard).collect();
+            // A split may part any two rows.
+            let lane_of = |id: &u64| if self.plan.splits { *id as u32 } else { map.shard_of(*id).0 };
+            for lane in ids[at].iter().map(lane_of).collect::<BTreeSet<_>>() {
+                let rows = ids[at].iter().copied().filter(|id| lane_of(id) == lane).collect();
                 // The tables are pushed apart, so to the checker each shard is two.
                 let (shard, batch, outcome) =
-                    (2 * shard.0 + at as u32, Some(number), embedps_checker::Outcome::Pending);
+                    (2 * lane + at as u32, Some(number), embedps_checker::Outcome::Pending);
                 pushes.push(Push { worker, shard, batch, rows, weight, sent_ns, acked_ns: None, outcome });
             }
         }
@@ -344,11 +343,9 @@ impl World {
         let stream = &mut streams[process.stream];
         for at in parts {
             let push = &mut history.pushes[at];
-            (push.outcome, push.acked_ns) = match report.shards[push.shard as usize / 2].1 {
-                Outcome::Saved { .. } => (embedps_checker::Outcome::Saved, Some(self.now.as_nanos() as u64)),
-                Outcome::Refused(_) => (embedps_checker::Outcome::Refused, None),
-                Outcome::InDoubt => (embedps_checker::Outcome::InDoubt, None),
-            };
+            push.outcome = outcome_of(report, push.rows[0]);
+            push.acked_ns =
+                (push.outcome == embedps_checker::Outcome::Saved).then_some(self.now.as_nanos() as u64);
         }
         if report.shards.iter().any(|(_, outcome)| matches!(outcome, Outcome::Saved { .. })) {
             let others = stream.takes.iter().filter(|(other, _)| **other != process.number);

@@ -25,10 +25,14 @@ pub(crate) fn decode_words<const N: usize>(seed: u64, bytes: &[u8]) -> Option<[u
     sound.then(|| std::array::from_fn(|at| u64::from_le_bytes(words[at])))
 }
 
+pub(crate) fn body_checksum(seed: u64, fields: &[u8], bulk: &[u8]) -> u64 {
+    checksum(checksum(seed, fields), bulk)
+}
+
 /// The bytes to write before `bulk`, and the checksum of both.
 pub(crate) fn encode_body(seed: u64, value: &impl Serialize, bulk: &[u8]) -> (Vec<u8>, u64) {
     let fields = postcard::to_stdvec(value).expect("a Vec accepts every value");
-    let sum = checksum(checksum(seed, &fields), bulk);
+    let sum = body_checksum(seed, &fields, bulk);
     (fields, sum)
 }
 
@@ -36,5 +40,5 @@ pub(crate) fn encode_body(seed: u64, value: &impl Serialize, bulk: &[u8]) -> (Ve
 pub(crate) fn decode_body<T: DeserializeOwned>(seed: u64, body: &[u8], sum: u64) -> Option<(T, &[u8])> {
     let (value, bulk) = postcard::take_from_bytes(body).ok()?;
     let fields = &body[..body.len() - bulk.len()];
-    (checksum(checksum(seed, fields), bulk) == sum).then_some((value, bulk))
+    (body_checksum(seed, fields, bulk) == sum).then_some((value, bulk))
 }

@@ -98,6 +98,7 @@ impl fmt::Display for FileError {
             ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
                 "let this user write to the folder"
             }
+            ErrorKind::InvalidData => "it was left as it is, so run the release that wrote it",
             _ => "check the folder and its disk, and start the node again",
         };
         write!(f, "cannot {action} {}: {}; {advice}", self.path.display(), self.cause)

@@ -318,6 +318,17 @@ impl<'a> Window<'a> {
         self.file.byte_len
     }
 
+    pub(crate) fn into_file(self) -> File {
+        self.file
+    }
+
+    /// For bytes that have the checksum that they were written with, and do not parse.
+    pub(crate) fn not_understood(&self) -> FileError {
+        let cause =
+            io::Error::new(ErrorKind::InvalidData, "it is sound, but this program does not understand it");
+        FileError::new(Action::Read, &self.file.path, cause)
+    }
+
     /// `None` if the file ends too soon. If it has to go to the disk, it takes `ahead_bytes` more along.
     pub(crate) fn read(&mut self, offset: u64, bytes: u64, ahead_bytes: u64) -> Result<Option<&[u8]>> {
         let Some(end) = offset.checked_add(bytes).filter(|end| *end <= self.file.byte_len) else {

@@ -5,12 +5,13 @@
 //! lock                      held while a process uses the folder
 //! log/0000000042.log        the log of all the node's replicas
 //! checkpoints/7.checkpoint  the rows of shard 7
+//! spools/3.spool            the old rows of a cut, until it ends or the node restarts
 //! damaged-1/                a log that failed its checks, kept for a person to look at
 //! ```
 //!
 //! Three threads do the work, so that no kind of it waits for another: one appends to the log, one reads from
-//! it, and one writes and reads checkpoints. Their queues have no bound of their own, because the node bounds
-//! in bytes what it has asked for and not yet heard about.
+//! it, and one writes and reads checkpoints. Large reads are passed on to further [readers]. The queues have no bound
+//! of their own, because the node bounds in bytes what it has asked for and not yet heard about.
 
 mod checkpoint;
 mod checksum;
@@ -20,7 +21,9 @@ mod folder;
 mod log;
 mod mark;
 mod outbox;
+mod readers;
 mod spare;
+mod spool;
 #[cfg(test)]
 mod tests;
 
@@ -40,6 +43,8 @@ use crate::files::Disk;
 use crate::folder::Lock;
 use crate::mark::Mark;
 use crate::outbox::Outbox;
+use crate::readers::{READERS, Readers};
+pub use crate::spool::serve_spools;
 
 /// The version of the files in a data folder. A folder of another version is refused, except for the old ones.
 const FORMAT_VERSION: u32 = 7;
@@ -134,9 +139,19 @@ impl Store {
         let disk_id = identity.disk_id;
         let mark_path = mark::path(&options.mark_folder, address, disk_id);
         let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
+        // Declared before the queues, so that an early return closes them before it waits for the threads.
+        let mut threads = Threads(Vec::new());
+        let (readers, serve) = Readers::new();
+        for serve in std::iter::repeat_n(serve, READERS) {
+            threads.start("reader", &outbox, move |_| {
+                serve();
+                Ok(())
+            })?;
+        }
         let load = || {
-            // First, because deleting the drafts may be what makes room for the log.
-            let (mut checkpoints, heads) = Checkpoints::open(disk, folder)?;
+            // First, because deleting the drafts and the spools may be what makes room for the log.
+            let (mut checkpoints, heads) = Checkpoints::open(disk, readers.clone(), folder)?;
+            spool::clear(disk, folder)?;
             identity.upgrade(disk)?;
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
@@ -151,14 +166,13 @@ impl Store {
             }
         })?;
 
-        // Declared before the queues, so that an early return closes them before it waits for the threads.
-        let mut threads = Threads(Vec::new());
         let (log, log_ops) = mpsc::channel();
         let (reader, reads) = mpsc::channel();
         let (checkpoint_queue, checkpoint_ops) = mpsc::channel();
         let (disk, written_bytes) = (disk.clone(), Arc::clone(&disk.written_bytes));
         threads.start("log-writer", &outbox, move |outbox| log::serve(writer, &log_ops, &reader, outbox))?;
-        threads.start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &reads, outbox))?;
+        threads
+            .start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &readers, &reads, outbox))?;
         threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;
         Ok((
             Self {

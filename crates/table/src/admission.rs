@@ -69,6 +69,15 @@ impl Counts {
         self.used_buckets == 0
     }
 
+    /// Of its buckets.
+    pub(crate) fn numbers(&self) -> Range<usize> {
+        self.first_number..self.first_number + self.buckets
+    }
+
+    pub(crate) fn first_hash(&self, number: usize) -> u32 {
+        (number << self.shift) as u32
+    }
+
     pub(crate) fn memory_bytes(&self) -> usize {
         self.buckets * size_of::<Bucket>() + self.buckets.div_ceil(PAGE_BUCKETS) * size_of::<usize>()
     }
@@ -136,13 +145,25 @@ impl Counts {
         }
     }
 
-    /// Takes in its own among buckets that [`check_encoded`] has passed.
-    pub(crate) fn insert_encoded(&mut self, buckets: &[u8]) {
+    /// Takes in its own among buckets that [`check_encoded`] has passed, up to the one before `end`.
+    pub(crate) fn insert_encoded(&mut self, buckets: &[u8], end: usize) {
         for (number, bucket) in decode(buckets) {
             let position = (number as usize).wrapping_sub(self.first_number);
-            if position < self.buckets {
+            if position < self.buckets && (number as usize) < end {
                 *self.use_bucket(position) = bucket;
             }
+        }
+    }
+
+    pub(crate) fn number(&self, cursor_hash: u64) -> usize {
+        (cursor_hash >> self.shift) as usize
+    }
+
+    /// Empties its own among these buckets.
+    pub(crate) fn clear(&mut self, span: Range<usize>) {
+        for number in Vec::from_iter(self.used(span).map(|(number, _)| number)) {
+            *self.use_bucket(number - self.first_number) = Bucket::zeroed();
+            self.used_buckets -= 1;
         }
     }
 

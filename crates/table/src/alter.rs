@@ -70,6 +70,13 @@ impl TableSpec {
         self.aligned_with(other) == *other
     }
 
+    /// The same, but with the [form of state](Self::state) that `old` has, if only that keeps them from being alike.
+    ///
+    /// So a snapshot fits a table that has been converted since, or whose form its writer was too old to know.
+    pub fn fitted_to(&self, old: &Self) -> Self {
+        Some(Self { state: old.state, ..*self }).filter(|fitted| fitted.is_like(old)).unwrap_or(*self)
+    }
+
     /// The same, but like `other` wherever an alteration can account for a difference.
     pub fn aligned_with(&self, other: &Self) -> Self {
         let mut excused = self.altered.union(other.altered);
@@ -87,6 +94,7 @@ impl TableSpec {
             init: self.init,
             seed: self.seed,
             storage: self.storage,
+            state: self.state,
             altered: self.altered,
             optimizer: optimizer.optimizer,
             max_gradient: optimizer.max_gradient,

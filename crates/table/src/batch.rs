@@ -15,6 +15,7 @@
 //! action [name that form](Section::wire), so that a table's can be altered while requests are under way.
 //! The action's upper nine bits are a [link](Linker) to a later section, which changes no result.
 
+pub use crate::division::divide;
 use crate::links;
 pub use crate::links::Linker;
 pub use crate::page::Page;

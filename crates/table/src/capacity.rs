@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::store::Division;
-use crate::{Table, TableSpec};
+use crate::{Shrinking, Table, TableSpec};
 
 /// A table never has more rows than this. A new row takes the place of cold ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,13 +62,17 @@ impl Portion {
 }
 
 impl TableSpec {
-    pub(crate) fn division(&self, portion: Portion) -> Option<Division> {
-        self.capacity.map(|capacity| Division::new(self, portion.of(capacity.max_rows)))
+    pub(crate) fn division(&self, portion: Portion, shrinking: Option<&Shrinking>) -> Option<Division> {
+        let (least_rows, now) = (self.capacity?.max_rows, shrinking.copied().unwrap_or_default());
+        let [former_rows, max_rows] =
+            [now.max_rows, now.next_max_rows].map(|it| portion.of(it.max(least_rows)));
+        Some(Division::new(self, max_rows, (former_rows, now.hash)))
     }
 
     /// The memory that each replica of a shard sets aside for the table's rows. It is 0 without a capacity.
     pub fn reserved_bytes(&self, portion: Portion) -> u64 {
-        let rows = self.division(portion).map_or(0, |it| it.max_rows.saturating_add(it.stride().into()));
+        let rows =
+            self.division(portion, None).map_or(0, |it| it.max_rows.saturating_add(it.stride().into()));
         // Sums over all tables of all replicas must not overflow.
         rows.saturating_mul(self.row_memory_bytes()).min(1 << 44)
     }

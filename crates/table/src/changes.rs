@@ -53,7 +53,7 @@ pub struct ChangePage {
     pub next: Bookmark,
     /// Whether it has left out changes up to that entry, or rows of a scan.
     pub more: bool,
-    /// A deletion, and then an assignment in the wire form that was asked for.
+    /// A deletion, and then an assignment in the wire form that was asked for. It is empty if both would be.
     #[serde(skip)]
     pub batch: Bytes,
 }
@@ -70,17 +70,23 @@ pub struct Changes {
 
 #[derive(Default)]
 pub(crate) struct ChangeLog {
-    /// For each table that has been asked about, the first entry from which all of its changes are here.
-    kept_from: BTreeMap<TableId, u64>,
-    runs: VecDeque<Run>,
+    /// Those that have been asked about.
+    tables: BTreeMap<TableId, Kept>,
+    /// The table of each run, oldest first.
+    order: VecDeque<TableId>,
     bytes: usize,
     max_bytes: usize,
+}
+
+struct Kept {
+    /// The first entry from which all of the table's changes are here.
+    from: u64,
+    runs: VecDeque<Run>,
 }
 
 /// IDs that one entry has touched.
 struct Run {
     index: u64,
-    table: TableId,
     ids: Box<[[u8; 8]]>,
 }
 
@@ -91,9 +97,33 @@ impl Bookmark {
     }
 }
 
+impl ChangePage {
+    /// What `read` gives for the first queries, up to about `max_bytes` in all.
+    pub fn join(
+        queries: Vec<ChangeQuery>,
+        max_bytes: usize,
+        mut read: impl FnMut(&ChangeQuery) -> Option<Self>,
+    ) -> Vec<Option<Self>> {
+        let (mut pages, mut left_bytes) = (Vec::new(), max_bytes);
+        for query in queries {
+            let page =
+                read(&ChangeQuery { max_bytes: left_bytes.min(query.max_bytes as usize) as u32, ..query });
+            left_bytes = left_bytes.saturating_sub(page.as_ref().map_or(0, |page| page.batch.len()));
+            pages.push(page);
+            if left_bytes == 0 {
+                break;
+            }
+        }
+        pages
+    }
+}
+
 impl Changes {
     /// Adds a page of rows that have `dim` weights.
     pub fn extend(&mut self, page: &ChangePage, dim: u32, wire: Wire) -> Result<(), Malformed> {
+        if page.batch.is_empty() {
+            return Ok(());
+        }
         let sections = sections(&page.batch).collect::<Result<Vec<_>, _>>()?;
         let [deleted, assigned] = sections[..] else { return Err(Malformed) };
         if assigned.dim != wire.words(dim) {
@@ -117,23 +147,23 @@ impl Changes {
 }
 
 impl Run {
-    /// With the allocator's rounding, and a place in a list that may be half empty.
+    /// With the allocator's rounding, and its places in two lists that may be half empty.
     fn cost_bytes(ids: usize) -> usize {
-        2 * size_of::<Self>() + ids * 10
+        2 * size_of::<(Self, TableId)>() + ids * 10
     }
 }
 
 impl ChangeLog {
     /// The entry at `index` may have changed the rows of these IDs.
     pub(crate) fn note(&mut self, index: u64, table: TableId, ids: &[[u8; 8]]) {
-        if ids.is_empty() || self.kept_from.get(&table).is_none_or(|from| index < *from) {
-            return;
-        }
+        let kept = self.tables.get_mut(&table).filter(|kept| index >= kept.from && !ids.is_empty());
+        let Some(Kept { runs, .. }) = kept else { return };
         self.bytes += Run::cost_bytes(ids.len());
         // Evictions are noted late.
-        let is_last = self.runs.back().is_none_or(|last| last.index <= index);
-        let at = if is_last { self.runs.len() } else { self.runs.partition_point(|run| run.index <= index) };
-        self.runs.insert(at, Run { index, table, ids: ids.into() });
+        let is_last = runs.back().is_none_or(|last| last.index <= index);
+        let at = if is_last { runs.len() } else { runs.partition_point(|run| run.index <= index) };
+        runs.insert(at, Run { index, ids: ids.into() });
+        self.order.push_back(table);
         self.forget_oldest();
     }
 
@@ -146,7 +176,7 @@ impl ChangeLog {
     }
 
     pub(crate) fn keeps(&self, table: TableId) -> bool {
-        self.kept_from.contains_key(&table)
+        self.tables.contains_key(&table)
     }
 
     /// With 0 it keeps nothing until it is asked again.
@@ -159,7 +189,13 @@ impl ChangeLog {
     }
 
     pub(crate) fn retain_tables(&mut self, exists: impl Fn(&TableId) -> bool) {
-        self.kept_from.retain(|table, _| exists(table));
+        let dropped = self.tables.extract_if(.., |table, _| !exists(table)).flat_map(|(_, kept)| kept.runs);
+        let freed_bytes: usize = dropped.map(|run| Run::cost_bytes(run.ids.len())).sum();
+        if freed_bytes > 0 {
+            self.bytes -= freed_bytes;
+            self.order.retain(exists);
+            trim(&mut self.order);
+        }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -168,24 +204,24 @@ impl ChangeLog {
 
     fn forget_oldest(&mut self) {
         while self.bytes > self.max_bytes
-            && let Some(run) = self.runs.pop_front()
+            && let Some(kept) = self.order.pop_front().and_then(|table| self.tables.get_mut(&table))
+            && let Some(run) = kept.runs.pop_front()
         {
             self.bytes -= Run::cost_bytes(run.ids.len());
-            self.kept_from.entry(run.table).and_modify(|from| *from = run.index + 1);
+            kept.from = run.index + 1;
+            trim(&mut kept.runs);
         }
-        if self.runs.capacity() > 2 * self.runs.len() + 4 {
-            self.runs.shrink_to(self.runs.len() * 3 / 2);
-        }
+        trim(&mut self.order);
     }
 
     /// `None` if some changes since the bookmark are not here. Those from now on will be, in any case.
     ///
     /// `stamp` is the index of the last entry that was applied to `rows`.
     pub(crate) fn page(&mut self, query: &ChangeQuery, stamp: u64, rows: &Whole) -> Option<ChangePage> {
-        let kept_from = *self.kept_from.entry(query.table).or_insert(stamp + 1);
+        let kept = self.tables.entry(query.table).or_insert(Kept { from: stamp + 1, runs: VecDeque::new() });
         let level = Bookmark { index: stamp + 1, passed: 0, scan_from: Some(0) };
         let after = query.after.unwrap_or(level);
-        if after.index < kept_from || after.index > level.index {
+        if after.index < kept.from || after.index > level.index {
             return None;
         }
         let words = query.wire.words(rows.spec().dim);
@@ -193,7 +229,7 @@ impl ChangeLog {
         let max_rows = (query.max_bytes as usize / row_bytes).clamp(2, MAX_PAGE_ROWS);
 
         // Changes go on during a scan, which may take far longer than they are kept. Neither starves the other.
-        let (mut ids, rest) = self.ids_after(query.table, after, max_rows >> u8::from(after.is_scanning()));
+        let (mut ids, rest) = kept.ids_after(after, max_rows >> u8::from(after.is_scanning()));
         let mut next = rest.unwrap_or(level);
         next.scan_from = after.scan_from.and_then(|hash| {
             let (slots, next_hash) = rows.first_slots(hash, max_rows - ids.len());
@@ -204,6 +240,10 @@ impl ChangeLog {
         let to_check = query.to_check.as_chunks().0.iter().map(|id| u64::from_le_bytes(*id));
         let (found, mut deleted) = rows.look_up(&ids);
         deleted.extend(rows.look_up(&to_check.collect::<Vec<_>>()).1);
+        let more = rest.is_some() || next.is_scanning();
+        if found.is_empty() && deleted.is_empty() {
+            return Some(ChangePage { next, more, batch: Bytes::new() });
+        }
         let mut batch =
             Vec::with_capacity(2 * HEADER_BYTES + size_of_val(&*deleted) + found.len() * row_bytes);
         batch.extend(Action::Delete.header(query.table, 0, deleted.len() as u32));
@@ -211,14 +251,22 @@ impl ChangeLog {
         batch.extend(Action::Assign.header(query.table, words, found.len() as u32));
         batch.extend(found.iter().flat_map(|(id, _)| id.to_le_bytes()));
         rows.pack_weights(&found, query.wire, &mut batch);
-        Some(ChangePage { next, more: rest.is_some() || next.is_scanning(), batch: batch.into() })
+        Some(ChangePage { next, more, batch: batch.into() })
     }
+}
 
+fn trim<T>(list: &mut VecDeque<T>) {
+    if list.capacity() > 2 * list.len() + 4 {
+        list.shrink_to(list.len() * 3 / 2);
+    }
+}
+
+impl Kept {
     /// At most `max_ids`, and where the rest begins if there is any.
-    fn ids_after(&self, table: TableId, after: Bookmark, max_ids: usize) -> (Vec<u64>, Option<Bookmark>) {
+    fn ids_after(&self, after: Bookmark, max_ids: usize) -> (Vec<u64>, Option<Bookmark>) {
         let first = self.runs.partition_point(|run| run.index < after.index);
         let (mut ids, mut at) = (Vec::new(), Bookmark { passed: 0, ..after });
-        for run in self.runs.range(first..).filter(|run| run.table == table) {
+        for run in self.runs.range(first..) {
             if run.index != at.index {
                 (at.index, at.passed) = (run.index, 0);
             }

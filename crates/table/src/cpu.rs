@@ -11,8 +11,6 @@ pub(crate) const CACHE_LINE_BYTES: usize = 64;
 pub struct Spot(*const i8);
 
 impl Spot {
-    pub(crate) const NOWHERE: Self = Self(std::ptr::null());
-
     #[inline(always)]
     pub(crate) fn at<T>(address: *const T) -> Self {
         Self(address.cast())
@@ -100,8 +98,11 @@ fn prefetch_line<const NEAR: bool>(_: *const i8) {}
 /// Adds the upper half to the lower, until one value is left. A chain of fifteen additions would take longer than the rest of an update.
 #[inline(always)]
 pub(crate) fn add_lanes(lanes: [f32; 16]) -> f32 {
+    /// Otherwise the stack's position decides whether the loads get the stored vector at once. See `journal/2400`.
+    #[repr(align(64))]
+    struct Line([f32; 16]);
     // A compiler that sees how the lanes are added up computes them two at a time.
-    let lanes = std::hint::black_box(lanes);
+    let Line(lanes) = std::hint::black_box(Line(lanes));
     let mut four = [0.0; 4];
     for at in 0..4 {
         four[at] = (lanes[at] + lanes[at + 8]) + (lanes[at + 4] + lanes[at + 12]);

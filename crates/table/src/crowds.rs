@@ -8,6 +8,7 @@
 //! one on what it adds to any. Both count many crowds in one bin. Only where their sum is too much is the truth looked up.
 
 use crate::batch::sections;
+use crate::cpu::Spot;
 use crate::hash::Order;
 use crate::{TableSet, TableSpec, admission, mix};
 
@@ -68,12 +69,14 @@ pub(crate) struct Crowds {
     most_rows: u32,
     /// What a crowd may have on any node.
     allowed_rows: usize,
+    /// For a few moments after a change of admission, rows from this cursor's hash on have yet to be counted.
+    pub(crate) uncounted_from: Option<u32>,
 }
 
 impl Crowds {
     pub(crate) fn new(spec: &TableSpec) -> Self {
         let rule = Rule::new(spec);
-        Self { rule, bins: vec![0], most_rows: 0, allowed_rows: rule.max_rows(0) }
+        Self { rule, bins: vec![0], most_rows: 0, allowed_rows: rule.max_rows(0), uncounted_from: None }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -87,19 +90,25 @@ impl Crowds {
 
     /// This crowd has no more.
     pub(crate) fn most_rows(&self, crowd: u32) -> usize {
-        self.bins[self.bin(crowd)] as usize
+        self.uncounted_from.map_or(self.bins[self.bin(crowd)], |_| u32::MAX) as usize
+    }
+
+    /// Where the row is counted.
+    #[inline]
+    pub(crate) fn spot(&self, order: Order, id: u64) -> Spot {
+        Spot::of(&self.bins, self.bin(self.rule.crowd(order, id)))
     }
 
     #[inline]
     pub(crate) fn add(&mut self, order: Order, id: u64) {
         let bin = self.bin(self.rule.crowd(order, id));
-        self.bins[bin] += 1;
+        self.bins[bin] += u32::from(self.counts(order, id));
         self.most_rows = self.most_rows.max(self.bins[bin]);
     }
 
     pub(crate) fn remove(&mut self, order: Order, id: u64) {
         let bin = self.bin(self.rule.crowd(order, id));
-        self.bins[bin] -= 1;
+        self.bins[bin] -= u32::from(self.counts(order, id));
     }
 
     /// After rows have been removed. A low bound is as good as a lower one.
@@ -120,6 +129,11 @@ impl Crowds {
     pub(crate) fn refine(&mut self, order: Order, ids: impl Iterator<Item = u64>) {
         (self.bins, self.most_rows) = (vec![0; self.bins.len() * BINS_GROWTH], 0);
         ids.for_each(|id| self.add(order, id));
+    }
+
+    #[inline]
+    fn counts(&self, order: Order, id: u64) -> bool {
+        self.uncounted_from.is_none_or(|from| order.cursor_hash(id) < from)
     }
 
     #[inline]

@@ -8,6 +8,13 @@ pub const fn mix(mut x: u64) -> u64 {
     x ^ (x >> 31)
 }
 
+/// The inverse of [`mix`].
+pub const fn unmix(mut x: u64) -> u64 {
+    x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+    x ^ x >> 30 ^ x >> 60
+}
+
 /// An odd step that spreads a counter over all 64 bits before it is mixed.
 pub(crate) const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -31,10 +38,8 @@ impl Order {
     }
 
     /// The ID that has this hash.
-    pub(crate) fn id(self, mut x: u64) -> u64 {
-        x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
-        x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
-        x ^ x >> 30 ^ x >> 60 ^ self.key
+    pub(crate) fn id(self, hash: u64) -> u64 {
+        unmix(hash) ^ self.key
     }
 
     /// The part of the hash that a cursor holds.

@@ -19,6 +19,7 @@ mod convert;
 pub mod cpu;
 mod crowds;
 mod cut;
+mod division;
 mod edit;
 mod expiry;
 mod floats;
@@ -34,9 +35,12 @@ mod rate;
 #[cfg(test)]
 mod replay;
 mod rows;
+mod shrinking;
 mod slab;
 mod spec;
 mod spec_encoding;
+mod spool;
+mod state;
 mod storage;
 mod store;
 mod stripes;
@@ -50,20 +54,22 @@ pub use capacity::{Capacity, Eviction, Portion};
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use convert::Conversion;
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
-pub use cut::CutRoom;
 pub use edit::TableEdit;
 pub use expiry::Sweep;
-pub use hash::mix;
+pub use hash::{mix, unmix};
 pub use init::initial_row;
 pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rate::Rate;
-pub use rows::{Census, Growth, Rows};
+pub use rows::{Backlog, Census, Cutting, Delivery, Growth, Rows};
+pub use shrinking::{ShrinkStep, Shrinking, Shrinkings};
 pub use slab::count_small_pages;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
     USE_FLOATS,
 };
+pub use spool::{Charge, Loss, MemoryDisk, PageDraft, Spool, SpoolBounds, SpoolDisk, Spools};
+pub use state::StateStorage;
 pub use storage::Storage;
 pub use stripes::Striping;
 pub use tally::{Tally, Usage};

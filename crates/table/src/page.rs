@@ -1,7 +1,30 @@
-//! The answer to a scan: `next: u64 | the table's usage | rows | counts | uses`. `next` is beyond 32 bits on the last page.
+//! The answer to a scan is a run of pages: `next hash: u32 | flags: u32 | the table's usage | rows | counts | uses`.
+
+use bytemuck::{bytes_of, cast_slice};
+use bytes::Bytes;
 
 use crate::batch::{Action, Malformed, Section, split_section};
-use crate::{TableId, Tally, USE_FLOATS, Usage};
+use crate::cpu::{Spot, prefetch};
+use crate::store::{AHEAD_ROWS, Mark, slot_state_bytes};
+use crate::{Cursor, TableId, TableSpec, Tally, USE_FLOATS, Usage};
+
+const IS_LAST: u64 = 1 << 32;
+const HAS_USES: u64 = 1 << 33;
+
+/// A row as it is stored.
+pub(crate) struct Exported<'a> {
+    pub(crate) id: u64,
+    pub(crate) state: f32,
+    pub(crate) record: &'a [f32],
+    pub(crate) mark: [f32; USE_FLOATS as usize],
+}
+
+/// What goes into a page.
+pub(crate) struct Listing<'a> {
+    pub(crate) rows: Vec<Exported<'a>>,
+    pub(crate) counts: Vec<(u64, f32)>,
+    pub(crate) next_hash: Option<u32>,
+}
 
 /// Some of a table's rows in one shard.
 #[derive(Clone, Copy, Debug)]
@@ -10,7 +33,7 @@ pub struct Page<'a> {
     pub rows: Section<'a>,
     /// At a cut, [`USE_FLOATS`] for each of those, if the table has an expiry or a capacity. Otherwise none.
     pub uses: &'a [[u8; 4]],
-    /// At a cut, the [counts](Action::Count) of the IDs in the page's range that await admission.
+    /// At a cut, the [counts](Action::Count) of the IDs that await admission in the buckets which start in the page's range.
     pub counts: Section<'a>,
     /// Of all of the table in that shard, now.
     pub usage: Usage,
@@ -21,28 +44,89 @@ pub struct Page<'a> {
 impl<'a> Page<'a> {
     /// Reads what [`crate::Rows::scan`] wrote.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        Self::split(bytes).and_then(|(page, rest)| rest.is_empty().then_some(page).ok_or(Malformed))
+    }
+
+    /// Reads what [`Self::join`] wrote.
+    pub fn all(mut bytes: &'a [u8]) -> Result<Vec<Self>, Malformed> {
+        let mut pages = Vec::new();
+        while !bytes.is_empty() {
+            let (page, rest) = Self::split(bytes)?;
+            pages.push(page);
+            bytes = rest;
+        }
+        Ok(pages)
+    }
+
+    /// The page at `from`, and while tables end, the first pages of `then`, up to about `max_bytes` in all. `read` gives one of
+    /// about so many bytes, or nothing.
+    pub fn join(
+        from: Cursor,
+        then: &[TableId],
+        max_bytes: usize,
+        mut read: impl FnMut(Cursor, usize) -> Bytes,
+    ) -> Bytes {
+        let (mut pages, mut left_bytes) = (Vec::new(), max_bytes);
+        for from in [from].into_iter().chain(then.iter().map(|&table| Cursor { table, hash: 0 })) {
+            let page = read(from, left_bytes);
+            left_bytes = left_bytes.saturating_sub(page.len());
+            let goes_on = left_bytes > 0 && Page::parse(&page).is_ok_and(|it| it.next_hash.is_none());
+            pages.push(page);
+            if !goes_on {
+                break;
+            }
+        }
+        if pages.len() == 1 { pages.remove(0) } else { pages.concat().into() }
+    }
+
+    fn split(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let (head, rest) = bytes.split_at_checked(size_of::<[u64; 7]>()).ok_or(Malformed)?;
         let [next, rows, bytes, reserved_bytes, deleted, evicted, expired]: [u64; 7] =
             bytemuck::pod_read_unaligned(head);
         let usage = Usage { rows, bytes, reserved_bytes, tally: Tally { deleted, evicted, expired } };
         let (rows, rest) = split_section(rest).ok_or(Malformed)?;
-        let (counts, uses) = split_section(rest).filter(|(counts, _)| counts.dim == 1).ok_or(Malformed)?;
-        if !uses.is_empty() && uses.len() != rows.ids.len() * USE_FLOATS as usize * size_of::<f32>() {
-            return Err(Malformed);
+        let (counts, rest) = split_section(rest).filter(|(counts, _)| counts.dim == 1).ok_or(Malformed)?;
+        let use_floats = if next & HAS_USES == 0 { 0 } else { rows.ids.len() * USE_FLOATS as usize };
+        let (uses, rest) = rest.split_at_checked(use_floats * size_of::<f32>()).ok_or(Malformed)?;
+        let next_hash = (next & IS_LAST == 0).then_some(next as u32);
+        Ok((Self { rows, uses: uses.as_chunks().0, counts, usage, next_hash }, rest))
+    }
+
+    pub(crate) fn write(
+        (table, spec): (TableId, &TableSpec),
+        usage: Usage,
+        Listing { rows, counts, next_hash }: &Listing,
+        is_at_cut: bool,
+    ) -> Bytes {
+        let mut tail = Action::Count.header(table, 1, counts.len() as u32).to_vec();
+        tail.extend(counts.iter().flat_map(|(id, _)| id.to_le_bytes()));
+        tail.extend(counts.iter().flat_map(|(_, count)| count.to_le_bytes()));
+        let has_uses = is_at_cut && Mark::encoded_bytes(spec) > 0;
+        if has_uses {
+            tail.extend(rows.iter().flat_map(|row| row.mark).flat_map(f32::to_le_bytes));
         }
-        Ok(Self { rows, uses: uses.as_chunks().0, counts, usage, next_hash: next.try_into().ok() })
-    }
 
-    /// What comes before the rows.
-    pub(crate) fn head(next_hash: Option<u32>, usage: Usage) -> Vec<u8> {
-        let Usage { rows, bytes, reserved_bytes, tally: Tally { deleted, evicted, expired } } = usage;
-        let next = next_hash.map_or(u64::MAX, u64::from);
-        bytemuck::bytes_of(&[next, rows, bytes, reserved_bytes, deleted, evicted, expired]).to_vec()
-    }
-
-    pub(crate) fn write_counts(table: TableId, counts: &[(u64, f32)], out: &mut Vec<u8>) {
-        out.extend(Action::Count.header(table, 1, counts.len() as u32));
-        out.extend(counts.iter().flat_map(|(id, _)| id.to_le_bytes()));
-        out.extend(counts.iter().flat_map(|(_, count)| count.to_le_bytes()));
+        let Usage { bytes, reserved_bytes, tally: Tally { deleted, evicted, expired }, .. } = usage;
+        let next = next_hash.map_or(IS_LAST, u64::from) | if has_uses { HAS_USES } else { 0 };
+        let mut out =
+            bytes_of(&[next, usage.rows, bytes, reserved_bytes, deleted, evicted, expired]).to_vec();
+        out.extend(Action::Assign.header(table, spec.whole_row_floats(), rows.len() as u32));
+        let row_bytes = size_of::<u64>() + spec.whole_row_floats() as usize * size_of::<f32>();
+        out.reserve_exact(rows.len() * row_bytes + tail.len());
+        out.extend(rows.iter().flat_map(|row| row.id.to_le_bytes()));
+        let mut buffer = Vec::new();
+        for (at, Exported { state, record, .. }) in rows.iter().enumerate() {
+            if let Some(ahead) = rows.get(at + AHEAD_ROWS) {
+                prefetch(&[Spot::of(ahead.record, 0)], size_of_val(ahead.record));
+            }
+            out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
+            let columns = cast_slice(&record[spec.weight_words()..]);
+            out.extend_from_slice(
+                spec.state.read(columns, spec.column_state_floats(), &mut buffer).as_flattened(),
+            );
+            out.extend_from_slice(&bytes_of(state)[..slot_state_bytes(spec)]);
+        }
+        out.extend(tail);
+        out.into()
     }
 }

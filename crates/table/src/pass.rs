@@ -158,7 +158,7 @@ fn section_at(batch: &impl AsRef<[u8]>, batch_bytes: usize) -> Option<Section<'_
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Cursor, CutRoom, Init, Optimizer, Rows, Table, TableSet, TableSpec};
+    use crate::{Cursor, Init, Optimizer, Rows, Spools, Table, TableSet, TableSpec};
 
     const TABLE: TableId = TableId(1);
 
@@ -192,13 +192,16 @@ mod tests {
                 copy.install(&rows.cut(first.to, 3, 100_000)).unwrap();
                 copy.apply(2, batch);
 
-                rows.freeze(1, &[TABLE], CutRoom::default());
+                rows.freeze(1, &[TABLE], Spools::default().open());
                 let pass = rows.begin_apply(2, batch);
                 assert!(batch != &batches[0] || pass.sorted.positions.is_empty(), "it is sorted");
                 pass.finish();
                 let (mut frozen, mut next_hash) = (0, Some(0));
                 while let Some(hash) = next_hash {
-                    let page = rows.scan_frozen(1, Cursor { hash, ..start }, 100_000);
+                    let page = rows
+                        .scan_frozen(1, Cursor { hash, ..start }, 100_000)
+                        .and_then(crate::PageDraft::finish)
+                        .unwrap();
                     let page = crate::batch::Page::parse(&page).unwrap();
                     (frozen, next_hash) = (frozen + page.rows.ids.len(), page.next_hash);
                 }

@@ -1,9 +1,10 @@
-//! Replays one log through every row loop. Each gives the bits that commit 656121a gave, on any CPU and with any stripes.
+//! Replays one log through every row loop. Each gives the bits that it always gave, on any CPU and with any stripes.
 
 use crate::batch::{header, scheduled_header};
 use crate::cpu::{Vectors, WIDEST};
 use crate::{
-    Cursor, Init, Optimizer, Rows, Storage, Striping, Table, TableId, TableSet, TableSpec, Wire, mix,
+    Cursor, Init, Optimizer, Rows, StateStorage, Storage, Striping, Table, TableId, TableSet, TableSpec,
+    Wire, mix,
 };
 
 const OPTIMIZERS: [Optimizer; 5] = [
@@ -15,7 +16,7 @@ const OPTIMIZERS: [Optimizer; 5] = [
 ];
 
 /// One for each width, wire and storage, with and without clipping and weight decay.
-fn tables(optimizer: Optimizer) -> TableSet {
+fn tables(optimizer: Optimizer, state: StateStorage) -> TableSet {
     let table = |nth: usize| {
         let (dim, init) = ([1, 16, 32, 37, 64, 128][nth / 12], Init::Uniform { low: -1.0, high: 1.0 });
         let (max_gradient, weight_decay) = [(None, 0.0), (Some(0.8), 0.01)][nth / 6 % 2];
@@ -24,6 +25,7 @@ fn tables(optimizer: Optimizer) -> TableSet {
             storage: [Storage::Float32, Storage::Float16][nth / 3 % 2],
             max_gradient,
             weight_decay,
+            state,
             ..TableSpec::new(dim, optimizer, init, 3)
         };
         Table::new(TableId(nth as u64 + 1), nth.to_string(), spec)
@@ -55,8 +57,8 @@ fn batch(tables: &TableSet, seed: u64, is_push: bool) -> Vec<u8> {
 }
 
 /// A hash of every answer, and of all weights and state at the end.
-fn replay(optimizer: Optimizer, stripes: usize, is_shared: bool) -> u64 {
-    let (tables, mut rows) = (tables(optimizer), Rows::new(7).striped(Striping { stripes, min_rows: 10 }));
+fn replay(tables: TableSet, stripes: usize, is_shared: bool) -> u64 {
+    let mut rows = Rows::new(7).striped(Striping { stripes, min_rows: 10 });
     let mut hash = 0;
     let mut note = |bytes: &[u8]| {
         bytes.as_chunks().0.iter().for_each(|word| hash = mix(hash ^ u64::from(u32::from_le_bytes(*word))));
@@ -83,6 +85,16 @@ fn replay(optimizer: Optimizer, stripes: usize, is_shared: bool) -> u64 {
 fn every_loop_gives_the_bits_of_earlier_releases() {
     let expected =
         [0x81902e2ed9fc8052, 0x58f5b32896844624, 0x42f366b521b823dd, 0x2fcbb7db24541a12, 0x6ffeb12510c34d85];
+    expect(OPTIMIZERS, StateStorage::Float32, expected);
+}
+
+#[test]
+fn every_loop_rounds_bfloat16_state_alike() {
+    let [_, _, with_state @ ..] = OPTIMIZERS;
+    expect(with_state, StateStorage::Bfloat16, [0x3edc19d679b32285, 0x8baead8bce8aa4f7, 0x6731fd295147e6d8]);
+}
+
+fn expect<const N: usize>(optimizers: [Optimizer; N], state: StateStorage, expected: [u64; N]) {
     for (vectors, stripes, is_shared) in [
         (Vectors::Baseline, 1, false),
         (Vectors::Avx2, 1, false),
@@ -91,7 +103,7 @@ fn every_loop_gives_the_bits_of_earlier_releases() {
         (Vectors::Avx512, 4, true),
     ] {
         WIDEST.set(vectors);
-        let hashes = OPTIMIZERS.map(|optimizer| replay(optimizer, stripes, is_shared));
+        let hashes = optimizers.map(|optimizer| replay(tables(optimizer, state), stripes, is_shared));
         assert_eq!(hashes, expected, "{vectors:?}, {stripes} stripes, shared: {is_shared}");
     }
 }

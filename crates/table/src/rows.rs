@@ -5,24 +5,33 @@
 //! once. Stamps never fall along the cursor order, so those ranges are always a prefix of it.
 
 mod census;
+mod chores;
+mod cutting;
+mod narrowing;
+mod outflow;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub use self::census::Census;
+pub use self::cutting::Cutting;
+use self::outflow::Outflow;
+pub use self::outflow::{Backlog, Delivery};
 use crate::batch::{Action, Page, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
-use crate::cut::{Cut, CutRoom, Unread};
-use crate::hash::Order;
+use crate::cut::{Cut, Unread};
+use crate::hash::{Order, stripe_of};
 use crate::pass::Pass;
-use crate::store::{Listing, Mark, Moment, Span, check_encoded, encoded_row_bytes};
+use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
 use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
 use crate::{
-    BadPiece, Cursor, Piece, Portion, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, Tally,
+    BadPiece, Cursor, Loss, PageDraft, Piece, Portion, ShrinkStep, Shrinkings, Spool, Sweep, Table,
+    TableChanges, TableId, TableSet, TableSpec, Tally,
 };
 
 /// The rows of one shard. No argument can make it panic.
@@ -32,11 +41,22 @@ pub struct Rows {
     order: Order,
     striping: Striping,
     portion: Portion,
+    /// The cluster's.
+    seed: u64,
+    /// See [`Self::reserve_for`].
+    reserved_portion: Option<Portion>,
+    /// The last entry that changed the portion, or a later one.
+    narrowed_at: Option<u64>,
+    outflow: Option<Box<Outflow>>,
     tables: TableMap<Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
     /// Those that a restore is loading.
     staged: BTreeSet<TableId>,
+    shrinkings: Shrinkings,
+    /// Until their memory has been given back.
+    dropped: Vec<Stripes>,
+    may_have_chores: bool,
     /// By the index at which some tables are frozen.
     frozen: BTreeMap<u64, Cut>,
     /// Where the next piece must start.
@@ -83,9 +103,16 @@ impl Rows {
             order: Order::new(seed),
             striping: Striping::NONE,
             portion: Portion::ALL,
+            seed,
+            reserved_portion: None,
+            narrowed_at: None,
+            outflow: None,
             tables: TableMap::new(),
             tables_version: 0,
             staged: BTreeSet::new(),
+            shrinkings: Shrinkings::new(),
+            dropped: Vec::new(),
+            may_have_chores: false,
             frozen: BTreeMap::new(),
             installed_to: Cursor::START,
             live_to: Cursor::START,
@@ -109,7 +136,7 @@ impl Rows {
     /// Creates, redefines and drops tables. One that is newer than `set` came with a piece, and stays.
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
-        self.tables.retain(|id| id.0 > set.version || set.get(*id).is_some());
+        self.retain_tables(|id| id.0 > set.version || set.get(*id).is_some());
         self.define(self.newest_index, &set.tables);
     }
 
@@ -118,12 +145,11 @@ impl Rows {
     /// No copy may have pieces from both sides of an entry that changes a table's [layout](TableSpec::has_layout_of).
     pub fn change_tables(&mut self, index: u64, changes: &TableChanges) {
         // A table that came with a piece may have been dropped before any set named it.
+        let old_version = self.tables_version;
         let is_gone = |id: &TableId| {
-            id.0 > self.tables_version
-                && id.0 <= changes.version
-                && changes.defined.iter().all(|it| it.id != *id)
+            id.0 > old_version && id.0 <= changes.version && changes.defined.iter().all(|it| it.id != *id)
         };
-        self.tables.retain(|id| !is_gone(id) && !changes.dropped.contains(id));
+        self.retain_tables(|id| !is_gone(id) && !changes.dropped.contains(id));
         self.tables_version = changes.version;
         self.define(index, &changes.defined);
         self.changes.retain_tables(|id| self.tables.contains_key(id));
@@ -132,10 +158,12 @@ impl Rows {
     /// Comes after any drops.
     fn define(&mut self, index: u64, tables: &[Table]) {
         self.frozen.values_mut().for_each(|cut| cut.retain_tables(|id| self.tables.contains_key(id)));
+        self.may_have_chores = true;
         self.staged.retain(|id| self.tables.contains_key(id));
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
-            let (division, at) = (spec.division(self.portion), Moment { index, age_s: self.age_s });
+            let (division, at) =
+                (spec.division(self.portion, self.shrinkings.get(&id)), Moment { index, age_s: self.age_s });
             let table = self.tables.get_or_insert_with(id, || Stripes::new(spec, division, self.order));
             table.redefine(spec, division, (at, &unread(&self.frozen, id)));
         }
@@ -145,6 +173,20 @@ impl Rows {
             } else {
                 self.staged.remove(&table.id)
             };
+        }
+    }
+
+    /// As [`Rows::apply`], for an entry that takes a table a step towards a lower capacity.
+    pub fn shrink(&mut self, index: u64, id: TableId, step: ShrinkStep) {
+        self.reach(index);
+        step.apply(id, &mut self.shrinkings);
+        for (_, table) in self.tables.range_mut(id..=id) {
+            let (spec, at) = (*table.spec(), Moment { index, age_s: self.age_s });
+            table.redefine(
+                spec,
+                spec.division(self.portion, self.shrinkings.get(&id)),
+                (at, &unread(&self.frozen, id)),
+            );
         }
     }
 
@@ -171,7 +213,9 @@ impl Rows {
             let mut finger = Finger::default();
             for section in sections(batch.as_ref()).flatten().filter(|it| it.action.creates_rows()) {
                 if let Some(table) = self.tables.find_mut(&mut finger, section.table) {
-                    table.prepare_for(section.ids.len(), self.striping);
+                    table.prepare_for(section.ids.len(), self.striping, || {
+                        unread(&self.frozen, section.table)
+                    });
                 }
             }
         }
@@ -182,6 +226,7 @@ impl Rows {
             if section.action != Action::Keep {
                 self.changes.note(index, section.table, section.ids);
             }
+            Outflow::note(&mut self.outflow, (section.table, table.spec()), section.ids);
             let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
             let sieve = Sieve { order: self.order, below_hash, cuts: unread(&self.frozen, section.table) };
             Some((batch_bytes, Share { section, table, row_bytes: 0 }, sieve))
@@ -229,30 +274,42 @@ impl Rows {
             let at = Moment { index, age_s: self.age_s };
             let expired = store.whole().expire(at, after_s, hashes, &unread(&self.frozen, *table));
             self.changes.note(index, *table, &expired);
+            Outflow::note(&mut self.outflow, (*table, store.spec()), &expired);
         }
+    }
+
+    /// The ID's place in the order of its table's rows.
+    pub fn cursor_hash(&self, id: u64) -> u32 {
+        self.order.cursor_hash(id)
     }
 
     /// A [`Page`](crate::batch::Page) of about `max_bytes` of one table's rows. Empty for an unknown table.
     pub fn scan(&self, from: Cursor, max_bytes: usize) -> Bytes {
-        self.page(None, from, max_bytes).unwrap_or_default()
+        let Some(table) = self.tables.get(&from.table) else { return Bytes::new() };
+        let ((usage, _), spec) = (self.census_of(from.table, table, 0), table.spec());
+        let whole = table.whole();
+        Page::write(
+            (from.table, spec),
+            usage,
+            &whole.first_rows(from.hash, max_bytes / encoded_row_bytes(spec)),
+            false,
+        )
     }
 
-    /// Keeps these tables readable as they are now, after the entry at `index`. That takes memory for each row that
-    /// changes, until it is [thawed](Self::thaw). If `room` has none, the cut is [lost](Self::lost_cuts).
-    pub fn freeze(&mut self, index: u64, tables: &[TableId], room: CutRoom) {
-        if self.frozen.contains_key(&index) {
-            self.thaw(index, Cursor::END);
-        }
-        let mut cut = Cut::new(index, self.age_s, tables.to_vec(), room);
+    /// Keeps these tables readable as they are now, after the entry at `index`. Each row that changes goes to the `spool`
+    /// first, until it is [thawed](Self::thaw). A cut whose spool is lost needs that too.
+    pub fn freeze(&mut self, index: u64, tables: &[TableId], spool: Arc<Spool>) {
+        self.thaw(index, Cursor::END);
+        let mut cut = Cut::new(index, (self.age_s, self.owned()), tables.to_vec(), spool);
         cut.retain_tables(|id| self.tables.contains_key(id));
+        self.frozen.range(..index).for_each(|(_, earlier)| cut.share(earlier));
         self.frozen.insert(index, cut);
     }
 
     /// Lets go of the rows before `to` that were frozen at `index`.
     pub fn thaw(&mut self, index: u64, to: Cursor) {
-        let Some(cut) = self.frozen.get_mut(&index) else { return };
-        cut.advance(to);
-        for (table, store) in self.tables.range(..=to.table) {
+        let Some(from) = self.frozen.get_mut(&index).map(|cut| cut.advance(to)) else { return };
+        for (table, store) in self.tables.range(from.table.min(to.table)..=to.table) {
             store.whole().thaw(index, (*table == to.table && to < Cursor::END).then_some(to.hash));
         }
         if to >= Cursor::END {
@@ -260,56 +317,33 @@ impl Rows {
         }
     }
 
-    /// The indexes at which rows were frozen, and have changed when there was no room for them. They need thawing.
-    pub fn lost_cuts(&self) -> Vec<u64> {
-        self.frozen.iter().filter(|(_, cut)| cut.is_lost()).map(|(index, _)| *index).collect()
-    }
-
-    /// As [`Rows::scan`], of the rows that were frozen at `index`. Empty if these are not frozen.
-    pub fn scan_frozen(&self, index: u64, from: Cursor, max_bytes: usize) -> Bytes {
-        self.page(Some(index), from, max_bytes).unwrap_or_default()
-    }
-
-    /// Each index at which rows are frozen, and the memory that this takes besides [`Rows::memory_bytes`].
-    pub fn frozen_bytes(&self) -> Vec<(u64, u64)> {
-        self.frozen.iter().map(|(index, cut)| (*index, cut.memory_bytes())).collect()
-    }
-
-    fn page(&self, frozen_at: Option<u64>, from: Cursor, max_bytes: usize) -> Option<Bytes> {
-        let store = self.tables.get(&from.table)?;
-        let (usage, _) = self.census_of(from.table, store, 0);
-        let (whole, max_rows) = (store.whole(), max_bytes / encoded_row_bytes(store.spec()));
-        let Listing { rows, counts, next_hash } = match frozen_at {
-            Some(index) => {
-                let cut =
-                    self.frozen.get(&index)?.unread(from.table).filter(|it| it.from_hash <= from.hash)?;
-                whole.frozen_rows(&cut.account, from.hash, max_rows)
-            }
-            None => whole.first_rows(from.hash, max_rows),
-        };
-        let mut out = Page::head(next_hash, usage);
-        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), rows.len() as u32));
-        let mut tail = Vec::new();
-        Page::write_counts(from.table, &counts, &mut tail);
-        if frozen_at.is_some() && Mark::encoded_bytes(store.spec()) > 0 {
-            tail.extend(rows.iter().flat_map(|(.., floats)| floats).flat_map(|value| value.to_le_bytes()));
-        }
-        whole.export(&rows, &tail, &mut out);
-        Some(out.into())
+    /// As [`Rows::scan`], of the rows that were frozen at `index`. A page ends with its stripe, and may be empty.
+    pub fn scan_frozen(&self, index: u64, from: Cursor, max_bytes: usize) -> Result<PageDraft, Loss> {
+        let cut = self.frozen.get(&index).ok_or(Loss::Ended)?;
+        let unread = cut.unread(from.table).filter(|it| it.from <= from).zip(self.tables.get(&from.table));
+        let (cut, table) = unread.ok_or_else(|| cut.loss().unwrap_or(Loss::Ended))?;
+        let ((usage, _), spec) = (self.census_of(from.table, table, 0), *table.spec());
+        let stripe = stripe_of(from.hash, table.count());
+        let hashes = u64::from(from.hash)..((stripe as u64 + 1) << u32::BITS) / table.count() as u64;
+        // The other half is for rows that have gone since.
+        let max_rows = max_bytes / encoded_row_bytes(&spec) / 2;
+        let (unchanged, end) = table.store(stripe).unchanged(&cut, hashes.clone(), max_rows);
+        let clocks = table.store(stripe).clocks(&cut);
+        Ok(PageDraft { cut, clocks, spec, usage, hashes: hashes.start..end, unchanged, max_bytes })
     }
 
     /// What has changed since the query's bookmark, or `None` if that is no longer known. From now on the table's changes
     /// are kept, within the [limit](Self::limit_changes). `stamp` is the index of the last entry that was applied.
     pub fn changes(&mut self, query: &ChangeQuery, stamp: u64) -> Option<ChangePage> {
         let table = self.tables.get(&query.table)?;
-        self.changes.note_evicted(query.table, table.take_evicted(true));
+        note_evicted((query.table, table), true, &mut self.changes, &mut self.outflow);
         self.changes.page(query, stamp, &table.whole())
     }
 
     /// Brings the IDs of evicted rows under the [limit on changes](Self::limit_changes). Call it now and then.
     pub fn collect_evicted(&mut self) {
         for (id, table) in self.tables.iter().filter(|(_, table)| table.spec().capacity.is_some()) {
-            self.changes.note_evicted(*id, table.take_evicted(self.changes.keeps(*id)));
+            note_evicted((*id, table), self.changes.keeps(*id), &mut self.changes, &mut self.outflow);
         }
     }
 
@@ -356,14 +390,14 @@ impl Rows {
     /// It exceeds `max_bytes` only to hold one row, rows with the same [`Cursor`], or those of one pool or one bucket
     /// of counts. The counts may take as much again.
     pub fn cut(&self, from: Cursor, stamp: u64, max_bytes: usize) -> Piece {
-        match self.range(from, is_worth_a_piece, |spec| max_bytes / encoded_row_bytes(spec)) {
+        match self.range(from, true, |spec| max_bytes / encoded_row_bytes(spec)) {
             Some(Range { table, store, span, to }) => Piece {
                 from,
                 to,
                 stamp,
                 table: Some((table, Box::new(*store.spec()))),
                 tally: store.tally(),
-                rows: store.whole().encode(&span).into(),
+                rows: store.whole().encode(&span),
             },
             None => Piece::empty(from, Cursor::END, stamp),
         }
@@ -404,13 +438,15 @@ impl Rows {
     fn install_rows(&mut self, table: TableId, spec: &TableSpec, piece: &Piece) -> Result<(), BadPiece> {
         let in_range = |hash| (piece.from..piece.to).contains(&Cursor { table, hash });
         check_encoded(spec, self.order, &piece.rows, in_range)?;
+        let owned = self.owned();
         let dropped = table.0 <= self.tables_version && !self.tables.contains_key(&table);
         if !dropped {
             // A known table keeps its definition, which is the one for the entries that come next.
-            let new = || Stripes::new(*spec, spec.division(self.portion), self.order);
+            let new = || Stripes::new(*spec, spec.division(self.portion, None), self.order);
             let store = self.tables.get_or_insert_with(table, new);
             BadPiece::unless(store.spec().has_layout_of(spec), "its rows do not have their table's shape")?;
-            store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping);
+            store.set_owned(owned);
+            store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping, Vec::new);
             store.whole().insert_encoded(&piece.rows);
             store.set_tally(piece.tally, piece.stamp.saturating_add(1));
         }
@@ -421,19 +457,39 @@ impl Rows {
     fn range(
         &self,
         from: Cursor,
-        counts: fn(&Stripes) -> bool,
+        is_for_piece: bool,
         max_rows: impl Fn(&TableSpec) -> usize,
     ) -> Option<Range<'_>> {
+        let counts =
+            |table: &Stripes| if is_for_piece { is_worth_a_piece(table) } else { table.owns_anything() };
         let has_rows = |(id, store): &(&TableId, &Stripes)| counts(store) && **id < Cursor::END.table;
         let (&table, store) = self.tables.range(from.table..).find(has_rows)?;
         let from_hash = if table == from.table { from.hash } else { 0 };
-        let span = store.whole().span(from_hash, max_rows(store.spec()));
+        let whole = if is_for_piece { store.whole().with_ceded() } else { store.whole() };
+        let span = whole.span(from_hash, max_rows(store.spec()));
         let to = span.to_hash.map(|hash| Cursor { table, hash }).unwrap_or_else(|| {
             let next = self.tables.range((Excluded(table), Unbounded)).find(has_rows);
             next.map_or(Cursor::END, |(&table, _)| Cursor { table, hash: 0 })
         });
         Some(Range { table, store, span, to })
     }
+}
+
+fn note_evicted(
+    (id, table): (TableId, &Stripes),
+    is_read: bool,
+    changes: &mut ChangeLog,
+    outflow: &mut Option<Box<Outflow>>,
+) {
+    let evicted = table.take_evicted(is_read || outflow.is_some());
+    if outflow.is_some() && !evicted.is_empty() {
+        Outflow::note(
+            outflow,
+            (id, table.spec()),
+            &Vec::from_iter(evicted.iter().map(|(_, id)| id.to_le_bytes())),
+        );
+    }
+    changes.note_evicted(id, evicted);
 }
 
 fn is_worth_a_piece(table: &Stripes) -> bool {

@@ -121,6 +121,19 @@ impl<T: Pod> Slab<T> {
         Self::empty(width, false)
     }
 
+    /// With so many records of zeros. If they are many, it touches none.
+    pub(crate) fn zeroed(width: usize, len: usize) -> Self {
+        let mut slab = Self::empty(width, len * width * size_of::<T>() > MIN_MAPPED_BYTES);
+        if slab.is_mapped {
+            let chunk_bytes = slab.record_bytes() << slab.chunk_bits;
+            slab.chunks.resize_with(len.div_ceil(1 << slab.chunk_bits), || Chunk::mapped(chunk_bytes));
+            slab.len = len;
+            slab.count_memory();
+        }
+        (slab.len..len).for_each(|_| _ = slab.push());
+        slab
+    }
+
     fn empty(width: usize, is_mapped: bool) -> Self {
         let min_chunk_bytes = if is_mapped { MIN_MAPPED_CHUNK_BYTES } else { MIN_HEAP_CHUNK_BYTES };
         let chunk_bits = chunk_bits(min_chunk_bytes, width * size_of::<T>());
@@ -133,6 +146,10 @@ impl<T: Pod> Slab<T> {
             memory_bytes: 0,
             values: PhantomData,
         }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.len
     }
 
     pub(crate) fn width(&self) -> usize {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
 use crate::store::Mark;
-use crate::{Aspects, Capacity, Rate, Storage, Wire};
+use crate::{Aspects, Capacity, Rate, StateStorage, Storage, Wire};
 
 /// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
 pub const MAX_DIM: u32 = 8192;
@@ -53,6 +53,11 @@ impl Optimizer {
     /// Whether its state is only sums of squares, which may have an [initial value](TableSpec::initial_accumulator).
     pub fn is_adagrad(&self) -> bool {
         matches!(self, Self::RowwiseAdagrad { .. } | Self::Adagrad { .. })
+    }
+
+    /// Whether it keeps state for each weight, which may then have [fewer bits](TableSpec::state).
+    pub fn has_state_per_weight(&self) -> bool {
+        self.state_per_weight() > 0
     }
 
     /// The learning rate.
@@ -149,6 +154,9 @@ pub struct TableSpec {
     /// What is no longer as the table was created.
     #[serde(default, skip_serializing_if = "Aspects::is_none")]
     pub altered: Aspects,
+    /// The form of the optimizer's state for each weight on the servers.
+    #[serde(default, skip_serializing_if = "StateStorage::is_float32")]
+    pub state: StateStorage,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -182,6 +190,7 @@ impl TableSpec {
             decoupled_weight_decay: 0.0,
             initial_accumulator: 0.0,
             altered: Aspects::NONE,
+            state: StateStorage::Float32,
         }
     }
 
@@ -219,13 +228,13 @@ impl TableSpec {
     }
 
     fn record_bytes(&self) -> u64 {
-        (4 * (self.weight_words() + self.column_state_floats()) + Mark::encoded_bytes(self)) as u64
+        (4 * self.record_floats() + Mark::encoded_bytes(self)) as u64
     }
 
     /// Whether the pieces of a table with that definition are laid out, and parted, as this one's are.
     pub fn has_layout_of(&self, other: &Self) -> bool {
         let layout = |spec: &Self| {
-            let record = (spec.dim, spec.storage, std::mem::discriminant(&spec.optimizer));
+            let record = (spec.dim, spec.storage, spec.state, std::mem::discriminant(&spec.optimizer));
             let candidates = spec.admission.map(|rule| rule.candidates);
             (record, candidates, spec.expire_after_s.is_some(), spec.capacity.map(|it| it.max_rows))
         };
@@ -273,6 +282,10 @@ impl TableSpec {
         require(
             self.initial_accumulator == 0.0 || self.optimizer.is_adagrad(),
             "only Adagrad has an initial_accumulator_value",
+        )?;
+        require(
+            self.state.is_float32() || self.optimizer.has_state_per_weight(),
+            "bfloat16 state would save nothing, since only Adagrad, Adam and FTRL keep state for each weight; leave it out",
         )?;
         require(
             self.max_gradient.is_none_or(|max| is_size(max) && max > 0.0),

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Aspects, Capacity, Storage, Table, TableSpec};
+use crate::{Aspects, Capacity, StateStorage, Storage, Table, TableSpec};
 
 #[derive(Serialize, Deserialize)]
 enum Tail {
@@ -21,6 +21,8 @@ enum Setting {
     DecoupledWeightDecay(f32),
     InitialAccumulator(f32),
     Altered(Aspects),
+    /// Since level 2.
+    State(StateStorage),
 }
 
 /// A table's `staged`, which is written as an `Option` unless it has former names too.
@@ -43,6 +45,7 @@ impl TableSpec {
             Some(self.altered).filter(|it| !it.is_none()).map(Setting::Altered),
             unless_zero(self.decoupled_weight_decay).map(Setting::DecoupledWeightDecay),
             unless_zero(self.initial_accumulator).map(Setting::InitialAccumulator),
+            Some(self.state).filter(|it| !it.is_float32()).map(Setting::State),
         ];
         let settings: Vec<_> = settings.into_iter().flatten().collect();
         match self.storage {
@@ -65,6 +68,7 @@ impl TableSpec {
                 Setting::Capacity(capacity) => self.capacity = Some(capacity),
                 Setting::DecoupledWeightDecay(decay) => self.decoupled_weight_decay = decay,
                 Setting::InitialAccumulator(value) => self.initial_accumulator = value,
+                Setting::State(state) => self.state = state,
             }
         }
         self

@@ -1,4 +1,4 @@
-//! The forms in which a table's weights are stored. Arithmetic and the optimizer's state are float32 in any case.
+//! The forms in which a table's weights are stored. Arithmetic is float32 in any case.
 //!
 //! A float16 weight is widened, updated, and rounded up or down at random, with odds that make the expected result
 //! exact. So steps far smaller than the distance between two float16 values still add up. The random bits are a
@@ -119,18 +119,41 @@ pub(crate) fn widen_row<'a>(record: &[f32], weights: &'a mut [f32]) -> &'a mut [
     weights
 }
 
-/// Stores weights as float16, rounding each at random, for the row `id` and the log's entry `index`.
+/// The random bits with which the log's entry `index` rounds the values of the row `id`.
 ///
 /// A log is replayed by later programs too, so the choice of bits can never change.
+#[derive(Clone, Copy)]
+pub(crate) struct Noise {
+    first: u32,
+    step: u32,
+}
+
+impl Noise {
+    #[inline(always)]
+    pub(crate) fn new(index: u64, id: u64) -> Self {
+        let key = mix(mix(id).wrapping_add(index.wrapping_mul(STEP)));
+        Self { first: key as u32, step: (key >> 32) as u32 | 1 }
+    }
+
+    /// For the values that come after so many.
+    #[inline(always)]
+    pub(crate) fn after(self, values: usize) -> Self {
+        Self { first: self.first.wrapping_add(self.step.wrapping_mul(values as u32)), ..self }
+    }
+
+    #[inline(always)]
+    pub(crate) fn bits(self, at: usize, count: u32) -> u32 {
+        let counter = self.after(at).first;
+        (counter ^ counter >> 16).wrapping_mul(0x7feb_352d) >> (u32::BITS - count)
+    }
+}
+
+/// Stores weights as float16, rounding each at random.
 #[inline(always)]
-pub(crate) fn narrow_row(weights: &[f32], record: &mut [f32], index: u64, id: u64) {
-    let key = mix(mix(id).wrapping_add(index.wrapping_mul(STEP)));
-    let (first, step) = (key as u32, (key >> 32) as u32 | 1);
+pub(crate) fn narrow_row(weights: &[f32], record: &mut [f32], noise: Noise) {
     let halves = &mut cast_slice_mut::<_, u16>(record)[..weights.len()];
     for column in 0..weights.len() {
-        let counter = first.wrapping_add(step.wrapping_mul(column as u32));
-        let noise = (counter ^ counter >> 16).wrapping_mul(0x7feb_352d) >> (u32::BITS - DROPPED_BITS);
-        halves[column] = round_with(weights[column], noise);
+        halves[column] = round_with(weights[column], noise.bits(column, DROPPED_BITS));
     }
 }
 
@@ -204,10 +227,10 @@ mod tests {
         let weights: Vec<f32> = (0..71).map(|at| (at as f32 - 30.3) / (1 << (at % 25)) as f32).collect();
         let (mut plain, mut wide, mut hash) = ([0.0; 36], [0.0; 36], 0);
         for index in 0..100 {
-            narrow_row(&weights, &mut plain, index, index % 3);
+            narrow_row(&weights, &mut plain, Noise::new(index, index % 3));
             vectorized(
                 #[inline(always)]
-                || narrow_row(&weights, &mut wide, index, index % 3),
+                || narrow_row(&weights, &mut wide, Noise::new(index, index % 3)),
             );
             assert_eq!(plain.map(f32::to_bits), wide.map(f32::to_bits));
             hash = plain.iter().fold(hash, |hash, word| mix(hash ^ u64::from(word.to_bits())));

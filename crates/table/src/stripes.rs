@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::cut::Unread;
 use crate::hash::Order;
-use crate::store::{Division, Moment, Store, Whole};
+use crate::store::{Division, Moment, Owned, Store, Whole};
 use crate::{TableSpec, Tally, Usage};
 
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
@@ -82,16 +82,54 @@ impl Stripes {
             self.all().for_each(|mut store| store.spec = spec);
         } else if (TableSpec { admission, expire_after_s, capacity, ..spec }).has_layout_of(&self.spec) {
             let (bits, old_max_bits) = (self.count().ilog2(), self.max_bits());
-            (self.spec, self.division) = (spec, division);
+            let are_counted = std::mem::replace(&mut self.division, division).is_some();
+            self.spec = spec;
             for (stripe, mut store) in self.all().enumerate() {
-                store.change_lifetime((spec, division), (bits, stripe), at);
+                store.change_lifetime((spec, division), (bits, stripe), are_counted, at);
             }
             // A table with few pools is small. It may have too many stripes for them now, or could do with more.
-            if bits > 0 && self.max_bits().min(old_max_bits) < Striping::MAX_STRIPES.ilog2() {
-                self.restripe(0);
-                self.store(0).change_lifetime((spec, division), (0, 0), at);
+            if bits > 0
+                && self.max_bits() != old_max_bits
+                && self.max_bits().min(old_max_bits) < Striping::MAX_STRIPES.ilog2()
+            {
+                self.restripe(0, at.1);
+                self.store(0).change_lifetime((spec, division), (0, 0), true, at);
             }
         }
+    }
+
+    /// For another portion. Unless that `is_narrower`, its pools are counted anew.
+    pub(crate) fn divide_anew(&mut self, division: Division, is_narrower: bool, at: (Moment, &[Unread])) {
+        let bits = self.count().ilog2();
+        if is_narrower && bits <= division.bits {
+            self.division = Some(division);
+            self.all()
+                .enumerate()
+                .for_each(|(stripe, mut store)| store.merge_pools(division, (bits, stripe), at));
+        } else {
+            self.division = None;
+            self.redefine(self.spec, Some(division), at);
+        }
+    }
+
+    /// Each store, with its cursor hashes.
+    pub(crate) fn with_hashes(&self) -> impl Iterator<Item = (MutexGuard<'_, Store>, std::ops::Range<u64>)> {
+        let width = (1 << u32::BITS) / self.count() as u64;
+        self.all().zip((0..).map(move |stripe| stripe * width..(stripe + 1) * width))
+    }
+
+    /// Rows of other IDs that come with a piece are ceded ones.
+    pub(crate) fn set_owned(&self, owned: Option<Owned>) {
+        owned.into_iter().for_each(|owned| self.all().for_each(|mut store| store.set_owned(owned)));
+    }
+
+    pub(crate) fn ceded_rows(&self) -> usize {
+        self.all().map(|store| store.ceded_rows()).sum()
+    }
+
+    /// Whether it has a count, or a row that it has not ceded.
+    pub(crate) fn owns_anything(&self) -> bool {
+        self.all().any(|store| store.len() > store.ceded_rows() || store.has_counts())
     }
 
     /// See [`Division::stride`].
@@ -107,33 +145,42 @@ impl Stripes {
 
     /// Divides the table if so many more rows would make it large. That is before they come, or all would be copied.
     #[inline]
-    pub(crate) fn prepare_for(&mut self, rows: usize, striping: Striping) {
+    pub(crate) fn prepare_for(
+        &mut self,
+        rows: usize,
+        striping: Striping,
+        cuts: impl FnOnce() -> Vec<Unread>,
+    ) {
         self.spare_rows = self.spare_rows.saturating_sub(rows);
         if self.spare_rows == 0 && self.count() == 1 && striping.divides() && self.max_bits() > 0 {
-            self.divide_if_large(rows, striping);
+            self.divide_if_large(rows, striping, &cuts());
         }
     }
 
-    fn divide_if_large(&mut self, rows: usize, striping: Striping) {
+    fn divide_if_large(&mut self, rows: usize, striping: Striping, cuts: &[Unread]) {
         let row_bytes = (self.spec.whole_row_floats() as usize * size_of::<f32>()).max(USUAL_ROW_BYTES);
         let max_bytes = striping.min_rows.saturating_mul(USUAL_ROW_BYTES);
         self.spare_rows = max_bytes.div_ceil(row_bytes).saturating_sub(self.len() + rows);
         if self.spare_rows == 0 || self.memory_bytes() >= max_bytes {
-            self.restripe(striping.bits().min(self.max_bits()));
+            self.restripe(striping.bits().min(self.max_bits()), cuts);
         }
     }
 
-    fn restripe(&mut self, bits: u32) {
+    fn restripe(&mut self, bits: u32, cuts: &[Unread]) {
+        let mut clocks = vec![Default::default(); cuts.len()];
+        self.all().for_each(|mut store| store.preserve_all(cuts, &mut clocks));
         let _alone = DIVIDING.lock();
         let new = Self::with_bits(self.spec, self.division, self.order, bits);
+        new.set_owned(self.store(0).owned());
         let mut from_hash = Some(0).filter(|_| !self.is_empty());
         while let Some(hash) = from_hash {
-            let whole = self.whole();
+            let whole = self.whole().with_ceded();
             let span = whole.span(hash, ROWS_COPIED_AT_ONCE);
             new.whole().insert_encoded(&whole.encode(&span));
             from_hash = span.to_hash;
         }
-        self.all().for_each(|store| new.whole().inherit_frozen(&store));
+        new.all().for_each(|mut store| store.mark_all(cuts, &clocks));
+        new.whole().owe_clock_moves(&self.whole().take_clock_moves());
         let tallies_from = self.store(0).tallies_from;
         new.set_tally(self.tally(), tallies_from);
         if self.all().any(|store| store.evicted.is_some()) {
@@ -181,6 +228,11 @@ impl Stripes {
         Whole::new(self.spec, self.order, self.all().collect())
     }
 
+    /// For work on a range of hashes that starts in this stripe, as if no later one had anything.
+    pub(crate) fn one(&self, stripe: usize) -> Whole<'_> {
+        Whole::new(self.spec, self.order, vec![self.store(stripe)])
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.all().map(|store| store.len()).sum()
     }
@@ -198,7 +250,7 @@ impl Stripes {
     pub(crate) fn census(&self, node_bytes: u64) -> (Usage, u64) {
         let (mut usage, mut crowd) = (Usage { bytes: size_of::<Self>() as u64, ..Usage::default() }, 0);
         for store in self.all() {
-            usage.rows += store.len() as u64;
+            usage.rows += (store.len() - store.ceded_rows()) as u64;
             usage.bytes += store.memory_bytes() as u64;
             (usage.tally, crowd) = (usage.tally + store.tally, store.largest_crowd(node_bytes).max(crowd));
         }

@@ -8,9 +8,8 @@ use bytemuck::cast_slice;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::vectorized;
-use crate::floats::at_most;
+use crate::floats::{MAX_BFLOAT16, at_most, nearest_bfloat16, widen_bfloat16};
 
-const MAX_BFLOAT16: f32 = f32::from_bits(0x7f7f_0000);
 /// Times any byte, it is finite.
 const MAX_STEP: f32 = f32::MAX / 128.0;
 /// Adding this rounds a small number to the nearest integer, and leaves that in the low bits of the sum.
@@ -61,8 +60,7 @@ impl Wire {
         } else if self == Self::Bfloat16 {
             let halves = &mut out.as_chunks_mut().0[..row.len()];
             for at in 0..row.len() {
-                let bits = within(row[at], MAX_BFLOAT16).to_bits();
-                halves[at] = (((bits + 0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
+                halves[at] = nearest_bfloat16(row[at]).to_le_bytes();
             }
         } else {
             let largest = f32::from_bits(row.iter().fold(0, |most, value| value.abs().to_bits().max(most)));
@@ -92,7 +90,7 @@ impl Wire {
             Self::Bfloat16 => {
                 let halves = &packed.as_flattened().as_chunks().0[..dim];
                 for at in 0..dim {
-                    row[at] = wrap(f32::from_bits(u32::from(u16::from_le_bytes(halves[at])) << 16));
+                    row[at] = wrap(widen_bfloat16(u16::from_le_bytes(halves[at])));
                 }
             }
             Self::Int8 => {
@@ -144,10 +142,4 @@ impl std::str::FromStr for Wire {
         let mut all = [Self::Float32, Self::Bfloat16, Self::Int8].into_iter();
         all.find(|wire| wire.to_string() == text).ok_or("wire must be float32, bfloat16 or int8")
     }
-}
-
-#[inline(always)]
-fn within(value: f32, limit: f32) -> f32 {
-    let value = at_most(value, limit);
-    if value > -limit { value } else { -limit }
 }

@@ -145,7 +145,7 @@ impl<'a> Work<'a> {
         let (Share { section, table, row_bytes }, Some(at)) = (share, self.at) else { return };
         let id = |position: u32| u64::from_le_bytes(section.ids[position as usize]);
         self.empty_window();
-        if section.action != Action::Keep && !sieve.cuts.is_empty() {
+        if !sieve.cuts.is_empty() {
             preserve(&mut table.store(stripe), &section, positions.clone(), sieve);
         }
         match section.action {

@@ -1,9 +1,10 @@
-//! Tables that store their weights as float16.
+//! Tables that store their weights as float16, or their optimizer's state as bfloat16.
 
 use embedps_table::batch::{Action, Page};
 use embedps_table::*;
 
 const TABLE: TableId = TableId(1);
+const COLUMNS: usize = 999;
 const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
 const ROWWISE: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 };
 const ADAM: Optimizer = Optimizer::Adam { lr: 0.01, beta1: 0.9, beta2: 0.999, eps: 1e-8 };
@@ -75,7 +76,12 @@ fn a_row_starts_as_it_was_pulled_before_it_existed() {
 
 #[test]
 fn a_copy_under_writes_and_an_import_of_an_export_equal_their_source() {
-    let spec = TableSpec { expire_after_s: Some(9), ..spec(3, ADAM, Storage::Float16) };
+    for state in [StateStorage::Float32, StateStorage::Bfloat16] {
+        copy_and_import(TableSpec { expire_after_s: Some(9), state, ..spec(3, ADAM, Storage::Float16) });
+    }
+}
+
+fn copy_and_import(spec: TableSpec) {
     let (mut source, mut copy) = (with_table(Rows::new(1), spec), with_table(Rows::hollow(1), spec));
     let push = section(Action::Update, &Vec::from_iter(0..300), &[0.1, -0.2, 0.3]);
     let (mut from, mut index) = (Cursor::START, 1);
@@ -114,4 +120,71 @@ fn a_row_of_64_takes_at_most_175_bytes_and_300_as_float32() {
             assert!(first < 700_000 || bytes <= max_bytes, "{storage}: {bytes} at {first}");
         }
     }
+}
+
+/// The whole rows of a table with bfloat16 state and of one without, after the same steps.
+fn train(optimizer: Optimizer, steps: u64, gradient: impl Fn(u64) -> f32) -> [Vec<f32>; 2] {
+    [StateStorage::Bfloat16, StateStorage::Float32].map(|state| {
+        let spec = TableSpec { state, ..TableSpec::new(COLUMNS as u32, optimizer, Init::Zeros, 0) };
+        let mut rows = with_table(Rows::new(1), spec);
+        for index in 1..=steps {
+            let row = Vec::from_iter((0..COLUMNS as u64).map(|at| gradient(mix(index << 16 | at))));
+            rows.apply(index, &section(Action::Update, &[7], &row));
+        }
+        whole_rows(&rows)
+    })
+}
+
+/// The mean and the deviation of the ratios in the `nth` run of two whole rows.
+fn ratios([narrow, wide]: &[Vec<f32>; 2], nth: usize) -> (f32, f32) {
+    let ratios = (nth * COLUMNS..).take(COLUMNS).map(|at| narrow[at] / wide[at]);
+    let mean = ratios.clone().sum::<f32>() / COLUMNS as f32;
+    (mean, (ratios.map(|it| (it - mean) * (it - mean)).sum::<f32>() / COLUMNS as f32).sqrt())
+}
+
+#[test]
+fn bfloat16_sums_neither_stall_nor_underflow_and_the_weights_follow_those_of_float32() {
+    let tiny = 1e-20;
+    for (optimizer, squares) in [
+        (Optimizer::Adagrad { lr: 0.1, eps: tiny, decay: 1.0 }, 1),
+        (Optimizer::Adagrad { lr: 0.1, eps: tiny, decay: 0.999 }, 1),
+        (Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: tiny }, 2),
+        (Optimizer::Ftrl { lr: 0.1, beta: tiny, l1: 0.0, l2: 0.0 }, 2),
+    ] {
+        for size in [1e-12, 1.0, 1e6] {
+            let rows = train(optimizer, 20_000, |draw| size * (0.5 + draw as i32 as f32 / 2e9));
+            let (weights, sums) = (ratios(&rows, 0), ratios(&rows, squares));
+            println!("{optimizer:?}, gradients of {size}: weights {weights:?}, sums {sums:?}");
+            assert!((sums.0 - 1.0).abs() < 0.01 && (0.001..0.07).contains(&sums.1));
+            assert!((weights.0 - 1.0).abs() < 0.005 && weights.1 < 0.025);
+        }
+    }
+}
+
+#[test]
+fn ftrl_with_bfloat16_state_zeroes_the_same_weights() {
+    let ftrl = Optimizer::Ftrl { lr: 0.1, beta: 1.0, l1: 20.0, l2: 0.1 };
+    let [narrow, wide] = train(ftrl, 2000, |draw| draw as i32 as f32 / 2e9);
+    let count = |test: &dyn Fn(usize) -> bool| (0..COLUMNS).filter(|at| test(*at)).count();
+    assert!((COLUMNS / 3..2 * COLUMNS / 3).contains(&count(&|at| wide[at] == 0.0)));
+    assert!(count(&|at| (narrow[at] == 0.0) != (wide[at] == 0.0)) < COLUMNS / 25);
+}
+
+#[test]
+fn bfloat16_state_is_assigned_to_the_nearest_and_must_be_sound_in_a_piece() {
+    let wide = spec(3, Optimizer::Adagrad { lr: 0.1, eps: 1e-8, decay: 1.0 }, Storage::Float32);
+    let narrow = TableSpec { state: StateStorage::Bfloat16, initial_accumulator: 0.1, ..wide };
+    let mut rows = with_table(Rows::new(1), narrow);
+    rows.apply(1, &section(Action::Assign, &[1], &[0.1, 0.1, 0.1, 257.0, 257.1, f32::MAX]));
+    assert_eq!(whole_rows(&rows), [0.1, 0.1, 0.1, 256.0, 258.0, f32::from_bits(0x7f7f_0000)]);
+    rows.apply(2, &section(Action::Assign, &[1], &[0.1; 3]));
+    assert_eq!(whole_rows(&rows)[3..], [205.0 / 2048.0; 3]);
+
+    let piece = rows.cut(Cursor::START, 2, 100);
+    for unsound in [f32::INFINITY, f32::NAN, -1.0] {
+        let rows = [&piece.rows[..24], &unsound.to_le_bytes()[2..], &piece.rows[26..]].concat().into();
+        assert!(Rows::hollow(1).install(&Piece { rows, ..piece.clone() }).is_err());
+    }
+    assert!(with_table(Rows::hollow(1), wide).install(&piece).is_err());
+    with_table(Rows::hollow(1), narrow).install(&piece).unwrap();
 }

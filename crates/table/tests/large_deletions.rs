@@ -62,7 +62,8 @@ fn digests(rows: &Rows) -> Vec<Digest> {
 fn frozen(rows: &Rows, index: u64, from: Cursor) -> Vec<([u8; 8], Vec<[u8; 4]>)> {
     let (mut all, mut next) = (Vec::new(), Some(from.hash));
     while let Some(hash) = next {
-        let bytes = rows.scan_frozen(index, Cursor { hash, ..from }, 1 << 20);
+        let bytes =
+            rows.scan_frozen(index, Cursor { hash, ..from }, 1 << 20).and_then(PageDraft::finish).unwrap();
         let Page { rows, next_hash, .. } = Page::parse(&bytes).unwrap();
         all.extend(rows.ids.iter().copied().zip(rows.values.chunks(rows.dim as usize).map(Vec::from)));
         next = next_hash;
@@ -126,7 +127,7 @@ proptest! {
                     query.after = Some(page.next);
                 }
                 Step::Freeze if cuts.iter().all(|(at, _)| *at != index) => {
-                    [&mut small, &mut large].into_iter().for_each(|rows| rows.freeze(index, &TABLES, CutRoom::default()));
+                    [&mut small, &mut large].into_iter().for_each(|rows| rows.freeze(index, &TABLES, Spools::default().open()));
                     cuts.push((index, 0));
                 }
                 Step::Thaw(hash) => {

@@ -1,6 +1,5 @@
 """Notices a loader that writes the next batch over one that `prefetch` has yet to yield."""
 
-import ctypes
 import dataclasses
 from bisect import bisect_left
 from collections.abc import Iterable, Mapping
@@ -14,11 +13,11 @@ import numpy as np
 import torch
 from torch import Tensor
 
-# No version shows a write through NumPy or by another process, so contents are compared: this many leading
-# elements in all, or all of them until the loader has shown that its batches share no memory.
-# IDs are always compared whole.
-_SAMPLE, _ALL = 1024, 1 << 26
-_LEAST_SAMPLE = 64
+from embedps import _native
+
+# No version shows a write through NumPy or by another process, so contents are compared. A tensor with more
+# elements than this is a whole data set, and only its start is.
+_MAX_ELEMENTS = 1 << 26
 _ARRAYS = Tensor, np.ndarray
 # Of all the containers among one object's attributes.
 _CONTAINED_ITEMS = 1024
@@ -74,12 +73,12 @@ def _slots(kind: type) -> list[MemberDescriptorType]:
 class _Memory:
     """That of a tensor or an array."""
 
-    def __init__(self, member: Any, has_ids: bool) -> None:
-        self.has_ids = has_ids
+    def __init__(self, member: Any) -> None:
         self.member, self.start, self.end, self._is_plain = member, 0, 0, False
         if isinstance(member, np.ndarray):
             if member.size and not member.dtype.hasobject:
                 self._span(member.ctypes.data, member.strides)
+                self._is_plain = member.flags.c_contiguous
         elif member.layout is torch.strided and not member.is_nested and (start := member.data_ptr()):
             if member.is_contiguous():
                 self.start, self.end, self._is_plain = start, start + member.nbytes, member.is_cpu
@@ -91,19 +90,21 @@ class _Memory:
         self.start = first + sum(it for it in ways if it < 0)
         self.end = first + sum(it for it in ways if it > 0) + self.member.itemsize
 
-    def mark(self, elements: int) -> tuple[int, bytes]:
+    def mark(self) -> tuple[int, int | bytes]:
         """It changes with the contents. A look at those would stall a GPU."""
-        member, sample, elements = self.member, b"", _ALL if self.has_ids else elements
+        member = self.member
+        contents: int | bytes = b""
         if self._is_plain:
-            sample = ctypes.string_at(member.data_ptr(), min(member.nbytes, elements * member.itemsize))
+            start = member.ctypes.data if isinstance(member, np.ndarray) else member.data_ptr()
+            contents = _native.checksum_at(start, min(member.nbytes, _MAX_ELEMENTS * member.itemsize))
         elif isinstance(member, np.ndarray):
-            sample = member.flat[:elements].tobytes()
+            contents = member.flat[:_MAX_ELEMENTS].tobytes()
         elif member.is_cpu:
             # Not all dtypes and subclasses have it.
             with suppress(TypeError, RuntimeError):
-                first = member.detach().take(torch.arange(min(member.numel(), elements), device="cpu"))
-                sample = first.view(torch.uint8).numpy().tobytes()
-        return 0 if isinstance(member, np.ndarray) or member.is_inference() else member._version, sample
+                first = member.detach().take(torch.arange(min(member.numel(), _MAX_ELEMENTS), device="cpu"))
+                contents = first.view(torch.uint8).numpy().tobytes()
+        return 0 if isinstance(member, np.ndarray) or member.is_inference() else member._version, contents
 
 
 class Buffers:
@@ -112,41 +113,36 @@ class Buffers:
     def __init__(self, batch: Any, ids: Any) -> None:
         self._batch, self._ids = batch, ids
         self._look()
-        self._elements = _SAMPLE
-        self._marks: list[tuple[int, bytes]] = []
+        # With an earlier batch, through which the loop can reach it.
+        self._is_shared = False
+        self._marks: list[tuple[int, int | bytes]] = []
 
     def _look(self) -> None:
-        self._parts, ids = leaves(self._batch), leaves(self._ids)
-        members = {id(it): (it, False) for it in self._parts} | {id(it): (it, True) for it in ids}
-        memories = (
-            _Memory(it if isinstance(it, _ARRAYS) else it.values(), has_ids)
-            for it, has_ids in members.values()
-        )
+        self._parts = leaves(self._batch)
+        members = {id(it): it for it in (*self._parts, *leaves(self._ids))}
+        memories = (_Memory(it if isinstance(it, _ARRAYS) else it.values()) for it in members.values())
         self._memories = [it for it in memories if it.start < it.end]
 
-    def note(self, is_suspect: bool) -> None:
+    def note(self) -> None:
         """Just before the loader's turn. The loop itself may change a batch that comes twice."""
-        if is_suspect:
+        if self._is_shared:
             self._look()
-        self._elements = _ALL if is_suspect else max(_SAMPLE // (len(self._memories) or 1), _LEAST_SAMPLE)
-        self._marks = [it.mark(self._elements) for it in self._memories]
+        self._marks = [it.mark() for it in self._memories]
 
-    def refuse_reuse(self, later: "Buffers") -> bool:
-        """Otherwise says whether the two share memory."""
+    def refuse_reuse(self, later: "Buffers") -> None:
         spans = sorted((it.start, it.end) for it in later._memories)
         starts, ends = [start for start, _ in spans], [0, *accumulate((end for _, end in spans), max)]
-        is_shared, again = False, {id(it.member) for it in later._memories}
+        again = {id(it.member) for it in later._memories}
         is_changed = later._batch is self._batch and [*map(id, self._parts)] != [*map(id, later._parts)]
         for memory, (version, contents) in zip(self._memories, self._marks, strict=True):
             if ends[bisect_left(starts, memory.end)] > memory.start or id(memory.member) in again:
                 # The loader may have given it other memory since.
-                now = _Memory(memory.member, memory.has_ids).mark(self._elements)
+                now = _Memory(memory.member).mark()
                 # The slices of one tensor share a version, so it counts only for one that comes again.
                 is_changed |= now[1] != contents or (now[0] != version and memory.start in starts)
-                is_shared = True
+                later._is_shared = True
         if is_changed:
             raise ValueError(
                 "prefetch reads ahead, and the next batch has overwritten one that is yet to be used; "
                 "have the loader give each batch tensors of its own, such as with clone()"
             )
-        return is_shared

@@ -52,13 +52,14 @@ def prefetch(
     for batch in batches:
         given = ids(batch)
         last = Buffers(batch, given)
-        sharing = [buffers.refuse_reuse(last) for buffers in earlier]
+        for buffers in earlier:
+            buffers.refuse_reuse(last)
         earlier.append(last)
         ahead.append((batch, _start_pulls(given)))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft())
         for buffers in earlier:
-            buffers.note(is_suspect=len(sharing) < depth or any(sharing))
+            buffers.note()
     while ahead:
         yield from _serve(*ahead.popleft())
 

@@ -8,7 +8,6 @@ Nor are those of a table that is not frozen, if the model trains and has only ev
 import sys
 import warnings
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from dataclasses import replace
 from typing import Any
 
 from torch import Tensor
@@ -128,7 +127,7 @@ class ModelTables:
         for table in (table for it in self._certain for table in it._link.tables):
             if (new := restored.get(table.name)) is not None and self._is_here(table):
                 left_out = {key: getattr(new._definition(), key) for key in table._left_out}
-                if new._native.is_defined_as(replace(table._definition(), **left_out)):
+                if new._native.is_defined_as(table._definition().with_parts(left_out)):
                     table._native = new._native
 
 

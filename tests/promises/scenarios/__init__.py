@@ -2,13 +2,16 @@
 rest.
 
 `safe` and `live` name the further promises that a wrong answer, or a lack of answers, breaks in a scenario.
-`may_fail` has words from the errors that it gives pushes a cause for.
+`may_fail` has words from the errors that it gives pushes a cause for. `splits` says that it splits shards.
 """
 
 from . import (  # noqa: F401
+    ages,
     alterations,
+    backups,
     checkpoints,
     clocks,
+    entries,
     evictions,
     faults,
     full_nodes,
@@ -16,14 +19,18 @@ from . import (  # noqa: F401
     life,
     loads,
     lost_shards,
+    mixtures,
     models,
     names,
     old_disks,
     recovering,
     refusals,
     security,
+    splits,
+    teams,
     tickets,
     transfers,
+    upgrades,
     zones,
 )
 from .common import SCENARIOS

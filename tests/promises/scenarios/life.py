@@ -57,7 +57,7 @@ def writers(run):
 def snapshots(run, size, pause, **options):
     """Snapshots, exports and `changes` of both tables, again and again, while one node at a time fails."""
     cluster = run.begin(load=size, **options)
-    run.worker(role="snapshots", pause=pause, may_fail=bool(size), **size)  # large ones may fail for memory
+    run.worker(role="snapshots", pause=pause, **size)
     run.worker(role="changes", pause=pause, **size)
     reader = run.visitor(role="read", **size)
     reader.connect()

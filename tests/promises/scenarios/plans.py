@@ -7,7 +7,6 @@ import re
 import subprocess
 import time
 
-from machines import PROGRAM
 from record import now
 from run import SERVE_S
 
@@ -25,7 +24,14 @@ class Recover:
         run.record.note("fault", text=f"embedps recover {' '.join(options)} ({self.log.name})")
         with open(self.log, "w") as log:
             self.process = subprocess.Popen(
-                [PROGRAM, "recover", *["--yes"] * (not asks), *options, "--address", self.cluster.address],
+                [
+                    self.cluster.release.program,
+                    "recover",
+                    *["--yes"] * (not asks),
+                    *options,
+                    "--address",
+                    self.cluster.address,
+                ],
                 stdin=stdin,
                 stdout=log,
                 stderr=log,

@@ -19,21 +19,35 @@ SWAPPED, GRACE_S = ("t2", "t3"), 6
 
 
 @contextlib.contextmanager
-def whole_job(run: Run, nodes: int, **options) -> Iterator[list[list[Node]]]:
-    """Yields the nodes of each of three zones. Its end is that of the scenario."""
+def whole_job(
+    run: Run, nodes: int, columns=5, loses=False, backs_off=False, **options
+) -> Iterator[list[list[Node]]]:
+    """Yields the nodes of each of three zones. Its end is that of the scenario.
+
+    A job that `loses` a shard has no PyTorch worker, which would rightly raise, and keeps its tables' names.
+    One that `backs_off` alters ever more rarely during a copy or a fill, since each time restarts those.
+    """
     zones = [{"zone": "abc"[n % 3]} for n in range(nodes)]
-    cluster = run.begin(columns=5, trainers=2, readers=False, nodes=nodes, each=zones, **options)
+    cluster = run.begin(columns=columns, trainers=2, readers=False, nodes=nodes, each=zones, **options)
     operator, renamer = embedps.connect(cluster.address), embedps.connect(cluster.address)
     tables = [operator.table(name, dim=dim) for name, dim in DIMS.items()]
     churn = operator.table("churn", dim=12, lifetime=embedps.Lifetime(max_rows=10_000))
-    for torch in (True, False, False):
+    for torch in (not loses, False, False):
         run.worker(program="steps.py", torch=torch, tables=list(DIMS), rows=60, pause=0.08)
     for node in cluster.nodes[:3]:
         run.reader_at(node)
     ranker, dims = Ranker(run), [DIMS[name] for name in SWAPPED]
     run.must_serve("the job began", within=2 * SERVE_S)  # it imports PyTorch first
 
+    pause = 1
+
     def alter(_: int) -> None:
+        nonlocal pause
+        if backs_off:
+            status = cluster.status()
+            is_calm = status.get("healthy") and not status["moving"] and not status["split"]
+            pause = 1 if is_calm else min(2 * pause, 30)
+            time.sleep(pause - 1)
         random.choice(tables).alter(lifetime=random.choice(LIFETIMES), timeout=2)
         size, evict = random.choice([3000, 10_000]), random.choice(["lru", "lfu"])
         churn.alter(lifetime=embedps.Lifetime(max_rows=size, evict=evict), timeout=2)
@@ -51,7 +65,7 @@ def whole_job(run: Run, nodes: int, **options) -> Iterator[list[list[Node]]]:
         run.fact([59], found == dims, f"after a swap, the widths are {found!r}, not {dims}")
         time.sleep(0.3)
 
-    with meanwhile(alter), meanwhile(swap), meanwhile(ranker.look_up):
+    with meanwhile(alter), contextlib.nullcontext() if loses else meanwhile(swap), meanwhile(ranker.look_up):
         yield [cluster.nodes[zone::3] for zone in range(3)]
         run.end_faults()
         ended = now()

@@ -45,6 +45,8 @@ pub(super) struct Budget {
     bets: f64,
     repairs: f64,
     widest_pull_parts: f64,
+    /// By how much the least room for bets is cut, from 0 to 1.
+    crowding: f64,
     has_refused_resend: bool,
     last_prompt_answer: Option<Time>,
     /// When the trickle next allows a resend, a probe and a map. Each has its own, so that none starves another.
@@ -55,6 +57,12 @@ impl Budget {
     pub(super) fn pull_began(&mut self, parts: usize, limits: &Limits) {
         self.bets = (self.bets - parts as f64 * limits.hedge_share).max(0.0);
         self.widest_pull_parts = self.widest_pull_parts.max(parts as f64);
+    }
+
+    /// The least room for bets is several copies of a narrow pull. If hundreds of clients spend that at once, they
+    /// multiply the load that has made their pulls late. So each gets only its `share` of it.
+    pub(super) fn share_with_crowd(&mut self, share: f64) {
+        self.crowding = 1.0 - share;
     }
 
     /// A node has answered, or refused a connection, after so long. Says whether a resend has been waiting for that.
@@ -73,11 +81,13 @@ impl Budget {
 
     /// Says whether there was room for it.
     pub(super) fn borrow(&mut self, retry: Retry, limits: &Limits) -> bool {
-        let hedges = limits.hedge_burst.max(self.widest_pull_parts * HEDGED_SHARE_OF_PULL) - self.repairs;
+        let share = 1.0 - self.crowding;
+        let hedges =
+            (limits.hedge_burst * share).max(self.widest_pull_parts * HEDGED_SHARE_OF_PULL) - self.repairs;
         let (debt, price, limit) = match retry {
             Retry::Hedge => (&mut self.bets, 1.0, hedges),
             Retry::AroundSilence => {
-                (&mut self.bets, 1.0, hedges + self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE))
+                (&mut self.bets, 1.0, hedges + self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE * share))
             }
             Retry::Resend => (&mut self.repairs, 1.0, MAX_REPAIRS),
             Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),

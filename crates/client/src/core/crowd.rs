@@ -33,6 +33,11 @@ impl Crowd {
         (limits.probe_spacing * self.clients.saturating_sub(1)).min(MAX_PERIOD)
     }
 
+    /// What is left to each client of an allowance that a few may all use.
+    pub(super) fn share(&self, limits: &Limits) -> f64 {
+        limits.push_late.div_duration_f64(self.push_late(limits))
+    }
+
     /// How long a push may wait before anything is done about it.
     pub(super) fn push_late(&self, limits: &Limits) -> Duration {
         limits.push_late.max(self.period(limits) / 2)

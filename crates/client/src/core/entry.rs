@@ -5,14 +5,14 @@
 //! avoids a slow node without sending every client to the same quick one.
 //!
 //! The step's pushes go to that member too, which has just shown that it answers, and it passes them on to their
-//! leaders. That saves messages and sends the bytes once more, so it is for small parts only.
+//! leaders. That saves messages but takes two turns longer, so it is for small parts only.
 //!
 //! Nothing here bears on safety: any replica may be asked, and a relay is only part of the network.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Address, ShardId, WorkerMap};
+use embedps_protocol::{Address, ShardId, Time, WorkerMap};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -22,14 +22,20 @@ use crate::Limits;
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 /// A node whose cost is within this factor of the other's may still win, so that near equals share the load.
 const COST_NOISE: f64 = 1.5;
+/// After so many, a client takes itself to be alone. Others' relayed pushes come in batches, so a few prove nothing.
+const LONE_PARTS: u32 = 16;
 
 pub(super) struct Entries {
     rng: Xoshiro256PlusPlus,
     map_version: Option<u64>,
     sets: Vec<Set>,
     shards: Vec<Shard>,
-    /// Somebody else's entry came between the last two pushes that one shard saved for this client.
-    has_company: bool,
+    /// How many parts in a row were saved with nobody else's entry between them and this client's last.
+    lone_parts: u32,
+    /// When the last push was made, and the smoothed time between two.
+    last_push: Option<Time>,
+    push_gap: Option<Duration>,
+    is_quick: bool,
 }
 
 struct Set {
@@ -55,7 +61,16 @@ pub(super) struct Message {
 impl Entries {
     pub(super) fn new(seed: u64) -> Self {
         let rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
-        Self { rng, map_version: None, sets: Vec::new(), shards: Vec::new(), has_company: false }
+        Self {
+            rng,
+            map_version: None,
+            sets: Vec::new(),
+            shards: Vec::new(),
+            lone_parts: LONE_PARTS,
+            last_push: None,
+            push_gap: None,
+            is_quick: false,
+        }
     }
 
     /// Groups the shards by their voters. It does nothing unless the map has changed.
@@ -97,8 +112,8 @@ impl Entries {
         // With many sets the client's own core is the limit. With few, a lone push would only take longer.
         let most_bytes = match self.sets.len() >= limits.relay_sets {
             true => limits.max_relayed_bytes,
-            false if !self.has_company => return Vec::new(),
-            false => limits.max_relayed_bytes / 2,
+            false if self.lone_parts >= LONE_PARTS || self.outruns_relays(limits) => return Vec::new(),
+            false => limits.max_relayed_bytes / 4,
         };
         let mut messages = self.divide(parts.iter().map(|(shard, bytes, _)| (*shard, *bytes)), cost);
         self.sets.iter_mut().for_each(|set| set.entry = None);
@@ -118,12 +133,30 @@ impl Entries {
         if self.sets.len() >= limits.relay_sets { limits.relay_patience } else { limits.relay_patience / 5 }
     }
 
+    /// Call it for each push. One long pause counts for little.
+    pub(super) fn note_push(&mut self, now: Time, limits: &Limits) {
+        let longest = self.patience(limits).mul_f64(4.0 / limits.max_unacknowledged.max(1) as f64);
+        let gap = self.last_push.replace(now).map_or(longest, |last| longest.min(now - last));
+        let gap = self.push_gap.map_or(gap, |usual| (usual * 7 + gap) / 8);
+        // To leave a relay, a push must wait for those that are in it. So the way back has a higher bar.
+        let span = self.patience(limits) * if self.is_quick { 2 } else { 1 };
+        (self.push_gap, self.is_quick) =
+            (Some(gap), span.div_duration_f64(gap) > limits.max_unacknowledged as f64);
+    }
+
+    /// Whether the window would fill before a relay's [patience](Self::patience) ends. Such a client gets several answers to a
+    /// packet anyway, so among few sets it would wait in `push` for nothing.
+    pub(super) fn outruns_relays(&self, limits: &Limits) -> bool {
+        self.is_quick && self.sets.len() < limits.relay_sets
+    }
+
     /// Takes in the index at which a push was saved, which tells whether others push too.
     pub(super) fn saved(&mut self, shard: ShardId, index: u64) {
         if let Some(before) =
             self.shards.get_mut(shard.0 as usize).and_then(|it| it.saved_index.replace(index))
         {
-            self.has_company = index.saturating_sub(before) > 1;
+            self.lone_parts =
+                if index.saturating_sub(before) > 1 { 0 } else { self.lone_parts.saturating_add(1) };
         }
     }
 
@@ -215,6 +248,22 @@ mod tests {
             *of_node.entry(message.node).or_default() += message.parts.len();
         }
         assert!(of_node.len() == 3 && of_node.values().all(|parts| (7..=13).contains(parts)), "{of_node:?}");
+    }
+
+    #[test]
+    fn among_few_sets_a_client_that_pushes_every_few_milliseconds_goes_directly() {
+        let (few, many) = (Limits::default(), Limits { relay_sets: 1, ..Limits::default() });
+        let (mut entries, mut now) = (entries(3), Time::default());
+        [5, 8].into_iter().for_each(|index| entries.saved(ShardId(0), index));
+        let relayed = [(20, 100), (3, 0), (40, 2), (1, 5000), (40, 10), (20, 20)].map(|(pushes, gap_ms)| {
+            for _ in 0..pushes {
+                now = now + Duration::from_millis(gap_ms);
+                entries.note_push(now, &few);
+            }
+            assert!(is_relayed(&mut entries, 100, &many));
+            is_relayed(&mut entries, 100, &few)
+        });
+        assert_eq!(relayed, [true, true, false, false, false, true]);
     }
 
     #[test]

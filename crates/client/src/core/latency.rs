@@ -33,6 +33,12 @@ impl Latency {
         Duration::from_secs_f64(self.estimate(bytes).mean)
     }
 
+    /// An answer of this size is one of a call's, which all share the client's link. Guessed by its own size, each
+    /// would be late, and a large first pull be sent twice.
+    pub(super) fn expect(&mut self, bytes: usize, call_bytes: usize) {
+        self.0[class(bytes)].get_or_insert_with(|| first_guess(call_bytes));
+    }
+
     pub(super) fn record(&mut self, bytes: usize, took: Duration) {
         let Estimate { mean, deviation } = self.estimate(bytes);
         // One pull that sat out a pause must not put off the hedges of the next hundred.
@@ -42,9 +48,13 @@ impl Latency {
     }
 
     fn estimate(&self, bytes: usize) -> Estimate {
-        let mean = FIRST_GUESS_S + bytes as f64 / FIRST_GUESS_BYTES_PER_S;
-        self.0[class(bytes)].unwrap_or(Estimate { mean, deviation: mean / 4.0 })
+        self.0[class(bytes)].unwrap_or_else(|| first_guess(bytes))
     }
+}
+
+fn first_guess(bytes: usize) -> Estimate {
+    let mean = FIRST_GUESS_S + bytes as f64 / FIRST_GUESS_BYTES_PER_S;
+    Estimate { mean, deviation: mean / 4.0 }
 }
 
 fn class(bytes: usize) -> usize {

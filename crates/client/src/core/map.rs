@@ -2,13 +2,16 @@
 //!
 //! Any node can supply it, so this works while the catalog is down. The first map pins the cluster: later
 //! requests name it, and a map of another cluster is ignored.
+//!
+//! A parent tells of its split before the catalog does. The client holds on to that until a newer map no longer has the child
+//! pending. So it goes back to a wider range only for a map that `embedps recover` has made.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Claim, Decline, Epoch, KnownMap, Op, Ranges, SignedClaim, Time, Verdict, WorkerMap,
-    WorkerMapUpdate,
+    Address, Answer, Claim, Decline, Epoch, KnownMap, Op, Ownership, Ranges, Routing, ShardId, SignedClaim,
+    Time, Verdict, WorkerMap, WorkerMapUpdate,
 };
 use embedps_table::Table;
 use rand::seq::IndexedRandom;
@@ -23,9 +26,13 @@ const MAX_CLAIMS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct MapState {
+    /// As `received`, but with the splits that only parents have told of.
     pub current: Option<Arc<WorkerMap>>,
-    /// Those of the first map. Parts under way are never divided anew, so no request may claim a later epoch.
-    first_ranges: Option<Ranges>,
+    received: Option<Arc<WorkerMap>>,
+    /// The one that the windows are for, from a change until they have followed it.
+    pub replaced_routing: Option<Routing>,
+    /// What shards have said of themselves that only a newer map could explain.
+    unexplained: BTreeMap<ShardId, Ownership>,
     /// From the seeds, while there is no map.
     pub declines: BTreeMap<Address, Decline>,
     /// The tables as this client last changed them. Its requests wait for a shard to know as much.
@@ -41,6 +48,7 @@ pub(super) struct MapState {
     shown: Option<(u64, Address)>,
     /// An update did not fit, so only a whole map will do.
     broken: bool,
+    asked_at: Time,
     not_before: Time,
     /// For a map that is only doubted. Under overload all pushes are late, and a whole crowd would keep asking.
     not_on_suspicion_before: Time,
@@ -65,7 +73,7 @@ impl MapState {
     }
 
     pub(super) fn epoch_for(&self, op: &Op) -> Epoch {
-        self.first_ranges.as_ref().map_or(Epoch::NONE, |ranges| ranges.epoch_for(op))
+        self.current.as_ref().map_or(Epoch::NONE, |map| map.ranges.epoch_for(op))
     }
 
     /// What to ask for changes from.
@@ -81,6 +89,37 @@ impl MapState {
 }
 
 impl Context {
+    pub(super) fn routing(&self) -> &Routing {
+        self.map.current.as_ref().expect("no call begins without a map")
+    }
+
+    /// The shard has declined a request that was made for another range. It has been split, or that replica lags.
+    pub(super) fn hear_ownership(&mut self, shard: ShardId, said: Ownership) {
+        let Some(map) = self.map.current.as_ref().filter(|map| map.ranges.epoch(shard) != said.epoch) else {
+            return;
+        };
+        if let Some(ranges) = map.ranges.after_split(shard, said) {
+            return self.route_by(ranges);
+        }
+        if self.map.shown.is_some() {
+            // A call waits for that map.
+            self.map.unexplained.insert(shard, said);
+            self.map.not_before = self.map.not_before.min(self.map.asked_at + self.limits.min_backoff);
+            self.wake(Task::Map);
+        }
+        self.doubt_map();
+    }
+
+    fn route_by(&mut self, ranges: Ranges) {
+        let Some(mut map) = self.map.received.clone() else { return };
+        if map.ranges != ranges {
+            Arc::make_mut(&mut map).ranges = ranges;
+        }
+        let old = self.map.current.replace(map.clone()).filter(|old| old.ranges != map.ranges);
+        self.map.replaced_routing = self.map.replaced_routing.take().or(old.map(|old| old.routing.clone()));
+        self.wake_all();
+    }
+
     /// Asks some node for its map soon. Whoever still suspects the map afterwards calls this again.
     pub(super) fn doubt_map(&mut self) {
         if !std::mem::replace(&mut self.map.wanted, true) {
@@ -120,7 +159,7 @@ impl Context {
             0,
             Op::WorkerMap { known: self.map.known(), claims: self.map.claims[..].into() },
         );
-        self.map.wanted = false;
+        (self.map.wanted, self.map.asked_at) = (false, self.now);
         self.map.not_before = self.jittered(2 * self.limits.map_period);
         self.map.not_on_suspicion_before = self.now + self.crowd.period(&self.limits);
         None
@@ -163,14 +202,20 @@ impl Context {
 
     /// Says whether the map is now at least as new as the update.
     pub(super) fn update_map(&mut self, update: &WorkerMapUpdate) -> bool {
-        let updated = update.apply(self.map.current.as_ref());
+        let updated = update.apply(self.map.received.as_ref());
         self.map.broken = updated.is_none();
         let Some(map) = updated else { return false };
-        if self.map.current.replace(map.clone()).is_none_or(|old| old.version != map.version) {
-            self.map.first_ranges.get_or_insert_with(|| map.ranges.clone());
+        if self.map.received.replace(map.clone()).is_none_or(|old| old.version != map.version) {
+            let mut ranges = map.ranges.clone();
+            for owner in self.map.current.iter().flat_map(|old| old.shard_ids()) {
+                ranges = ranges.with_opened(owner).unwrap_or(ranges);
+            }
+            for (shard, said) in std::mem::take(&mut self.map.unexplained) {
+                ranges = ranges.after_split(shard, said).unwrap_or(ranges);
+            }
             self.map.declines.clear();
             self.entries.follow(&map);
-            self.wake_all();
+            self.route_by(ranges);
         }
         true
     }

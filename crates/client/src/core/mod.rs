@@ -32,7 +32,9 @@ mod writer_calls;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, Batch, Decline, Request, Response, ShardId, Time, WorkerMap};
+use embedps_protocol::{
+    Address, Answer, Batch, Decline, HashRange, Request, Response, ShardId, Time, WorkerMap,
+};
 use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
@@ -44,6 +46,7 @@ pub use self::tables::TableCall;
 use self::tables::TableCalls;
 use self::writer_calls::WriterCalls;
 pub use self::writer_calls::{Positions, WriterCall};
+use crate::plan::check_cluster;
 use crate::{Error, Lent, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
 
 /// Names a call until it ends. Later calls have greater IDs.
@@ -71,8 +74,8 @@ pub enum Output {
     SendLent(Address, Request, Arc<Lent>),
     /// Shards that were skipped or did not answer in time are missing from an `Ok`.
     Pulled(CallId, Result<Pulled, Error>),
-    /// One part of a push is acknowledged, and every later pull will see it.
-    Saved { call: CallId, shard: ShardId },
+    /// One part of a push is acknowledged, and every later pull will see it. It has the IDs with hashes in `range`.
+    Saved { call: CallId, shard: ShardId, range: HashRange },
     /// Every part of a push has its outcome.
     Pushed(CallId, PushReport),
     /// Pushes that this shard had acknowledged to this client are lost, and `embedps recover` has accepted that.
@@ -138,7 +141,7 @@ impl Core {
         self
     }
 
-    /// The newest map that the client has seen.
+    /// The newest map that the client has seen, with the splits that shards have told it of since.
     pub fn map(&self) -> Option<&Arc<WorkerMap>> {
         self.cx.map.current.as_ref()
     }
@@ -157,7 +160,7 @@ impl Core {
     /// Starts a pull, which ends in [`Output::Pulled`].
     pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, timeout: Duration) -> CallId {
         let call = self.begin(now);
-        match self.check(&plan.tables) {
+        match self.check(&plan.tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
             Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, now + timeout),
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
         }
@@ -293,9 +296,12 @@ impl Core {
             self.writers.wake(cx, shard);
             cx.ask_the_unasked(from);
         }
+        if let (Some(shard), Err(Decline::WrongEpoch(said))) = (shard, &response.result) {
+            cx.hear_ownership(shard, *said);
+        }
         match topic {
             Topic::Map => cx.handle_map(from, response.result),
-            Topic::Pull(serial) => self.pulls.handle(cx, serial, attempt, response.result),
+            Topic::Pull(serial) => self.pulls.handle(cx, (serial, attempt), response),
             Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
             Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
@@ -304,6 +310,11 @@ impl Core {
             }
             Topic::Probe(_) => cx.probe_answered(from, attempt),
             Topic::Close(_) => {}
+        }
+        // Pulls and writers' calls look for themselves, before they send anything.
+        if let Some(old) = cx.map.replaced_routing.take() {
+            cx.follow_ranges(&old.ranges);
+            self.pushes.reroute(cx, &old);
         }
     }
 

@@ -133,6 +133,11 @@ impl Nodes {
         self.get(address).is_some_and(|node| node.probed_since.is_some())
     }
 
+    /// Whether any probe is unanswered, though it may have been heard from since.
+    pub(super) fn owes_answer(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(Node::owes_answer)
+    }
+
     /// As [`Self::is_doubted`], but a question about a leader counts too.
     pub(super) fn is_awaited(&self, address: &Address) -> bool {
         self.get(address).is_some_and(|node| node.is_asked || node.probed_since.is_some())

@@ -7,13 +7,15 @@
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
+mod reroute;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_READ_REQUEST_BYTES;
-use embedps_protocol::{Address, Answer, Claims, Decline, Op, Refusal, ShardId, Time};
+use embedps_protocol::{Address, Answer, Claims, Decline, HashRange, Op, Refusal, Response, ShardId, Time};
 use embedps_table::{Table, batch};
 use rand::Rng;
 
@@ -55,10 +57,17 @@ struct Call {
     has_shared_messages: bool,
 }
 
+#[derive(Clone)]
 struct Part {
     /// None for a canary.
     call: Option<CallId>,
     shard: ShardId,
+    /// What the shard owned when the keys were chosen.
+    range: HashRange,
+    /// The hashes that it stands for, if it is a piece of one of the plan's parts.
+    piece: Option<HashRange>,
+    all_keys: Bytes,
+    /// Those of the present slice.
     keys: Bytes,
     answer_bytes: usize,
     slices: Slices,
@@ -88,6 +97,7 @@ struct Part {
     paused_until: Option<Time>,
 }
 
+#[derive(Clone)]
 struct Sent {
     node: Address,
     connection: u32,
@@ -106,6 +116,8 @@ impl Pulls {
     ) {
         let tables_version = cx.map.tables_version(&plan.tables);
         let (messages, rotation) = (entry_nodes(cx, plan), usize::from(cx.rng.random::<u8>()));
+        let call_bytes = messages.iter().map(|message| message.bytes).sum();
+        messages.iter().for_each(|message| self.latency.expect(message.bytes, call_bytes));
         let mut message_of = vec![None; plan.parts.len()];
         messages
             .iter()
@@ -117,6 +129,9 @@ impl Pulls {
             let mut part = Part {
                 call: Some(call),
                 shard,
+                range: plan.routing().ranges.of(shard).expect("only owners have parts"),
+                piece: None,
+                all_keys: keys.clone(),
                 keys,
                 answer_bytes,
                 slices: Slices::default(),
@@ -137,11 +152,11 @@ impl Pulls {
                 pauses: 0,
                 paused_until: None,
             };
-            if part.keys.len() > MAX_KEY_BYTES && part.slices.cut(&part.keys, &plan.tables, MAX_KEY_BYTES) {
-                part.begin_next_slice(cx.now);
-            }
+            part.slice_if_large(&plan.tables);
             let serial = cx.serial();
-            match message.filter(|_| cx.now < deadline && cx.route(shard).is_untroubled()) {
+            match message
+                .filter(|_| cx.now < deadline && part.is_routed(cx) && cx.route(shard).is_untroubled())
+            {
                 Some(message) => part.send(cx, serial, message.node.clone()),
                 None => cx.wake(Task::Pull(serial)),
             }
@@ -149,6 +164,7 @@ impl Pulls {
             serials.push(serial);
             cx.stats.pulls += 1;
         }
+        cx.budget.share_with_crowd(cx.crowd.share(&cx.limits));
         cx.budget.pull_began(serials.len(), &cx.limits);
         let (tables, pulled) = (plan.tables.clone(), Pulled::default());
         let (lull_at, has_shared_messages) = (cx.now, messages.iter().any(|it| it.parts.len() > 1));
@@ -181,7 +197,8 @@ impl Pulls {
         is_wanted: impl FnOnce(CallId) -> bool,
     ) -> Option<(CallId, ShardId)> {
         let part = self.parts.get_mut(&serial)?;
-        let is_first = part.landing.is_none() && part.slices.is_whole() && bytes == part.answer_bytes;
+        let is_whole = part.piece.is_none() && part.slices.is_whole();
+        let is_first = part.landing.is_none() && is_whole && bytes == part.answer_bytes;
         let call = part.call.filter(|call| is_first && is_wanted(*call))?;
         part.landing = Some(attempt);
         Some((call, part.shard))
@@ -190,6 +207,10 @@ impl Pulls {
     pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
         let late_after = self.late_after(cx, self.parts.get(&serial)?.message_bytes);
         let (now, part) = (cx.now, self.parts.get_mut(&serial)?);
+        if !part.is_routed(cx) {
+            self.reroute(cx, serial);
+            return None;
+        }
         // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
         let skip_at = match cx.route(part.shard).unavailable_at {
             Some(at) if part.skip != Skip::Nothing => at.max(part.started + late_after),
@@ -228,13 +249,12 @@ impl Pulls {
     pub(super) fn handle(
         &mut self,
         cx: &mut Context,
-        serial: u64,
-        attempt: Attempt,
-        result: Result<Answer, Decline>,
+        (serial, attempt): (u64, Attempt),
+        Response { result, map_version, .. }: Response,
     ) {
         let Some(part) = self.parts.get_mut(&serial) else { return };
         let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
-        let (call, shard) = (part.call, part.shard);
+        let (call, shard, piece) = (part.call, part.shard, part.piece);
         let due_bytes = if part.landing == Some(attempt) { 0 } else { part.answer_bytes };
         part.is_answered = true;
         cx.note_round_trip(cx.now - part.copies[at].at);
@@ -252,7 +272,13 @@ impl Pulls {
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.note_if_last(cx, serial);
                 self.remove(cx, serial);
-                self.record(cx, call, |pulled| drop(pulled.rows.insert(shard, rows)));
+                self.record(cx, call, |pulled| {
+                    pulled.map_version = pulled.map_version.max(map_version);
+                    match piece {
+                        Some(hashes) => pulled.pieces.push((hashes, rows)),
+                        None => drop(pulled.rows.insert(shard, rows)),
+                    }
+                });
             }
             Ok(Answer::Refused(refusal)) => {
                 cx.route(shard).unavailable_at = None;
@@ -294,7 +320,7 @@ impl Pulls {
 
     /// Asks for a part's next slice. That gets a new serial number, so no late answer to another can pass for its own.
     fn go_on(&mut self, cx: &mut Context, serial: u64) {
-        let Some(mut part) = self.take(cx, serial) else { return };
+        let Some(mut part) = self.remove(cx, serial) else { return };
         let Some(call) = part.call.and_then(|call| self.calls.get_mut(&call)) else { return };
         let next = cx.serial();
         call.serials.iter_mut().filter(|it| **it == serial).for_each(|it| *it = next);
@@ -305,8 +331,7 @@ impl Pulls {
 
     fn note_if_last(&mut self, cx: &Context, serial: u64) {
         let Some(part) = self.parts.get_mut(&serial) else { return };
-        let is_last =
-            |call: &Call| call.pulled.rows.len() + call.pulled.outages.len() + 1 == call.serials.len();
+        let is_last = |call: &Call| call.pulled.len() + 1 == call.serials.len();
         if part.call.and_then(|call| self.calls.get(&call)).is_some_and(is_last) {
             self.slow.note(cx.now, part.started, part.shard, part.first_asked.take());
         }
@@ -319,7 +344,7 @@ impl Pulls {
         if call.has_shared_messages && !call.pulled.rows.is_empty() {
             call.lull_at = cx.now + cx.limits.min_hedge / 2;
         }
-        if call.pulled.rows.len() + call.pulled.outages.len() == call.serials.len() {
+        if call.pulled.len() == call.serials.len() {
             cx.outputs.push(Output::Pulled(id, Ok(std::mem::take(&mut call.pulled))));
             self.calls.remove(&id);
             cx.timers.remove(Task::Call(id));
@@ -340,7 +365,7 @@ impl Pulls {
     fn abandon(&mut self, cx: &mut Context, serial: u64) {
         let Some(part) = self.parts.get_mut(&serial).filter(|part| part.call.is_some()) else { return };
         if cx.route(part.shard).unavailable_at.is_none() || self.canaries.contains_key(&part.shard) {
-            return self.remove(cx, serial);
+            return drop(self.remove(cx, serial));
         }
         if let Some(Ok(first)) = batch::sections(&part.keys.clone()).next() {
             part.keys = [&first.like_keys_header(first.table, 1)[..], &first.ids[0]].concat().into();
@@ -352,14 +377,11 @@ impl Pulls {
         cx.wake(Task::Pull(serial));
     }
 
-    fn remove(&mut self, cx: &mut Context, serial: u64) {
-        if let Some(part) = self.take(cx, serial).filter(|part| part.call.is_none()) {
+    fn remove(&mut self, cx: &mut Context, serial: u64) -> Option<Part> {
+        let mut part = self.parts.remove(&serial)?;
+        if part.call.is_none() {
             self.canaries.remove(&part.shard);
         }
-    }
-
-    fn take(&mut self, cx: &mut Context, serial: u64) -> Option<Part> {
-        let mut part = self.parts.remove(&serial)?;
         (0..part.copies.len()).for_each(|_| drop(part.forget_copy(cx, 0)));
         cx.timers.remove(Task::Pull(serial));
         Some(part)
@@ -379,6 +401,16 @@ fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
 }
 
 impl Part {
+    fn is_routed(&self, cx: &Context) -> bool {
+        cx.routing().ranges.of(self.shard) == Some(self.range)
+    }
+
+    fn slice_if_large(&mut self, tables: &[Table]) {
+        if self.keys.len() > MAX_KEY_BYTES && self.slices.cut(&self.keys, tables, MAX_KEY_BYTES) {
+            self.begin_next_slice(self.started);
+        }
+    }
+
     fn forget_copy(&mut self, cx: &mut Context, at: usize) -> Sent {
         let copy = self.copies.remove(at);
         if self.is_timed {

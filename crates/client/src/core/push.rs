@@ -1,5 +1,7 @@
 //! Admits a push to the windows of all its shards or of none, and collects the outcomes of its parts.
 
+mod reroute;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -25,7 +27,7 @@ pub(super) struct Pushes {
     pub slow: SlowCalls,
     /// For each unanswered part, by serial number: its shard, and who led that when it was made.
     shards: BTreeMap<u64, (ShardId, Option<Address>)>,
-    /// How many parts each push has, and the outcomes so far.
+    /// How many parts each push waits for, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
     /// Of each part that goes in [pieces](PushPlan::pieces), how many are unanswered, and the outcome of the others.
     pieces: BTreeMap<(CallId, ShardId), (usize, Option<Outcome>)>,
@@ -41,6 +43,7 @@ impl Pushes {
         skip: Skip,
         is_late: bool,
     ) -> Result<Vec<Outage>, Error> {
+        let plan = &*plan.rerouted(cx.routing())?;
         let writer = match &self.writer {
             None if plan.number.is_some() => return Err(Error::no_writer()),
             None => plan.writer.clone(),
@@ -76,22 +79,55 @@ impl Pushes {
         let entries = Self::entry_nodes(cx, &admitted);
         let batch = writer.as_ref().and_then(|writer| writer.batch.clone());
         self.writer.iter_mut().zip(&batch).for_each(|(writer, batch)| writer.pushed(batch));
-        let shards = || admitted.chunk_by(|(one, _), (next, _)| one == next);
-        self.calls.insert(call, (shards().count(), PushReport { batch, ..PushReport::default() }));
-        self.pieces.extend(shards().filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
+        let shards = admitted.chunk_by(|(one, _), (next, _)| one == next);
+        self.calls.insert(
+            call,
+            (0, PushReport { batch, routing: Some(plan.routing.clone()), ..PushReport::default() }),
+        );
+        self.pieces.extend(shards.filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
         self.lag.add(call, &plan.trained);
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
-            let serial = cx.serial();
-            self.shards.insert(serial, (shard, cx.route(shard).leader.as_ref().map(|it| it.node.clone())));
             let (writer, admitted) = (writer.clone(), cx.now);
-            let part =
-                Part { serial, call, batch, writer, tables_version, entry, admitted, depth: 0, sent: None };
-            self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
+            let mut part = Part {
+                serial: 0,
+                call,
+                batch,
+                writer,
+                tables_version,
+                entry,
+                admitted,
+                depth: 0,
+                sent: None,
+            };
+            part.serial = self.list(cx, shard, &part);
+            self.window(shard).add(cx, part);
             cx.stats.pushes += 1;
         }
         Ok(skipped)
+    }
+
+    fn window(&mut self, shard: ShardId) -> &mut Window {
+        self.windows.entry(shard).or_insert_with(|| Window::new(shard))
+    }
+
+    /// Begins to wait for a part, and returns its serial number.
+    fn list(&mut self, cx: &mut Context, shard: ShardId, part: &Part) -> u64 {
+        let serial = cx.serial();
+        self.shards.insert(serial, (shard, cx.route(shard).leader.as_ref().map(|it| it.node.clone())));
+        self.call_of(part).into_iter().for_each(|(parts, _)| *parts += 1);
+        serial
+    }
+
+    /// Stops waiting for it, and returns who led its shard.
+    fn unlist(&mut self, part: &Part) -> Option<Address> {
+        self.call_of(part).into_iter().for_each(|(parts, _)| *parts -= 1);
+        self.shards.remove(&part.serial)?.1
+    }
+
+    fn call_of(&mut self, part: &Part) -> Option<&mut (usize, PushReport)> {
+        self.calls.get_mut(&part.call).filter(|_| !part.is_filler())
     }
 
     /// For each part, the node that should pass it on, if any.
@@ -100,6 +136,7 @@ impl Pushes {
         let parts: Vec<_> =
             parts.iter().map(|(shard, batch)| (*shard, batch.len(), leader(*shard))).collect();
         let (mut entries, cost) = (vec![None; parts.len()], |_, node: &Address| cx.nodes.cost(cx.now, node));
+        cx.entries.note_push(cx.now, &cx.limits);
         for message in cx.entries.for_push(&parts, &cx.limits, cost) {
             message.parts.iter().for_each(|at| entries[*at] = Some(message.node.clone()));
         }
@@ -164,16 +201,10 @@ impl Pushes {
         }
     }
 
-    /// The outcome of the whole part, once all its pieces have theirs. If only some were saved, it is in doubt.
+    /// The outcome of the whole part, once all its pieces have theirs.
     fn join_pieces(&mut self, part: (CallId, ShardId), outcome: Outcome) -> Option<Outcome> {
         let Some((unanswered, earlier)) = self.pieces.remove(&part) else { return Some(outcome) };
-        let outcome = match (earlier, outcome) {
-            (Some(Outcome::Saved { index }), Outcome::Saved { index: next }) => {
-                Outcome::Saved { index: index.max(next) }
-            }
-            (None, outcome) | (Some(outcome @ Outcome::Refused(_)), Outcome::Refused(_)) => outcome,
-            _ => Outcome::InDoubt,
-        };
+        let outcome = outcome.after(earlier);
         if unanswered == 1 {
             return Some(outcome);
         }
@@ -182,24 +213,28 @@ impl Pushes {
     }
 
     fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
-        for (Part { serial, call, admitted, .. }, outcome) in ended {
-            let leader = self.shards.remove(&serial).and_then(|(_, leader)| leader);
+        for (part @ Part { call, admitted, .. }, outcome) in ended {
+            let leader = self.unlist(&part);
             if let Outcome::Saved { index } = outcome {
                 cx.entries.saved(shard, index);
             }
             if outcome == Outcome::Refused(Refusal::Fenced) {
                 self.writer.iter_mut().for_each(|writer| writer.is_fenced = true);
             }
+            if part.is_filler() {
+                continue;
+            }
             let Some(outcome) = self.join_pieces((call, shard), outcome) else { continue };
             if matches!(outcome, Outcome::Saved { .. }) {
-                cx.outputs.push(Output::Saved { call, shard });
+                let range = cx.routing().ranges.of(shard).expect("only owners have windows");
+                cx.outputs.push(Output::Saved { call, shard, range });
             }
             let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");
             if outcome == Outcome::InDoubt && cx.halted_as_of(shard).is_some() {
                 report.halted.push(shard);
             }
             report.shards.push((shard, outcome));
-            if report.shards.len() == *parts {
+            if *parts == 0 {
                 report.shards.sort_by_key(|(shard, _)| *shard);
                 cx.outputs.push(Output::Pushed(call, std::mem::take(report)));
                 self.slow.note(cx.now, admitted, shard, leader);

@@ -10,7 +10,7 @@ use embedps_protocol::{HistoryAge, Time};
 /// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
 const CLOCK_AGREEMENT: f64 = 0.96;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Recovered {
     /// By the client's clock, as of `heard_at`.
     age: Option<HistoryAge>,

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, Claim, ClaimFate, Decline, LeaderHint, Response, ShardId, Time};
+use embedps_protocol::{
+    Address, Answer, Claim, ClaimFate, Decline, LeaderHint, Ranges, Response, ShardId, Time,
+};
 use rand::seq::IndexedRandom;
 
 use super::Output;
@@ -138,6 +140,18 @@ impl Context {
             self.doubt_map();
         }
         changed
+    }
+
+    /// Forgets the failures of the shards whose ranges are no longer these, which may have been due to that.
+    pub(super) fn follow_ranges(&mut self, old: &Ranges) {
+        let new = self.routing().ranges.clone();
+        for (shard, hashes) in old.changed_in(&new) {
+            self.route(shard).unavailable_at = None;
+            // Only `recover` takes a whole range away, and what the shard had saved goes with it.
+            if new.of(shard).is_none() && !std::mem::take(&mut self.route(shard).claims).list().is_empty() {
+                self.outputs.extend(new.shares(hashes).map(|(owner, _)| Output::Lost(owner)));
+            }
+        }
     }
 
     /// Whether the known leader is silent, and no node but `from` has lately named it.

@@ -10,7 +10,7 @@ use crate::plan::row_bytes;
 const ID_BYTES: usize = size_of::<u64>();
 
 /// Empty for a part that is asked for whole.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Slices {
     /// The keys of those that have not been asked for, and the size that each answer must have.
     rest: VecDeque<(Bytes, usize)>,
@@ -19,6 +19,11 @@ pub(super) struct Slices {
 }
 
 impl Slices {
+    /// With one slice, which has yet to be asked for.
+    pub(super) fn of(keys: Bytes, answer_bytes: usize) -> Self {
+        Self { rest: [(keys, answer_bytes)].into(), rows: Vec::new() }
+    }
+
     /// Puts `keys` in front of the rest, in slices that take at most `max_bytes` with their rows, or hold one key.
     /// Says whether they could be cut at all.
     pub(super) fn cut(&mut self, keys: &[u8], tables: &[Table], max_bytes: usize) -> bool {

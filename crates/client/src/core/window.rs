@@ -42,6 +42,7 @@ const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// A copy of each of a node's shards' parts costs it more than one probe does.
 const CROWD_PERIODS_PER_RESEND: u32 = 5;
 
+#[derive(Clone)]
 pub(super) struct Part {
     pub serial: u64,
     pub call: CallId,
@@ -114,6 +115,8 @@ pub(super) struct Window {
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
     longest_wait: Duration,
+    /// A later part has been answered before the oldest. So the answer to that is lost, and not late.
+    is_overtaken: bool,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
@@ -133,6 +136,15 @@ pub(super) struct Window {
 }
 
 impl Part {
+    pub(super) fn is_numbered(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.batch.is_some())
+    }
+
+    /// Whether a split has left it nothing but its sequence number to use up. Its call does not wait for it.
+    pub(super) fn is_filler(&self) -> bool {
+        self.batch.len() == 0 && !self.is_numbered()
+    }
+
     fn cost_bytes(&self) -> usize {
         self.bytes() + PART_OVERHEAD_BYTES
     }
@@ -169,6 +181,15 @@ impl Flight {
                 .is_some_and(|relay| cx.is_silent(relay, shard, patience) && cx.may_retry(Retry::Resend))
     }
 
+    /// Whether its relay has long left the oldest part unread, while another has answered every probe. A node with a
+    /// growing backlog is never silent, since it keeps answering old requests.
+    fn has_quicker_detour(&self, cx: &Context, waiting_since: Time, now: &Way) -> bool {
+        matches!(self.delivery, Some(Delivery::Awaited(_)))
+            && cx.now >= self.at.max(waiting_since) + cx.limits.resend
+            && now.relay != self.way.relay
+            && !cx.nodes.owes_answer(now.first_stop())
+    }
+
     /// Called while the oldest part is late, before each probe.
     fn watch_delivery(&mut self, cx: &Context) {
         let node = self.way.first_stop();
@@ -198,6 +219,7 @@ impl Window {
             pace: Pace::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
+            is_overtaken: false,
             is_slow: false,
             busy_since: None,
             attempt: 0,
@@ -210,6 +232,25 @@ impl Window {
             paused_until: Time::default(),
             recovered: Recovered::default(),
         }
+    }
+
+    /// An empty window for a shard that owns a part of this one's range.
+    ///
+    /// A child gets the session only if it needs it. An idle one may long have ended, and a child could not say since when.
+    pub(super) fn bequeath(&self, shard: ShardId) -> Self {
+        let Self { session, recovered, pace, credit_bytes, .. } = *self;
+        let new = Self { pace, attempt: self.attempt.wrapping_add(1), ..Self::new(shard) };
+        match self.parts.front().and_then(|part| part.sent) {
+            _ if shard == self.shard => Self { session, recovered, credit_bytes, ..new },
+            Some(_) => Self { session, ..new },
+            None => new,
+        }
+    }
+
+    /// Its parts, which have no outcome yet.
+    pub(super) fn drain(self, cx: &mut Context) -> VecDeque<Part> {
+        cx.stats.window_bytes -= self.bytes as u64;
+        self.parts
     }
 
     /// The size of the next part does not count, so a large one cannot starve.
@@ -242,7 +283,7 @@ impl Window {
     }
 
     pub(super) fn oldest(&self) -> Option<CallId> {
-        self.parts.front().map(|part| part.call)
+        self.parts.iter().find(|part| !part.is_filler()).map(|part| part.call)
     }
 
     pub(super) fn add(&mut self, cx: &mut Context, part: Part) {
@@ -263,9 +304,13 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             // An entry node may answer probes while its way to the leader is choked, and it adds to a narrow link's load.
-            let is_held_up = flight.way.relay.is_some()
-                && !flight.is_detour
-                && cx.now - self.parts[0].admitted >= cx.relay_patience();
+            let is_held_up = match flight.is_detour {
+                true => {
+                    self.in_flight_bytes <= cx.limits.max_relayed_bytes
+                        && flight.has_quicker_detour(cx, self.waiting_since, &way)
+                }
+                false => flight.way.relay.is_some() && cx.now - self.parts[0].admitted >= cx.relay_patience(),
+            };
             if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_attempt();
@@ -298,7 +343,8 @@ impl Window {
     /// copies would only make it slower.
     fn patience(&self, cx: &Context) -> Duration {
         let doubled = |times: u32| cx.limits.resend * (1 << times.min(MAX_RESEND_DOUBLINGS));
-        (3 * self.longest_wait).clamp(doubled(self.failures), doubled(MAX_RESEND_DOUBLINGS))
+        let longest = doubled(if self.is_overtaken { 0 } else { MAX_RESEND_DOUBLINGS });
+        (3 * self.longest_wait).max(doubled(self.failures)).min(longest)
             + 2 * cx.queue_time(self.shard)
             + cx.crowd.period(&cx.limits) * CROWD_PERIODS_PER_RESEND
     }
@@ -325,9 +371,13 @@ impl Window {
             self.flight.take_if(|flight| flight.way.relay.is_some());
         }
         way.relay = self.relay(cx).filter(|_| !is_detour || self.flight.is_some()).or(way.relay);
-        // A large part waits for the small ones that are being relayed, and then goes directly.
+        // A part that should not be relayed waits for those that are, and then goes directly.
         let is_by_choice = way.relay.is_some() && !is_detour;
-        let too_large_bytes = if is_by_choice { 2 * cx.limits.max_relayed_bytes } else { usize::MAX };
+        let too_large_bytes = match is_by_choice {
+            true if cx.entries.outruns_relays(&cx.limits) => 0,
+            true => 2 * cx.limits.max_relayed_bytes,
+            false => usize::MAX,
+        };
         if let Session::None = self.session {
             self.session = Session::Opening { key: cx.draw_key() };
         }
@@ -565,6 +615,7 @@ impl Window {
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         self.pace.note_answer(cx.now, cx.now - part.admitted, part.depth, cx.limits.push_target);
+        self.is_overtaken = at > 0;
         self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;

@@ -3,11 +3,16 @@
 //! A name changes hands in two rounds: a look at all shards, and then a request that has no effect where the name has changed
 //! hands since that look. A process that fails on any shard starts over. So of two that both succeed, one looked after the
 //! other had taken some shard, and then it cannot have lost any shard to that one: the later holds them all.
+//!
+//! A child has its parent's writers as they were at the split, so a shard's answer holds for all of the range that it was asked
+//! about. A call starts over if a shard is split before it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use embedps_protocol::{Answer, Batch, Decline, Op, ShardId, Time, WriterOp, WriterPage, fingerprint};
+use embedps_protocol::{
+    Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterOp, WriterPage, fingerprint,
+};
 use embedps_table::TableId;
 
 use super::asking::Asking;
@@ -51,6 +56,8 @@ struct Call {
     deadline: Time,
     /// When it is to start with a look.
     starts_at: Option<Time>,
+    /// As they were at that look.
+    ranges: Ranges,
     failures: u32,
     /// Once the name is being taken, with this key, or forgotten.
     is_changing: bool,
@@ -126,9 +133,18 @@ impl WriterCalls {
             WriterCall::Resume(_) => writer.ok_or_else(Error::no_writer)?.name.clone(),
             WriterCall::List => "".into(),
         };
-        let (starts_at, round) = (Some(cx.now), Round::default());
-        let call =
-            Call { what, name, deadline, starts_at, failures: 0, is_changing: false, holder: None, round };
+        let (starts_at, ranges, round) = (Some(cx.now), cx.routing().ranges.clone(), Round::default());
+        let call = Call {
+            what,
+            name,
+            deadline,
+            starts_at,
+            ranges,
+            failures: 0,
+            is_changing: false,
+            holder: None,
+            round,
+        };
         self.calls.insert(id, call);
         cx.wake(Task::Writers(id));
         Ok(())
@@ -147,7 +163,8 @@ impl WriterCalls {
     pub(super) fn drive_call(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
         let call = self.calls.get_mut(&id)?;
         if cx.now >= call.deadline {
-            let owing: Vec<_> = shards(cx).filter(|shard| !call.round.seen.contains_key(shard)).collect();
+            let owing: Vec<_> =
+                call.ranges.owners().filter(|shard| !call.round.seen.contains_key(shard)).collect();
             let outages = owing.into_iter().map(|shard| cx.outage(shard)).collect();
             self.end(cx, id, Err(Error::Unavailable(outages)));
             return None;
@@ -161,13 +178,21 @@ impl WriterCalls {
         } else {
             WriterOp::Look { name }
         };
-        shards(cx).for_each(|shard| self.ask(cx, id, shard, op.clone()));
+        call.ranges = cx.routing().ranges.clone();
+        call.ranges.owners().for_each(|shard| self.ask(cx, id, shard, op.clone()));
         Some(deadline)
     }
 
     pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
-        let (_, asking, op) = self.requests.get_mut(&serial)?;
-        let shard = asking.shard;
+        let (id, asking, op) = self.requests.get_mut(&serial)?;
+        let (id, shard) = (*id, asking.shard);
+        let call = self.calls.get_mut(&id).expect("a call outlasts its requests");
+        if call.ranges.of(shard) != cx.routing().ranges.of(shard) {
+            (call.is_changing, call.starts_at, call.round) = (false, Some(cx.now), Round::default());
+            self.requests.retain(|_, (call, ..)| *call != id);
+            cx.wake(Task::Writers(id));
+            return None;
+        }
         Some(asking.drive(cx, Topic::Writer(serial), |_| Op::Writers { shard, op: op.clone() }))
     }
 
@@ -190,9 +215,9 @@ impl WriterCalls {
         if let Some(last) = page.writers.last().filter(|_| page.more) {
             self.ask(cx, id, shard, WriterOp::List { after: last.name.clone() });
         }
-        let round = &mut self.calls.get_mut(&id).expect("a call outlasts its requests").round;
+        let Call { round, ranges, .. } = self.calls.get_mut(&id).expect("a call outlasts its requests");
         round.add(shard, page);
-        if round.seen.len() == shards(cx).count() {
+        if round.seen.len() == ranges.owners().count() {
             self.end_round(cx, writer, id);
         }
     }
@@ -263,8 +288,4 @@ impl WriterCalls {
         self.cancel(id);
         cx.outputs.push(Output::Writers(id, result));
     }
-}
-
-fn shards(cx: &Context) -> impl Iterator<Item = ShardId> + use<> {
-    cx.map.current.as_ref().map(|map| map.shard_ids()).into_iter().flatten()
 }

@@ -104,11 +104,8 @@ impl PushPlan {
         let parts = (0..).map(ShardId).zip(batches).filter(|(_, batch)| !batch.is_empty());
         Ok(Self {
             tables: vec![table.clone()],
-            trained: Vec::new(),
             parts: parts.map(|(shard, batch)| (shard, Payload::Own(batch.into()))).collect(),
-            largest: 0.0,
-            number: None,
-            writer: None,
+            ..Self::empty(map)
         })
     }
 
@@ -118,7 +115,7 @@ impl PushPlan {
     pub(crate) fn pieces(&self, map: &WorkerMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
         let (Payload::Own(part), []) = (part, &self.trained[..]) else { return None };
         let is_cut = |it: &Section| it.action == Action::Delete && self.number.is_none();
-        let Section { table, ids, .. } = batch::sections(part).flatten().next().filter(is_cut)?;
+        let table = batch::sections(part).flatten().next().filter(is_cut)?.table;
         // The leader may go by another map, so half of its bound is left to spare.
         let max_bytes = map.small_part_bytes(map.location(shard)?) as usize / 2;
         let piece = |ids: &[[u8; 8]]| {
@@ -126,6 +123,8 @@ impl PushPlan {
                 [&Action::Delete.header(table, 0, ids.len() as u32), ids.as_flattened()].concat().into(),
             )
         };
-        Some(ids.chunks(max_bytes / size_of::<u64>()).map(piece).collect())
+        // Where `recover` has undone a split, the part has a section for each half.
+        let sections = batch::sections(part).flatten();
+        Some(sections.flat_map(|it| it.ids.chunks(max_bytes / size_of::<u64>())).map(piece).collect())
     }
 }

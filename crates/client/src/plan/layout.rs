@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::WorkerMap;
+use embedps_protocol::Routing;
 use embedps_table::Table;
 
 use super::split::{Split, counts_to_starts};
@@ -20,6 +20,8 @@ const ID_COST_BYTES: usize = 64;
 /// The distinct IDs of some tables. It knows the tables only by their positions. Clones share the IDs.
 #[derive(Clone, Debug)]
 pub struct Layout {
+    pub(crate) routing: Routing,
+    /// Also those that own nothing.
     pub(super) shards: usize,
     /// One for each table.
     pub(super) splits: Vec<Arc<Split>>,
@@ -27,7 +29,7 @@ pub struct Layout {
 
 impl Layout {
     /// Each run is the position of a table, and IDs for it. A table may have any number of runs, and IDs may repeat.
-    pub fn new(map: &WorkerMap, tables: usize, runs: &[(usize, &[u64])]) -> Result<Self, Error> {
+    pub fn new(routing: &Routing, tables: usize, runs: &[(usize, &[u64])]) -> Result<Self, Error> {
         let count: usize = runs.iter().map(|(_, ids)| ids.len()).sum();
         if count > MAX_IDS {
             return Err(Error::Invalid(format!("{count} IDs are too many for one call; split it")));
@@ -37,26 +39,23 @@ impl Layout {
             let missing = || Error::Invalid(format!("there is no table {nth} among {tables}"));
             by_table.get_mut(*nth).ok_or_else(missing)?.push(*ids);
         }
-        let split = |nth: usize| Arc::new(Split::new(map, by_table[nth].concat()));
-        Ok(Self { shards: map.shards.len(), splits: threads::map(count * ID_COST_BYTES, tables, split) })
+        let split = |nth: usize| Arc::new(Split::new(routing, by_table[nth].concat()));
+        Ok(Self::of_splits(routing, threads::map(count * ID_COST_BYTES, tables, split)))
+    }
+
+    fn of_splits(routing: &Routing, splits: Vec<Arc<Split>>) -> Self {
+        Self { routing: routing.clone(), shards: routing.ranges.tenures().len(), splits }
     }
 
     /// With one run for each table.
-    pub(super) fn of<'a>(map: &WorkerMap, ids: impl Iterator<Item = &'a [u64]>) -> Result<Self, Error> {
+    pub(super) fn of<'a>(routing: &Routing, ids: impl Iterator<Item = &'a [u64]>) -> Result<Self, Error> {
         let runs: Vec<_> = ids.enumerate().collect();
-        Self::new(map, runs.len(), &runs)
+        Self::new(routing, runs.len(), &runs)
     }
 
-    /// One that has the tables of them all.
-    pub(crate) fn join<'a>(layouts: impl Iterator<Item = &'a Self>) -> Result<Self, Error> {
-        let mut all = Self { shards: 0, splits: Vec::new() };
-        for layout in layouts {
-            if ![0, layout.shards].contains(&std::mem::replace(&mut all.shards, layout.shards)) {
-                return Err(Error::Invalid("the layouts are for different shards; make them anew".into()));
-            }
-            all.splits.extend_from_slice(&layout.splits);
-        }
-        Ok(all)
+    /// One that has the tables of them all, which were all made for this routing.
+    pub(crate) fn join<'a>(routing: &Routing, layouts: impl Iterator<Item = &'a Self>) -> Self {
+        Self::of_splits(routing, layouts.flat_map(|it| &it.splits).cloned().collect())
     }
 
     /// How many IDs are distinct, over all its tables.

@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use embedps_protocol::Routing;
 use embedps_table::cpu::vectorized;
 use embedps_table::{Table, TableSpec, Wire};
 
 use super::payload::{Draft, Loan};
-use super::push::{Source, largest_bits};
+use super::push::{Source, check, largest_bits};
 use super::{Layout, PushPlan};
 use crate::Error;
 
@@ -47,7 +48,20 @@ struct Matrix<'a> {
 
 impl PushPlan {
     /// Checks the gradients, and splits them by shard. If it may `borrow`, a matrix is held until all shards have answered.
-    pub fn of_matrices(matrices: &[GradientMatrix], borrow: bool) -> Result<Self, Error> {
+    ///
+    /// The layouts may be from before splits that `routing` has.
+    pub fn of_matrices(routing: &Routing, matrices: &[GradientMatrix], borrow: bool) -> Result<Self, Error> {
+        if matrices.iter().all(|it| it.layout.routing == *routing) {
+            return Self::of_like_matrices(routing, matrices, borrow);
+        }
+        let mut all = Self::empty(routing);
+        for like in matrices.chunk_by(|one, next| one.layout.routing == next.layout.routing) {
+            all.absorb(&Self::of_like_matrices(&like[0].layout.routing, like, borrow)?)?;
+        }
+        check(&all.tables, &vec![None; all.tables.len()]).map(|()| all)
+    }
+
+    fn of_like_matrices(routing: &Routing, matrices: &[GradientMatrix], borrow: bool) -> Result<Self, Error> {
         let (mut source, mut factors) = (Matrices { all: Vec::new(), homes: Vec::new() }, Vec::new());
         for given @ GradientMatrix { tables, layout, values, .. } in matrices {
             let form = |table: &Table| if given.is_packed { table.spec.wire } else { Wire::Float32 };
@@ -60,7 +74,7 @@ impl PushPlan {
             source.all.push(Matrix { given, spec, form, row_bytes, first_rows, is_lent });
         }
         let tables = matrices.iter().flat_map(|it| it.tables).cloned().collect();
-        Self::laid_out(tables, &factors, &Layout::join(matrices.iter().map(|it| it.layout))?, &source)
+        Self::laid_out(tables, &factors, &Layout::join(routing, matrices.iter().map(|it| it.layout)), &source)
     }
 }
 

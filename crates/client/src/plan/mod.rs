@@ -1,14 +1,16 @@
 //! The work that grows with the size of a batch: deduplicating, splitting by shard, summing and scattering.
 //!
-//! It takes linear time and copies each row at most once. It needs only the map's seed and number of shards, which
-//! never change, so it runs on the caller's thread, with help for a large batch, and under no lock.
+//! It takes linear time and copies each row at most once. It runs on the caller's thread, with help for a large
+//! batch, and under no lock. A plan remembers the routing that it was made for, and stays good if shards are split meanwhile.
 
 mod edit;
+mod join;
 mod layout;
 mod matrix;
 mod payload;
 mod pull;
 mod push;
+mod reroute;
 mod rows;
 mod split;
 mod sums;
@@ -27,6 +29,7 @@ pub use self::payload::Lent;
 pub(crate) use self::payload::Payload;
 pub use self::pull::{Keys, PullPlan, Pulled};
 pub use self::push::PushPlan;
+pub(crate) use self::reroute::{Share, check_cluster, divide, wanted_rows};
 pub use self::rows::Rows;
 pub use self::sums::Gradients;
 use crate::Error;

@@ -47,6 +47,14 @@ impl Draft {
 }
 
 impl Payload {
+    /// It copies what is lent.
+    pub(crate) fn to_bytes(&self) -> Bytes {
+        match self {
+            Self::Own(bytes) => bytes.clone(),
+            Self::Lent(lent) => lent.pieces().concat().into(),
+        }
+    }
+
     pub(crate) fn len(&self) -> usize {
         match self {
             Self::Own(bytes) => bytes.len(),

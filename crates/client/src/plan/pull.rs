@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{ShardId, WorkerMap};
+use embedps_protocol::{HashRange, Routing, ShardId, WorkerMap};
 use embedps_table::{Table, TableSet, TableSpec, batch};
 
 use super::{AHEAD_SHARDS, Layout, Rows, check_size, prefetch_end, row_bytes, section_bytes};
@@ -33,7 +33,25 @@ pub struct PullPlan {
 pub struct Pulled {
     /// Empty for a shard whose rows have [landed](crate::Core::begin_landing) in the caller's matrices.
     pub(crate) rows: BTreeMap<ShardId, Bytes>,
+    /// Of the parts that splits have divided: the rows of the keys that have these hashes.
+    pub(crate) pieces: Vec<(HashRange, Bytes)>,
     pub(crate) outages: Vec<Outage>,
+    /// See [`Rows::map_version`].
+    pub(crate) map_version: u64,
+}
+
+impl Pulled {
+    /// How many parts and pieces have ended.
+    pub(crate) fn len(&self) -> usize {
+        self.rows.len() + self.pieces.len() + self.outages.len()
+    }
+
+    /// One for each shard, in order.
+    pub(crate) fn take_outages(&mut self) -> Vec<Outage> {
+        self.outages.sort_by_key(|outage| outage.shard);
+        self.outages.dedup_by_key(|outage| outage.shard);
+        std::mem::take(&mut self.outages)
+    }
 }
 
 impl PullPlan {
@@ -76,6 +94,10 @@ impl PullPlan {
         Ok(Self { tables, parts, layout, is_lookup })
     }
 
+    pub(crate) fn routing(&self) -> &Routing {
+        &self.layout.routing
+    }
+
     /// Over all its tables.
     pub fn distinct_ids(&self) -> usize {
         self.layout.rows()
@@ -98,7 +120,8 @@ impl PullPlan {
     }
 
     /// Joins the plan with the answers that the core collected for it.
-    pub fn assemble(self, pulled: Pulled) -> Rows {
-        Rows::new(self.tables, self.layout, pulled)
+    pub fn assemble(self, mut pulled: Pulled) -> Rows {
+        let missing = self.mend(&mut pulled);
+        Rows::new(self.tables, self.layout, pulled, missing)
     }
 }

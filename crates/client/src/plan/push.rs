@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
-use embedps_protocol::{ShardId, WorkerMap, WriterTag};
+use embedps_protocol::{Routing, ShardId, WriterTag};
 use embedps_table::{Table, TableId, batch};
 
 use super::payload::{Draft, Payload};
@@ -17,8 +17,9 @@ use super::{AHEAD_SHARDS, Layout, check_size, prefetch_end, section_bytes, threa
 use crate::Error;
 
 /// A push to one or more tables, checked and ready to send. It holds on to its gradients.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PushPlan {
+    pub(crate) routing: Routing,
     pub(crate) tables: Vec<Table>,
     /// Those of them that it has gradients for.
     pub(crate) trained: Vec<TableId>,
@@ -52,6 +53,11 @@ pub(super) trait Source: Sync {
 }
 
 impl PushPlan {
+    pub(super) fn empty(routing: &Routing) -> Self {
+        let (tables, trained, parts) = Default::default();
+        Self { routing: routing.clone(), tables, trained, parts, largest: 0.0, number: None, writer: None }
+    }
+
     /// `factors` has the factor for each table's learning rate, if there is one.
     pub(super) fn laid_out(
         tables: Vec<Table>,
@@ -91,16 +97,16 @@ impl PushPlan {
         let trained = tables.iter().zip(&layout.splits).filter(|(_, split)| !split.ids.is_empty());
         let (trained, largest) =
             (trained.map(|(table, _)| table.id).collect(), largest.into_iter().fold(0.0, f32::max));
-        Ok(Self { tables, trained, parts, largest, number: None, writer: None })
+        Ok(Self { tables, trained, parts, largest, ..Self::empty(&layout.routing) })
     }
 
     /// Makes it a writer's batch, which counts once on each shard. It goes to every shard, with rows or without, so that
     /// their positions move together.
-    pub fn numbered(mut self, map: &WorkerMap, number: u64) -> Self {
+    pub fn numbered(mut self, number: u64) -> Self {
         let mut parts = self.parts.into_iter().peekable();
         let part =
             |shard| parts.next_if(|(next, _)| *next == shard).unwrap_or((shard, Payload::Own(Bytes::new())));
-        self.parts = map.shard_ids().map(part).collect();
+        self.parts = self.routing.shard_ids().map(part).collect();
         Self { number: Some(number), ..self }
     }
 }
@@ -145,7 +151,7 @@ fn write(
     Ok(largest)
 }
 
-fn check(tables: &[Table], factors: &[Option<f32>]) -> Result<(), Error> {
+pub(super) fn check(tables: &[Table], factors: &[Option<f32>]) -> Result<(), Error> {
     let mut seen = BTreeSet::new();
     for (Table { id, name, .. }, factor) in tables.iter().zip(factors) {
         if let Some(factor) = factor.filter(|factor| !batch::is_rate_factor(*factor)) {

@@ -1,5 +1,6 @@
 //! From the shards' answers back to a row for each ID, in the order asked.
 
+use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
 use std::sync::Arc;
 
@@ -25,11 +26,20 @@ pub struct Rows {
     answers: Vec<Bytes>,
     /// For each table and shard, the word of the answer at which the table's row 0 would lie. It wraps round.
     origins: Vec<u32>,
+    /// The IDs that lack rows though others of their part have them, since that was divided by a split.
+    missing: BTreeSet<u64>,
     outages: Vec<Outage>,
+    map_version: u64,
 }
 
 impl Rows {
-    pub(super) fn new(tables: Arc<[Table]>, layout: Layout, Pulled { rows, mut outages }: Pulled) -> Self {
+    pub(super) fn new(
+        tables: Arc<[Table]>,
+        layout: Layout,
+        mut pulled: Pulled,
+        missing: BTreeSet<u64>,
+    ) -> Self {
+        let (outages, Pulled { rows, map_version, .. }) = (pulled.take_outages(), pulled);
         let mut answers = vec![Bytes::new(); layout.shards];
         rows.into_iter().for_each(|(ShardId(shard), rows)| answers[shard as usize] = rows);
         let (mut origins, mut ends) =
@@ -41,8 +51,7 @@ impl Rows {
             );
             ends.iter_mut().zip(split.counts()).for_each(|(end, count)| *end += count as u32 * words);
         }
-        outages.sort_by_key(|outage| outage.shard);
-        Self { tables, layout, answers, origins, outages }
+        Self { tables, layout, answers, origins, missing, outages, map_version }
     }
 
     /// Fills each of `outs` with a row for each ID of one table, from the first on. The rows of missing shards are NaN.
@@ -122,7 +131,13 @@ impl Rows {
     fn scatter<T>(&self, nth: usize, places: &[Place], out: &mut [T], wrap: impl Fn(f32) -> T) {
         let (spec, find) = (&self.tables[nth].spec, self.finder(nth));
         // In a loop of their own, these lookups miss the cache side by side.
-        let found: Vec<_> = places.iter().map(find).collect();
+        let mut found: Vec<_> = places.iter().map(find).collect();
+        if !self.missing.is_empty() {
+            found
+                .iter_mut()
+                .zip(places)
+                .for_each(|(row, place)| _ = row.take_if(|_| self.is_missing(nth, place)));
+        }
         for (at, (packed, row)) in found.iter().zip(out.chunks_exact_mut(spec.dim as usize)).enumerate() {
             if let Some(Some(ahead)) = found.get(at + AHEAD_ROWS) {
                 prefetch_unaligned(ahead);
@@ -135,16 +150,31 @@ impl Rows {
         }
     }
 
+    fn is_missing(&self, nth: usize, place: &Place) -> bool {
+        let split = &self.layout.splits[nth];
+        !self.missing.is_empty()
+            && self.missing.contains(&split.ids[split.rows[place.turn as usize] as usize])
+    }
+
     /// For each ID, whether its shard answered.
     pub fn available(&self, nth_keys: usize) -> Vec<bool> {
         let places = self.layout.splits[nth_keys].places.iter();
-        places.map(|place| !self.answers[place.shard as usize].is_empty()).collect()
+        places
+            .map(|place| !self.answers[place.shard as usize].is_empty() && !self.is_missing(nth_keys, place))
+            .collect()
     }
 
     /// For each ID of a lookup, whether its shard answered and has a row for it.
     pub fn found(&self, nth_keys: usize) -> Vec<bool> {
-        let rows = self.layout.splits[nth_keys].places.iter().map(self.finder(nth_keys));
-        rows.map(|row| row.is_some_and(|row| row[0] != ABSENT)).collect()
+        let find = self.finder(nth_keys);
+        let is_found =
+            |place| find(place).is_some_and(|row| row[0] != ABSENT) && !self.is_missing(nth_keys, place);
+        self.layout.splits[nth_keys].places.iter().map(is_found).collect()
+    }
+
+    /// The newest version of the map that a node had when it sent rows.
+    pub fn map_version(&self) -> u64 {
+        self.map_version
     }
 
     /// The shards that did not answer.

@@ -5,8 +5,7 @@
 
 use std::ops::Range;
 
-use embedps_protocol::WorkerMap;
-use embedps_table::mix;
+use embedps_protocol::Routing;
 
 /// Where an ID went: its shard, and its position among the IDs once they are sorted by shard.
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +37,9 @@ pub(super) struct Repeats {
 
 impl Split {
     /// It takes a copy, because another thread of a Python program may change the caller's IDs while they are dealt.
-    pub(super) fn new(map: &WorkerMap, given: Vec<u64>) -> Self {
-        let mut turns = vec![0; map.shards.len() + 1];
-        let shards = given.iter().map(|id| map.shard_of(*id).0);
+    pub(super) fn new(routing: &Routing, given: Vec<u64>) -> Self {
+        let mut turns = vec![0; routing.ranges.tenures().len() + 1];
+        let shards = given.iter().map(|id| routing.shard_of(*id).0);
         let mut places: Vec<_> =
             shards.map(|shard| Place { shard, turn: count_up(&mut turns[shard as usize]) }).collect();
         let most = turns.iter().copied().max().unwrap_or(0) as usize;
@@ -64,7 +63,7 @@ impl Split {
                 let id = ids[turn];
                 ids[kept as usize] = id;
                 let row_in = |slot: u32| first + slot.wrapping_sub(first).min(kept - first);
-                let mut slot = mix(id ^ map.seed) as usize & mask;
+                let mut slot = routing.hash_of(id) as usize & mask;
                 while ids[row_in(slots[slot]) as usize] != id {
                     slot = (slot + 1) & mask;
                 }

@@ -88,7 +88,7 @@ proptest! {
             ids.into_iter().zip(owners).for_each(|(id, nth)| form.pack(&row(&tables[nth as usize], id), &mut values));
             GradientMatrix { tables, layout, values: values.into(), is_packed, rate_factors, largest: None }
         });
-        let plan = PushPlan::of_matrices(&matrices, borrow).unwrap();
+        let plan = PushPlan::of_matrices(&map, &matrices, borrow).unwrap();
         prop_assert!((plan.largest - expected.largest).abs() <= expected.largest / 200.0);
         prop_assert_eq!(&plan.trained, &expected.trained);
         prop_assert_eq!(batches(plan), batches(expected));

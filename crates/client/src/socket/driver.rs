@@ -1,7 +1,7 @@
 //! Holds the core under a lock, and carries out what it asks for.
 //!
 //! Callers, connections and the timer all run the core themselves, so a request reaches its outbox with no
-//! hop between threads. Nothing under the lock touches a row or waits.
+//! hop between threads. Nothing under the lock waits, and only a split has rows copied there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Landing, Outbox};
-use embedps_protocol::{Address, Answer, Response, Time, WorkerMap};
+use embedps_protocol::{Address, Answer, Level, Levels, Request, Response, Time, WorkerMap};
 use embedps_table::Table;
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
@@ -39,7 +39,7 @@ pub(super) struct Driver {
     outbox_bytes: usize,
     /// The core needs polling sooner than the timer knows.
     hurry: Notify,
-    /// A push has ended, or the client's own state has changed.
+    /// A push has ended, or the map or the client's own state has changed.
     changed: Notify,
 }
 
@@ -72,6 +72,9 @@ struct Link {
     task: AbortHandle,
     outbox: Outbox,
     failure: Option<embedps_net::Error>,
+    /// Requests that an older node could not decode. They wait for the link's task, which knows the node's levels.
+    held: Vec<Request>,
+    holds: Arc<Notify>,
 }
 
 /// A call other than a push. Dropping it cancels it.
@@ -252,16 +255,15 @@ impl Driver {
             return Err(error.clone());
         }
         let now = embedps_net::now();
-        let was_starting = state.core.map().is_none();
+        let old_map = state.core.map().cloned();
         let result =
             catch_panic(|| action(state, now)).inspect_err(|error| state.break_down(error.clone()))?;
         // Parts of a push may be on their way by now, so its caller gets the handle, which says that it is in doubt.
-        catch_panic(|| self.follow_up(state, now, was_starting))
-            .unwrap_or_else(|error| state.break_down(error));
+        catch_panic(|| self.follow_up(state, now, old_map)).unwrap_or_else(|error| state.break_down(error));
         Ok(result)
     }
 
-    fn follow_up(self: &Arc<Self>, state: &mut State, now: Time, was_starting: bool) {
+    fn follow_up(self: &Arc<Self>, state: &mut State, now: Time, old_map: Option<Arc<WorkerMap>>) {
         let mut filled = Vec::new();
         for output in state.core.poll(now).collect::<Vec<_>>() {
             self.carry_out(state, output, &mut filled);
@@ -271,7 +273,9 @@ impl Driver {
             state.timer = state.core.next_tick();
             self.hurry.notify_one();
         }
-        if (was_starting && state.core.map().is_some()) || state.core.is_closed() {
+        let new_map = state.core.map().filter(|map| old_map.is_none_or(|old| !Arc::ptr_eq(&old, map)));
+        new_map.iter().for_each(|map| state.failures.reroute(map));
+        if new_map.is_some() || state.core.is_closed() {
             self.changed.notify_waiters();
         }
     }
@@ -313,7 +317,21 @@ impl Driver {
             state.core.handle_disconnect(now, node, &error.to_string());
             if let Some(link) = state.links.get_mut(node) {
                 link.outbox.clear();
+                link.held.clear();
                 link.failure = Some(error);
+            }
+        });
+    }
+
+    /// Sends the requests that are held for a node that speaks these levels, or refuses them in its place.
+    pub(super) fn release_held(self: &Arc<Self>, node: &Address, levels: Levels) {
+        let _ = self.act(|state, now| {
+            let Some(link) = state.links.get_mut(node) else { return };
+            for request in link.held.drain(..) {
+                match levels.refuse_for(node, &request.op).map(|it| Response::bare(request.id, Ok(it))) {
+                    Some(refusal) => state.core.handle_response(now, node, refusal),
+                    None => _ = link.outbox.send(request),
+                }
             }
         });
     }
@@ -330,6 +348,11 @@ impl Driver {
 
     fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
+            Output::Send(node, request) if request.op.level() > Level::FIRST => {
+                self.outbox(state, node.clone());
+                state.links[&node].held.push(request);
+                state.links[&node].holds.notify_one();
+            }
             // A request that does not fit is lost like any other, and the core sends it again.
             Output::Send(node, request) => _ = self.to_fill(state, node, filled).queue(request),
             Output::SendLent(node, request, batch) => {
@@ -351,9 +374,9 @@ impl Driver {
                 }
             }
             Output::Lost(shard) => self.losses.add(shard),
-            Output::Saved { call, shard } => {
+            Output::Saved { call, range, .. } => {
                 if let Some(Waiter::Push(push)) = state.waiters.get(&call) {
-                    push.ack.note_saved(shard);
+                    push.ack.note_saved(range);
                 }
             }
             Output::Pushed(call, report) => {
@@ -395,9 +418,11 @@ impl Driver {
         }
         let cluster = core.map().map(|map| map.cluster);
         let callee = if is_seed() { Callee::Seed } else { Callee::Member(cluster) };
-        let outbox = Outbox::new(self.outbox_bytes);
-        let task = self.spawn_in(state, link::run(self.clone(), node.clone(), callee, outbox.clone()));
-        state.links.insert(node, Link { callee, task, outbox: outbox.clone(), failure: None });
+        let (outbox, holds) = (Outbox::new(self.outbox_bytes), Arc::new(Notify::new()));
+        let running = link::run(self.clone(), node.clone(), callee, outbox.clone(), holds.clone());
+        let (task, held) = (self.spawn_in(state, running), Vec::new());
+        let link = Link { callee, task, outbox: outbox.clone(), failure: None, held, holds };
+        state.links.insert(node, link);
         outbox
     }
 

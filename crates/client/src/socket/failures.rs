@@ -10,7 +10,7 @@ use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use embedps_protocol::{Refusal, ShardId};
+use embedps_protocol::{Refusal, Routing, ShardId};
 use embedps_table::{Table, TableId, TableSet};
 
 use crate::{CallId, Outcome, PushReport};
@@ -118,7 +118,7 @@ impl Failure {
         (self.call, self.is_reported) = (None, self.is_reported && other.is_reported);
         self.untold.add(&other.untold);
         self.shown_to = self.shown_to.take().or(other.shown_to);
-        let PushReport { shards, halted, batch } = &mut self.report;
+        let PushReport { shards, halted, batch, .. } = &mut self.report;
         // A resume answers for a failed batch, and must not hide other failures with it.
         match (batch.as_mut(), other.report.batch) {
             (Some(batch), Some(other)) => {
@@ -170,6 +170,11 @@ impl Failures {
             .expect("of three, two are of one kind");
         let later = self.kept.remove(later);
         self.kept[earlier].absorb(later);
+    }
+
+    /// Keeps the shards that they name in step with [`Routing::shard_of`].
+    pub(super) fn reroute(&mut self, routing: &Routing) {
+        self.kept.iter_mut().for_each(|failure| failure.report.reroute(routing));
     }
 
     fn oldest_pair<K: Ord>(&self, kind: impl Fn(&Failure) -> K) -> Option<(usize, usize)> {

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::ShardId;
+use embedps_protocol::{HashRange, Routing, ShardId};
 use tokio::sync::Notify;
 
 use super::driver::Driver;
 use super::failures::Seen;
 use super::matrices::Rooms;
-use crate::{Error, PullPlan, Pulled, PushReport, Rows, Skip};
+use crate::{Error, PullPlan, Pulled, PushPlan, PushReport, Rows, Skip};
 
 /// A pull under way. It goes on whether or not it is polled, until it is dropped.
 pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
@@ -55,9 +55,10 @@ impl Future for Prefetch {
 #[derive(Clone)]
 pub struct Ack(Arc<Progress>);
 
-#[derive(Default)]
 struct Progress {
-    saved: Mutex<Vec<(ShardId, Instant)>>,
+    driver: Weak<Driver>,
+    routing: Routing,
+    saved: Mutex<Vec<(HashRange, Instant)>>,
     end: OnceLock<(PushReport, Instant)>,
     ended: Notify,
     largest_gradient: f32,
@@ -65,8 +66,23 @@ struct Progress {
 }
 
 impl Ack {
-    pub(super) fn new(largest_gradient: f32) -> Self {
-        Self(Arc::new(Progress { largest_gradient, ..Progress::default() }))
+    pub(super) fn new(driver: &Arc<Driver>, plan: &PushPlan) -> Self {
+        let (saved, end, ended, seen) = Default::default();
+        let (routing, largest_gradient) = (plan.routing.clone(), plan.largest);
+        Self(Arc::new(Progress {
+            driver: Arc::downgrade(driver),
+            routing,
+            saved,
+            end,
+            ended,
+            largest_gradient,
+            seen,
+        }))
+    }
+
+    /// As it was when the push was taken. The shards that were left out are named by this.
+    pub fn routing(&self) -> &Routing {
+        &self.0.routing
     }
 
     /// The largest magnitude among the gradients as they were given. A huge one can freeze a row.
@@ -90,13 +106,20 @@ impl Ack {
         self.0.end.get().map(|(report, _)| report)
     }
 
+    /// If it has ended, and was not saved everywhere. It names the shards that own its IDs now.
+    pub fn error(&self) -> Option<Error> {
+        let mut report = self.report().filter(|it| !it.is_saved())?.clone();
+        self.0.driver.upgrade().iter().for_each(|driver| report.reroute(&driver.map()));
+        Some(Error::Push(vec![report]))
+    }
+
     /// When the last shard answered.
     pub fn finished_at(&self) -> Option<Instant> {
         self.0.end.get().map(|(_, at)| *at)
     }
 
-    /// The shards that have saved their part so far, and when the client learnt of it.
-    pub fn saved(&self) -> Vec<(ShardId, Instant)> {
+    /// The hashes whose parts have been saved so far, and when the client learnt of it.
+    pub fn saved(&self) -> Vec<(HashRange, Instant)> {
         self.0.saved.lock().expect("nothing panics under this lock").clone()
     }
 
@@ -109,8 +132,8 @@ impl Ack {
         self.0.seen.clone()
     }
 
-    pub(super) fn note_saved(&self, shard: ShardId) {
-        self.0.saved.lock().expect("nothing panics under this lock").push((shard, Instant::now()));
+    pub(super) fn note_saved(&self, range: HashRange) {
+        self.0.saved.lock().expect("nothing panics under this lock").push((range, Instant::now()));
     }
 
     pub(super) fn finish(&self, report: PushReport) {

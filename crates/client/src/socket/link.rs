@@ -17,20 +17,39 @@ use embedps_net::{
     Backlog, Callee, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Purpose, Reader,
 };
 use embedps_protocol::Address;
+use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::driver::Driver;
 
 const MAX_BATCH_RESPONSES: usize = 64;
 
-pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outbox: Outbox) {
+pub(super) async fn run(
+    driver: Arc<Driver>,
+    node: Address,
+    callee: Callee,
+    outbox: Outbox,
+    holds: Arc<Notify>,
+) {
     loop {
-        outbox.filled().await;
+        tokio::select! {
+            () = outbox.filled() => {}
+            () = holds.notified() => {}
+        }
         let error = match embedps_net::connect(&node, callee, Purpose::Client, &driver.credentials).await {
-            Ok(Connection { reader, mut writer, .. }) => tokio::select! {
-                result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
-                error = receive(&driver, &node, reader, &outbox) => error,
-            },
+            Ok(Connection { reader, mut writer, pass, .. }) => {
+                let releasing = async {
+                    loop {
+                        driver.release_held(&node, pass.access.levels);
+                        holds.notified().await;
+                    }
+                };
+                tokio::select! {
+                    never = releasing => never,
+                    result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
+                    error = receive(&driver, &node, reader, &outbox) => error,
+                }
+            }
             Err(error) => error,
         };
         driver.link_failed(&node, error);

@@ -69,11 +69,11 @@ impl Client {
     #[allow(unsafe_code)]
     pub async unsafe fn pull_into(
         &self,
-        matrices: Vec<RowMatrix<'_>>,
+        mut matrices: Vec<RowMatrix<'_>>,
         timeout: Duration,
     ) -> Result<(), Error> {
         // SAFETY: The caller promises the same.
-        unsafe { self.read_into(matrices, false, timeout) }.await
+        unsafe { self.read_into(&mut matrices, false, timeout) }.await
     }
 
     /// As [`Client::pull_into`], but an ID without a row gets zero bytes, which are zeros in every wire form.
@@ -86,9 +86,8 @@ impl Client {
         mut matrices: Vec<RowMatrix<'_>>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let lent = matrices.iter_mut().map(|it| RowMatrix { out: it.out, ..*it }).collect();
         // SAFETY: The caller promises the same.
-        unsafe { self.read_into(lent, true, timeout) }.await?;
+        unsafe { self.read_into(&mut matrices, true, timeout) }.await?;
         for RowMatrix { tables, out, .. } in matrices {
             let rows = out.chunks_exact_mut(tables.first().map_or(1, row_bytes));
             rows.filter(|row| row.starts_with(&ABSENT)).for_each(|row| row.fill(0));
@@ -96,17 +95,36 @@ impl Client {
         Ok(())
     }
 
+    /// Layouts differ in their routing only if a shard was split between their making.
     #[allow(unsafe_code)]
     async unsafe fn read_into(
         &self,
-        matrices: Vec<RowMatrix<'_>>,
+        matrices: &mut [RowMatrix<'_>],
+        is_lookup: bool,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let started = Instant::now();
+        for like in
+            matrices.chunk_by_mut(|one, next| one.layout.routing == next.layout.routing).collect::<Vec<_>>()
+        {
+            // SAFETY: The caller promises the same.
+            unsafe { self.read_like_into(like, is_lookup, timeout.saturating_sub(started.elapsed())) }
+                .await?;
+        }
+        Ok(())
+    }
+
+    #[allow(unsafe_code)]
+    async unsafe fn read_like_into(
+        &self,
+        matrices: &mut [RowMatrix<'_>],
         is_lookup: bool,
         timeout: Duration,
     ) -> Result<(), Error> {
         let (started, driver) = (Instant::now(), self.driver());
         let left = || timeout.saturating_sub(started.elapsed());
         let tables = matrices.iter().flat_map(|it| it.tables).cloned().collect();
-        let layout = Layout::join(matrices.iter().map(|it| it.layout))?;
+        let layout = Layout::join(&matrices[0].layout.routing, matrices.iter().map(|it| it.layout));
         let mut pieces = pieces_by_shard(matrices)?;
         let mut plan = PullPlan::laid_out(tables, layout, is_lookup)?;
         plan.follow_restores(&self.map().tables);
@@ -122,9 +140,9 @@ impl Client {
             }
         };
         if !pulled.outages.is_empty() {
-            pulled.outages.sort_by_key(|outage| outage.shard);
-            return Err(Error::Unavailable(pulled.outages));
+            return Err(Error::Unavailable(pulled.take_outages()));
         }
+        plan.mend(&mut pulled);
         for (shard, answer) in pulled.rows.iter().filter(|(_, answer)| !answer.is_empty()) {
             let mut rest = &answer[..];
             for piece in pieces.remove(shard).unwrap_or_default() {
@@ -142,14 +160,15 @@ impl Client {
         timeout: Duration,
     ) -> Result<Ack, Error> {
         let borrow = self.stats().unacknowledged_pushes < MAX_BORROWING_PUSHES;
-        self.push_batch(PushPlan::of_matrices(matrices, borrow)?, number, timeout).await
+        self.push_batch(PushPlan::of_matrices(&self.map(), matrices, borrow)?, number, timeout).await
     }
 }
 
 /// None of them is empty.
-fn pieces_by_shard(matrices: Vec<RowMatrix<'_>>) -> Result<BTreeMap<ShardId, Vec<&mut [u8]>>, Error> {
+fn pieces_by_shard<'a>(matrices: &'a mut [RowMatrix]) -> Result<BTreeMap<ShardId, Vec<&'a mut [u8]>>, Error> {
     let mut pieces = BTreeMap::<_, Vec<_>>::new();
-    for RowMatrix { tables, layout, mut out } in matrices {
+    for RowMatrix { tables, layout, out } in matrices {
+        let mut out = &mut **out;
         let row_bytes = layout.check_matrix(tables, out.len(), row_bytes)?;
         for (shard, rows) in (0..).zip(layout.first_rows().windows(2)).filter(|(_, rows)| rows[0] < rows[1]) {
             let piece = out.split_off_mut(..(rows[1] - rows[0]) * row_bytes).expect("its size was checked");

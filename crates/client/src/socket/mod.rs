@@ -15,6 +15,7 @@ mod seeds;
 mod tests;
 mod writers;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -129,9 +130,18 @@ impl Client {
         }
     }
 
-    /// The newest map that the client has seen. [`WorkerMap::shard_of`] is the same in all.
+    /// The newest map that the client has seen.
     pub fn map(&self) -> Arc<WorkerMap> {
         self.driver().map()
+    }
+
+    /// Waits for the map that a node has [shown](Rows::map_version). That is `None` if it does not come in time.
+    pub async fn map_as_of(&self, version: u64, timeout: Duration) -> Result<Option<Arc<WorkerMap>>, Error> {
+        let check = |state: &mut State, _, is_late: bool| {
+            let map = state.core.map().filter(|map| map.version >= version).cloned();
+            (map.is_some() || is_late).then_some(Ok(map))
+        };
+        self.driver().wait_until(timeout, check).await
     }
 
     /// What the client has done so far.
@@ -300,7 +310,8 @@ impl Client {
         // After a panic the core gives out no IDs, but the failure must still be reported.
         let call = self.driver().act(|state, now| state.core.give_up(now, batch.as_ref()));
         let (call, mut state) = (call.unwrap_or(CallId(u64::MAX)), self.driver().lock());
-        let report = PushReport { shards, halted: Vec::new(), batch };
+        let mut report = PushReport { shards, halted: Vec::new(), batch, routing: Some(map.routing.clone()) };
+        state.core.map().into_iter().for_each(|map| report.reroute(map));
         keys.iter().for_each(|it| state.failures.note_origin(it.table));
         state.failures.keep(call, report, Callers::new(&self.callers), None);
         call
@@ -333,26 +344,26 @@ impl Client {
         skip_when_late: Skip,
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
-        let plan = PushPlan { writer: self.writer.clone(), ..plan };
-        let admit = |state: &mut State, now, is_late| match state.core.push_by(
-            now,
-            &plan,
-            if is_late { skip_when_late } else { skip },
-            is_late,
-        ) {
-            Ok((call, skipped)) => {
-                let ack = Ack::new(plan.largest);
-                let push = Unanswered::new(&plan, &skipped, ack.clone(), Callers::new(&self.callers));
-                state.waiters.insert(call, Waiter::Push(push));
-                state.last_push = call;
-                plan.tables.iter().for_each(|it| state.failures.note_origin(it));
-                Some(Ok((ack, skipped)))
+        let mut plan = PushPlan { writer: self.writer.clone(), ..plan };
+        let mut admit = |state: &mut State, now, is_late| {
+            // The core would do this anew each time that the push has to wait.
+            if let Some(map) = state.core.map()
+                && let Cow::Owned(rerouted) = plan.rerouted(map)?
+            {
+                plan = rerouted;
             }
-            Err(Error::Unavailable(_)) if !is_late => None,
-            Err(error) => Some(Err(error)),
+            let skip = if is_late { skip_when_late } else { skip };
+            let (call, skipped) = state.core.push_by(now, &plan, skip, is_late)?;
+            let ack = Ack::new(self.driver(), &plan);
+            let push = Unanswered::new(&plan, &skipped, ack.clone(), Callers::new(&self.callers));
+            state.waiters.insert(call, Waiter::Push(push));
+            state.last_push = call;
+            plan.tables.iter().for_each(|it| state.failures.note_origin(it));
+            Ok((ack, skipped))
         };
-        let admit_if_open = |state: &mut State, now, is_late| {
-            if state.is_closing { Some(Err(Error::Closed)) } else { admit(state, now, is_late) }
+        let admit_if_open = |state: &mut State, now, is_late: bool| {
+            let result = if state.is_closing { Err(Error::Closed) } else { admit(state, now, is_late) };
+            Some(result).filter(|it| is_late || !matches!(it, Err(Error::Unavailable(_))))
         };
         self.driver().wait_until(timeout, admit_if_open).await
     }

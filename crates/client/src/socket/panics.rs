@@ -40,14 +40,14 @@ impl Unanswered {
     }
 
     fn report(&self) -> PushReport {
-        let saved = self.ack.saved();
-        let outcome = |shard| match saved.iter().any(|(it, _)| *it == shard) {
+        let (saved, routing) = (self.ack.saved(), self.ack.routing());
+        let outcome = |shard| match saved.iter().any(|(it, _)| Some(*it) == routing.ranges.of(shard)) {
             // Only the core knew where in the log.
             true => Outcome::Saved { index: 0 },
             false => Outcome::InDoubt,
         };
         let shards = self.shards.iter().map(|shard| (*shard, outcome(*shard))).collect();
-        PushReport { shards, halted: Vec::new(), batch: self.batch.clone() }
+        PushReport { shards, halted: Vec::new(), batch: self.batch.clone(), routing: Some(routing.clone()) }
     }
 }
 

@@ -43,7 +43,7 @@ async fn all_calls_fail_after(cause: impl FnOnce(&Arc<Driver>)) {
     let (client, table, ids) = (connect().await, &table(1, 1), &Vec::from_iter(0..50));
     let (keys, gradients) = ([Keys { table, ids }], [Gradients { table, ids, values: &[1.0; 50] }]);
     let ack = client.push_many(&gradients, FOREVER).await.unwrap();
-    ack.note_saved(ShardId(0));
+    ack.note_saved(ack.routing().ranges.of(ShardId(0)).unwrap());
     let calls = async || {
         <[_; 5]>::from(tokio::join!(
             client.pull_many(&keys, FOREVER).map(Result::err),

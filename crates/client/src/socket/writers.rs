@@ -35,7 +35,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<Ack, Error> {
         let plan = match number {
-            Some(number) => plan.numbered(&self.map(), number),
+            Some(number) => plan.numbered(number),
             None => plan,
         };
         Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)

@@ -1,4 +1,4 @@
-//! The split of a shard, with workers, writers, read leases and `recover`. Journal 1841 has the reasons.
+//! The split of a shard, with workers, writers, read leases and `recover`. Journals 1841 and 2060 have the reasons.
 //!
 //! The *parent* hands the high half of its range to a *child*, which is an ordinary group on any nodes. It is a
 //! two-phase commit that the parent's log decides: `handover.rs` has its rules, and `workers.rs` and `recover.rs` theirs.
@@ -27,8 +27,10 @@ const HIGH: usize = 1;
 const PARENT: usize = 0;
 /// Each attempt has a child of its own.
 const CHILDREN: [usize; 2] = [1, 2];
+/// Beside the bits of the pushes: the second worker has taken the writer's name.
+const NAME: u8 = 1 << 7;
 
-/// What a worker sends. The numbers tell the pushes apart, and are below eight.
+/// What a worker sends. The numbers tell the pushes apart, and are below seven.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Call {
     Push(u8),
@@ -53,17 +55,18 @@ pub(crate) enum Flaw {
     ChildOpensWhenReady,
     ChildOpensOnMereCommit,
     ReadyFitsAnySeal,
-    ReadyChildGivesUp,
+    ReadyChildFillsAgain,
     GraceOutlastsLease,
     GraceOutlastsPurge,
-    PurgeBeforeChildServes,
+    CatalogAbandonsAlone,
+    AMajorityIsReady,
     RecoverAsksNoChild,
-    RecoverSkipsFillingChild,
-    RecoverSkipsSeal,
-    RecoverSkipsReadyChild,
+    RecoverKeepsOldMap,
+    RecoverSkipsChild,
     RecoverSkipsCatalog,
-    RecoverDoesNotRefill,
+    RecoveredParentKeepsChild,
     RecoverTrustsMereCommit,
+    LiftedSealBarsTheNext,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +98,8 @@ pub(crate) struct World {
     excused: [u8; 2],
     lost_by_parent: u8,
     has_passed_fence: bool,
+    /// For each half, whether `recover` has restarted its owner.
+    may_be_in_doubt: [bool; 2],
 }
 
 impl World {
@@ -140,6 +145,7 @@ impl Model for Split {
             excused: [0; 2],
             lost_by_parent: 0,
             has_passed_fence: false,
+            may_be_in_doubt: [false; 2],
         }
     }
 
@@ -155,7 +161,7 @@ impl Model for Split {
 
     fn faults(&self, world: &World, steps: &mut Steps<World>) {
         if world.disasters < self.disasters {
-            recover::disasters(world, steps);
+            recover::disasters(self, world, steps);
         }
     }
 
@@ -165,5 +171,13 @@ impl Model for Split {
 
     fn is_settled(&self, world: &World) -> bool {
         self.is_at_rest(world)
+    }
+
+    fn has_succeeded(&self, world: &World) -> bool {
+        matches!(world.catalog.last(), Plan::Done(_))
+    }
+
+    fn has_try_left(&self, world: &World) -> bool {
+        world.seals < self.seals && world.phase(CHILDREN[self.attempts - 1]) == Phase::Unborn
     }
 }

@@ -3,7 +3,7 @@
 use super::handover::Plan;
 use super::shard::{Epoch, Phase};
 use super::workers::Part;
-use super::{CHILDREN, Call, HIGH, LOW, PARENT, Split, World};
+use super::{CHILDREN, Call, HIGH, LOW, NAME, PARENT, Split, World};
 
 pub(crate) const TWO_OWNERS: &str = "the high half has two owners";
 pub(crate) const LOST: &str = "an acknowledged push is lost";
@@ -11,6 +11,8 @@ pub(crate) const TWICE: &str = "a push was applied twice";
 pub(crate) const STALE: &str = "a pull may lack a push that it must have";
 pub(crate) const REFUSED: &str = "a push was refused without cause, or applied though refused";
 pub(crate) const FENCE: &str = "a fenced writer's push was applied";
+pub(crate) const POSITION: &str = "a writer's position is not true of the rows";
+pub(crate) const DOUBT: &str = "a push is in doubt, though its shard was not recovered";
 
 fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
     holds.then_some(()).ok_or(otherwise)
@@ -35,13 +37,19 @@ impl Split {
             running.filter(|it| matches!(it.last().phase, Phase::Whole | Phase::Sealed { .. } | Phase::Open));
         require(owners.count() <= 1, TWO_OWNERS)?;
         require(!world.shards.iter().any(|it| it.last().has_repeat), TWICE)?;
-        // A rollback may take the name back too.
-        require(!world.has_passed_fence || world.disasters > 0, FENCE)?;
+        require(!world.has_passed_fence, FENCE)?;
         for half in [LOW, HIGH] {
             let owner = world.shards[world.owner(half)].last();
-            let rows = if owner.phase == Phase::Cancelled { 0 } else { owner.rows[half] };
+            let rows = owner.holds(half);
             let saved = self.saved(world, 0, half) | self.saved(world, 1, half);
             require(world.needs_recover() || saved & !world.excused[half] & !rows == 0, LOST)?;
+            let name = u8::from(self.is_name_taken(world)) * NAME;
+            require(world.needs_recover() || name & !world.excused[half] & !rows == 0, FENCE)?;
+            let batches = self.calls.iter().copied().flatten().filter(|it| matches!(it, Call::Batch(_)));
+            let has_batch = batches.fold(0, |bits, call| bits | call.bits(half)) & rows != 0;
+            require(world.needs_recover() || owner.writer.has_batch == has_batch, POSITION)?;
+            let is_in_doubt = world.workers.iter().any(|it| it.lanes[half].parts.contains(&Part::InDoubt));
+            require(!is_in_doubt || world.may_be_in_doubt[half] || world.shards[PARENT].is_down, DOUBT)?;
             let refused = self.pushes(world, 0, half, Part::Refused);
             let resent = self.calls[1].iter().fold(0, |bits, call| bits | call.bits(half));
             let has_cause = self.calls[1].contains(&Call::TakeName);
@@ -103,12 +111,10 @@ impl Split {
         let heir = world.phase(PARENT).heir();
         let is_child_done = |&child: &usize| match world.phase(child) {
             Phase::Open => heir == Some(child),
-            Phase::Unborn | Phase::Cancelled => heir != Some(child),
+            Phase::Unborn | Phase::Deleted => heir != Some(child),
             _ => false,
         };
-        let is_answered = |part: &Part| {
-            matches!(part, Part::Saved | Part::Refused) || (*part == Part::InDoubt && world.disasters > 0)
-        };
+        let is_answered = |part: &Part| !matches!(part, Part::Sent(_));
         let mut workers = world.workers.iter().zip(self.calls).filter(|(_, calls)| !calls.is_empty());
         !world.needs_recover()
             && matches!(world.phase(PARENT), Phase::Whole | Phase::Purged { .. })

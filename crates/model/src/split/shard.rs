@@ -1,6 +1,6 @@
 //! A group's log, and the state machine of a shard.
 
-use super::{Call, Flaw, HIGH, LOW, PARENT, Split};
+use super::{Call, Flaw, HIGH, LOW, NAME, PARENT, Split};
 
 #[derive(Clone, Hash)]
 pub(super) struct Group<S> {
@@ -60,6 +60,7 @@ pub(super) enum Phase {
     },
     Open,
     Cancelled,
+    Deleted,
 }
 
 impl Phase {
@@ -120,17 +121,26 @@ pub(super) struct Shard {
     /// Each worker's refused calls, as bits.
     pub refused: [u8; 2],
     pub writer: Writer,
+    /// The last child to which it will never cede.
+    pub renounced: usize,
+    /// The last that was abandoned in the map which came with its order to restart.
+    pub abandoned: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
 pub(super) struct Writer {
     holder: u8,
-    has_batch: bool,
+    pub has_batch: bool,
 }
 
 impl Shard {
     pub(super) fn parent() -> Self {
         Self { phase: Phase::Whole, sessions: [Some(Tag::default()); 2], ..Self::default() }
+    }
+
+    /// The half's pushes, and [`NAME`].
+    pub(super) fn holds(&self, half: usize) -> u8 {
+        self.rows[half] | (self.writer.holder * NAME)
     }
 }
 
@@ -157,7 +167,7 @@ impl Split {
                     || self.has(Flaw::StalePushesAreRefused)
             }
             Phase::Open => true,
-            Phase::Unborn | Phase::Filling | Phase::Ready { .. } | Phase::Cancelled => false,
+            Phase::Unborn | Phase::Filling | Phase::Ready { .. } | Phase::Cancelled | Phase::Deleted => false,
         }
     }
 

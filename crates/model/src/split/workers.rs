@@ -7,7 +7,7 @@
 
 use super::handover::Plan;
 use super::shard::{Epoch, Request, Tag};
-use super::{Call, Flaw, HIGH, LOW, PARENT, Split, World};
+use super::{Call, Flaw, HIGH, LOW, NAME, PARENT, Split, World};
 use crate::search::Steps;
 
 #[derive(Clone, Hash)]
@@ -76,9 +76,12 @@ impl Split {
                 && let Some(next) = self.apply(world.shards[shard].last(), request)
             {
                 steps.push(world.after("apply a part", |it| {
-                    it.has_passed_fence |= request.worker == 0
-                        && self.is_name_taken(world)
-                        && next.rows != world.shards[shard].last().rows;
+                    let passes = |half: usize| {
+                        next.rows[half] != world.shards[shard].last().rows[half]
+                            && world.excused[half] & NAME == 0
+                    };
+                    it.has_passed_fence |=
+                        request.worker == 0 && self.is_name_taken(world) && (passes(LOW) || passes(HIGH));
                     it.shards[shard].append(next);
                 }));
             }

@@ -152,3 +152,32 @@ async fn a_browser_is_a_stranger() {
     write(&mut a, b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert!(matches!(answer(&mut b, &[], OURS, b"").await, Err(Error::Stranger)));
 }
+
+/// Its bytes are spelled out, so this fails if a node would turn away a worker of release 0.3.0, or a token that it has issued.
+#[tokio::test]
+async fn a_worker_of_level_1_is_admitted() {
+    let terms = "-p6164732e-e99999999999";
+    let issued =
+        ["embedps-train-678daedab94172616ee4c6a87ce273b8f442637d327987eabace3feb71cfc6d5", terms].concat();
+    let token = Secret::new(&issued);
+    assert_eq!(Secret::new("sesame").token(Role::Train, terms).unwrap(), issued);
+    assert_eq!(
+        crate::secret::hex(&token.prove(&[b"a", b"", b"bc"])),
+        "a43735a3f86d0fa4f4b08c2eac2eada07d123c97ff94fee36ef5de31569e6a9e"
+    );
+    let preamble = b"embedps\0\x09\0\0\0";
+    let hello =
+        [&preamble[..], &[7; 32], &[1, 0, 1, 0, 0, 0, 1, 0, 1, 0], &[4, 23, 0], terms.as_bytes()].concat();
+    let (mut a, mut b) = duplex(1024);
+    let worker = async {
+        write(&mut a, &hello).await.unwrap();
+        let greeting: [u8; 54] = read(&mut a).await.unwrap();
+        assert!(greeting.starts_with(preamble));
+        write(&mut a, &token.prove(&[b"caller", &hello, &greeting, b""])).await.unwrap();
+        assert_eq!(read(&mut a).await.unwrap(), token.prove(&[b"node", &hello, &greeting, b""]));
+    };
+    let node = [Secret::new("sesame")];
+    let (purpose, pass) = tokio::join!(worker, answer(&mut b, &node, OURS, b"")).1.unwrap();
+    assert_eq!((purpose, pass.access.role), (Purpose::Client, Role::Train));
+    assert_eq!(pass.terms.text(), terms);
+}

@@ -98,9 +98,13 @@ fn register_node(registry: &mut Registry, view: &View) {
     let (busiest_rows_per_s, busiest) = pulled.max().unwrap_or((0, ShardId(0)));
     let groups = view.map.as_ref().map_or(0, |map| map.placements().count() as u64);
     let replicas = view.map.as_ref().map_or(0, |map| u64::from(map.settings.replicas));
+    let wanted_shards = view.map.as_ref().map_or(0, |map| map.splitting.wanted_shards);
+    let splits = view.map.as_ref().map_or(0, |map| map.ranges.pending().count() as u64);
     for (name, value, help) in [
-        ("cluster_shards", groups, "In the whole cluster, the catalog included; 0 before init"),
+        ("cluster_shards", groups, "In the whole cluster, with the catalog and those being filled; 0 before init"),
         ("cluster_replicas", groups * replicas, "The least that all nodes together should have; 0 before init"),
+        ("split_wanted_shards", wanted_shards.into(), "What `embedps split` has asked for; 0 once that is reached"),
+        ("splits_under_way", splits, "New shards that are being filled, in the whole cluster"),
         ("certificate_expiry_timestamp_seconds", view.certificate_expiry_s.unwrap_or(0),
             "When the certificate in use ends; 0 without TLS"),
         ("credentials_rejected", view.are_credentials_rejected.into(),
@@ -148,6 +152,7 @@ fn register_replicas(registry: &mut Registry, node: &NodeReport) {
             "Committed and not applied, on the replica that is furthest behind"),
         ("rebuild_progress_ratio", progress.into(), "Of the replicas being copied or loaded; 1 if there are none"),
         ("rows", replicas().map(ReplicaReport::rows).sum::<u64>() as f64, "In all replicas"),
+        ("ceded_rows", replicas().map(|at| at.ceded_rows).sum::<u64>() as f64, "Handed over in splits, and not yet freed"),
         ("sessions", replicas().map(|at| at.sessions).sum::<u64>() as f64, "Open, in all replicas"),
     ] {
         registry.register(name, help, ConstGauge::new(value));

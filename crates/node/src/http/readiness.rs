@@ -18,7 +18,9 @@ pub(super) fn judge(report: &NodeReport, map: Option<&ClusterMap>) -> Result<(),
     }
     let fresh = report.replicas.iter().filter(|replica| replica.fresh);
     let fresh: BTreeSet<_> = fresh.map(|replica| replica.shard).collect();
-    let expected = map.placements().filter(|(_, placement)| {
+    // A shard that is being filled for a split has nothing that could be missed.
+    let serving = map.placements().filter(|(shard, _)| map.ranges.parent_of(*shard).is_none());
+    let expected = serving.filter(|(_, placement)| {
         placement.target.contains(&report.address)
             || placement.members.voters.iter().any(|voter| voter.node == report.address)
     });

@@ -23,8 +23,7 @@ pub(super) fn life(map: &ClusterMap) -> Duration {
 }
 
 pub(super) async fn take(admin: &Admin, map: Arc<ClusterMap>) -> Pages {
-    let survey = admin.survey_from(map).await;
-    let mut status = survey.status();
+    let mut status = admin.judge(admin.survey_from(map).await).await;
     let json = |status: &Status| serde_json::to_vec(status).expect("its maps have strings for keys").into();
     let with_ids = json(&status);
     status.hot_ids = None;

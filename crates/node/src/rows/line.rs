@@ -3,7 +3,7 @@
 //! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so a line does it
 //! only once one thread has fallen behind and it has been [given another](Line::share), and until it has caught up.
 //!
-//! A push or a pull then begins in order, and visits each stripe once all earlier jobs are through with it. Any other job waits
+//! A push, a pull or a large cut then begins in order, and visits each stripe once all earlier jobs are through with it. Any other job waits
 //! until they are through with all. Results leave in order. No step waits for another, unless both divide a table into stripes: a
 //! thread that finds none to take is free for other work.
 //!
@@ -157,14 +157,17 @@ impl Line {
     pub(super) fn poll_step(&mut self) -> Option<Step> {
         let mut taken = 0;
         for (number, begun) in (self.finished..).zip(&mut self.begun) {
-            let free = begun.stripes & !taken;
+            let free = begun.job.as_ref().map_or(0, BegunJob::next_stripes) & !taken;
             if let Some(job) = begun.job.take_if(|_| free != 0) {
                 let stripe = free.trailing_zeros() as usize;
                 return Some(Step { work: Work::Visit { number, job, stripe }, is_long: begun.is_long });
             }
             taken |= begun.stripes;
         }
-        let is_shared = self.waiting.front()?.may_overlap() && self.is_shared;
+        let next = self.waiting.front()?;
+        // Behind a large cut, the line is sure to fall behind.
+        self.is_shared |= matches!(next, RowJob::Cut { .. }) && next.may_overlap();
+        let is_shared = next.may_overlap() && self.is_shared;
         let may_begin = self.begun.len() < MAX_BEGUN_JOBS && (is_shared || taken == 0);
         let worker = self.worker.take_if(|_| may_begin)?;
         let jobs: Vec<_> = self.waiting.drain(..self.small_pushes().max(1)).collect();
@@ -218,8 +221,10 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Gather { keys, .. } | RowJob::Weigh { batch: keys, .. } => keys.len() > LONG_KEYS_BYTES,
         RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
+        // One is short, but a snapshot asks for hundreds a second, and all other shards would wait behind each.
+        RowJob::Scan { frozen_at, .. } => frozen_at.is_some(),
         // These may give gigabytes back to the kernel.
-        RowJob::Reset { .. } | RowJob::Thaw { .. } | RowJob::ChangeTables { .. } => true,
+        RowJob::Reset { .. } | RowJob::ChangeTables { .. } | RowJob::Shrink { .. } => true,
         _ => false,
     }
 }
@@ -257,7 +262,7 @@ mod tests {
             match draw(0) % 40 {
                 0 => RowJob::Digest { ticket, from },
                 1 => RowJob::Cut { ticket, from, stamp: index, max_bytes: 1000 },
-                2 => RowJob::Scan { ticket, from, frozen_at: None, max_bytes: 1000 },
+                2 => RowJob::Scan { ticket, from, then: Vec::new(), frozen_at: None, max_bytes: 1000 },
                 3 => RowJob::Sweep {
                     ticket,
                     index,
@@ -317,6 +322,68 @@ mod tests {
         };
         let seen = [(3, true), (20, false), (20, true), (3, true)].map(|(pushes, it)| visits(pushes, it));
         assert_eq!(seen, [(false, 0), (false, 0), (true, 80), (false, 0)]);
+    }
+
+    #[test]
+    fn pieces_that_are_cut_beside_pushes_make_an_exact_copy() {
+        let mut overlaps = 0;
+        for seed in 0..40 {
+            let mut line = Line::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
+            let (mut plain, mut dice, mut pieces) = (RowWorker::default(), seed, Vec::<Piece>::new());
+            let mut ours = jobs(seed).zip(jobs(seed));
+            // The first two jobs have no index.
+            for stamp in (3..390).step_by(8) {
+                let from = pieces.last().map_or(Cursor::START, |piece| piece.to);
+                let cut = |from| RowJob::Cut { ticket: Ticket(0), from, stamp, max_bytes: 2 << 20 };
+                let mut tallies = Vec::new();
+                for (nth, (job, same)) in ours.by_ref().take(8).enumerate() {
+                    if nth == 5 && stamp > 80 && from < Cursor::END {
+                        line.handle_job(cut(from));
+                        tallies.extend([1, 2].map(|id| {
+                            match plain.run(cut(Cursor { table: TableId(id), hash: 0 })) {
+                                Some((_, RowResult::Cut(piece))) => (piece.table, piece.tally),
+                                _ => unreachable!(),
+                            }
+                        }));
+                    }
+                    line.handle_job(job);
+                    plain.run(same);
+                }
+                let mut running = Vec::new();
+                while line.len() > 0 {
+                    line.is_shared |= seed % 3 > 0;
+                    running.extend(std::iter::from_fn(|| line.poll_step()));
+                    (overlaps, dice) =
+                        (overlaps + usize::from(seed % 3 == 0 && running.len() > 1), mix(dice + 1));
+                    line.handle_done(running.swap_remove(dice as usize % running.len()).run());
+                    while let Some(result) = line.poll_result() {
+                        if let (Ticket(0), RowResult::Cut(piece)) = result {
+                            assert!(
+                                piece.rows.len() <= 4
+                                    || tallies.contains(&(piece.table.clone(), piece.tally))
+                            );
+                            pieces.push(piece);
+                        }
+                    }
+                }
+            }
+            ours.for_each(|(job, _)| drop(plain.run(job)));
+            let mut copy = RowWorker::default();
+            let hollow = RowJob::Reset { seed, portion: Portion::ALL, whole: false };
+            let installs = pieces.into_iter().map(|piece| RowJob::Install { ticket: Ticket(0), piece });
+            [hollow]
+                .into_iter()
+                .chain(installs)
+                .chain(jobs(seed).skip(1))
+                .for_each(|job| drop(copy.run(job)));
+            for from in [1, 2].map(|id| Cursor { table: TableId(id), hash: 0 }) {
+                let digest = |it: &mut RowWorker| {
+                    describe(&it.run(RowJob::Digest { ticket: Ticket(0), from }).unwrap())
+                };
+                assert_eq!(digest(&mut copy), digest(&mut plain), "seed {seed}");
+            }
+        }
+        assert!(overlaps > 100, "{overlaps}");
     }
 
     /// All but the memory that a page reports, which does depend on the stripes.

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use embedps_protocol::{Op, Request, Role, ShardId};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ReadPermit, RowJob, RowResult, RowWorker};
-use embedps_table::Striping;
+use embedps_table::{PageDraft, Striping};
 use tokio::sync::Semaphore;
 use tokio::task;
 
@@ -232,6 +232,11 @@ impl Rows {
         }
         let shard = self.shard(id);
         shard.submit(shard.state(), job, false);
+    }
+
+    pub(crate) fn finish_page(&self, id: ShardId, ticket: Ticket, drafts: Vec<PageDraft>) {
+        let inbox = self.inbox.clone();
+        task::spawn_blocking(move || inbox.rows(id, ticket, PageDraft::finish_all(drafts).into()));
     }
 
     pub(crate) fn permit(&mut self, id: ShardId, permit: Option<ReadPermit>) {

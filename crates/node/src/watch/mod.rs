@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::peer::Frame;
-use embedps_protocol::{Activity, Answer, Decline, Load, Op, Request, Response, Settings, ShardId, Time};
+use embedps_protocol::{
+    Activity, Answer, Decline, Load, Op, Ranges, Request, Response, Settings, ShardId, Time,
+};
 use embedps_replica::disk::{DiskEvent, LogOp, Ticket};
 use embedps_replica::{ConnectionId, Output};
 use embedps_table::{batch, mix};
@@ -72,6 +74,8 @@ pub(crate) struct Watch {
     syncing: Option<(Ticket, Time)>,
     round_trips: RoundTrips,
     hot: HotIds,
+    /// Those that the rows were counted for.
+    ranges: Option<Ranges>,
 }
 
 impl Watch {
@@ -88,6 +92,7 @@ impl Watch {
             syncing: None,
             round_trips: RoundTrips::default(),
             hot: HotIds::default(),
+            ranges: None,
         }
     }
 
@@ -103,6 +108,16 @@ impl Watch {
         }
         self.took(Timed::Stall, now - due);
         self.hot.tick(now);
+    }
+
+    /// A shard that has been split keeps only its share of the rows counted. With all, it would seem hot.
+    pub(crate) fn follow_ranges(&mut self, new: &Ranges) {
+        let Some(old) = self.ranges.replace(new.clone()) else { return };
+        for (shard, rows) in self.windows.iter_mut().flat_map(|window| &mut window.rows) {
+            if let Some((old, new)) = old.of(*shard).zip(new.of(*shard)) {
+                *rows = rows.map(|rows| (rows as f64 * (new.width() as f64 / old.width() as f64)) as u64);
+            }
+        }
     }
 
     pub(crate) fn request(&mut self, now: Time, from: ConnectionId, request: &Request) {
@@ -266,6 +281,15 @@ mod tests {
         watch.polling(at(10_000), at(10_000));
         let activity = watch.activity(at(10_000));
         assert_eq!((activity.loads, activity.pull), (Vec::new(), None));
+    }
+
+    #[test]
+    fn a_split_shard_keeps_its_share_of_the_load_from_before() {
+        let mut watch = Watch::new(at(0));
+        watch.follow_ranges(&Ranges::even(1));
+        watch.permitted_pulls(at(0), ShardId(0), Tally { rows: 8000, ..Tally::default() });
+        (0..2).for_each(|_| watch.follow_ranges(&Ranges::even(4)));
+        assert_eq!(watch.activity(at(1000)).loads[0].1.pulled_rows_per_s, 2000.0);
     }
 
     #[test]

@@ -26,7 +26,7 @@ pub struct Access {
     pub role: Role,
     /// The only names that its token is for.
     pub prefix: Option<Prefix>,
-    /// Those that its program speaks.
+    /// Those that the program at the connection's other end speaks.
     pub levels: Levels,
 }
 
@@ -49,6 +49,14 @@ impl Access {
             (None, Some(_)) => Break(Err(Decline::Uninitialized)),
             (_, None) => Continue(()),
         }
+    }
+
+    /// Leaves of an answer what the caller may see, and can decode. No request with a prefix is admitted without a map.
+    pub fn fit(&self, answer: &mut Answer, map: Option<&Arc<ClusterMap>>) {
+        if let Some((prefix, map)) = self.prefix.as_ref().zip(map) {
+            prefix.redact(answer, map);
+        }
+        answer.adapt_to(self.levels);
     }
 }
 

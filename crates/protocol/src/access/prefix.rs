@@ -49,8 +49,10 @@ impl Prefix {
         let within = Within { prefix: self, tables };
         match op {
             Op::Pull { keys, .. } => tables_in(keys).try_for_each(|id| within.read(id)),
-            Op::Scan { from, .. } => within.read(from.table),
-            Op::Changes { query, .. } => within.read(query.table),
+            Op::Scan { from, then, .. } => {
+                [&from.table].into_iter().chain(&*then).try_for_each(|id| within.read(*id))
+            }
+            Op::Changes { queries, .. } => queries.iter().try_for_each(|query| within.read(query.table)),
             Op::Push { writer, batch, .. } => within.push(writer.as_deref(), batch),
             Op::Writers { op, .. } => within.writers(op),
             Op::Restore(step) => within.restore(step),
@@ -81,12 +83,15 @@ impl Prefix {
             | Op::CloseSession { .. }
             | Op::Offer { .. }
             | Op::FindLeader { .. }
+            | Op::DiskSize
             | Op::AwaitTables { .. } => Continue(()),
             Op::StartDigest { .. }
             | Op::ReadDigest { .. }
             | Op::SetNodeState { .. }
             | Op::SetRepairs { .. }
             | Op::SetQuota { .. }
+            | Op::SetShards { .. }
+            | Op::Split { .. }
             | Op::Init { .. }
             | Op::Turn { .. }
             | Op::RaiseFloor(_)

@@ -46,6 +46,8 @@ impl Prefix {
             | Answer::Backlog { .. }
             | Answer::Granted { .. }
             | Answer::OfferAgain
+            | Answer::Tenancy(_)
+            | Answer::DiskSize(_)
             | Answer::Turn(_) => {}
         }
     }

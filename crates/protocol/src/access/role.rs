@@ -45,6 +45,7 @@ impl Op {
             Self::Map { .. }
             | Self::LatestMap { .. }
             | Self::Barrier { shard: ShardId::CATALOG }
+            | Self::DiskSize
             | Self::Inspect => Kind::Operate(Role::Read),
             Self::Pull { .. }
             | Self::Scan { .. }
@@ -73,6 +74,8 @@ impl Op {
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
             | Self::SetQuota { .. }
+            | Self::SetShards { .. }
+            | Self::Split { .. }
             | Self::Init { .. }
             | Self::Turn { .. }
             | Self::RaiseFloor(_)

@@ -35,8 +35,7 @@ pub(crate) fn first_map(
     ClusterMap {
         version: FIRST_POSITION.index,
         lineage: Lineage::starting_at(FIRST_POSITION),
-        seed,
         nodes,
-        ..ClusterMap::new(cluster, settings, shards, catalog)
+        ..ClusterMap::new(cluster, settings, shards, catalog).with_seed(seed)
     }
 }

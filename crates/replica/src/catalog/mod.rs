@@ -8,6 +8,7 @@ mod records;
 mod requests;
 mod roster;
 mod silences;
+mod splits;
 mod steward;
 mod table_room;
 
@@ -15,5 +16,6 @@ pub(crate) use self::first_map::first_map;
 pub(crate) use self::former_nodes::FormerNodes;
 pub(crate) use self::records::Records;
 pub(crate) use self::requests::{Checked, Requests};
+pub(crate) use self::splits::Splits;
 pub(crate) use self::steward::Steward;
 pub(crate) use self::table_room::check_room;

@@ -5,6 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
     Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeInfo, NodeState, Refusal, RestoreStep,
+    SplitChange,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
 
@@ -95,6 +96,30 @@ impl Requests<'_> {
             )))),
             _ => edit(Change::Level(level)),
         }
+    }
+
+    /// For a request of a level that this node has not reached. Only the catalog's leader knows that the cluster has not either.
+    pub(crate) fn refuse_early(self, level: Level) -> Checked {
+        Break(match self.settled_map {
+            Some(map) if map.level < level => {
+                Ok(level.refuse(&format!("the cluster is at level {}", map.level)))
+            }
+            _ => Err(if self.leads { Decline::Busy } else { Decline::NotLeader }),
+        })
+    }
+
+    pub(crate) fn set_shards(self, shards: u32) -> Checked {
+        if shards > 0 {
+            let Some((steward, map)) = self.steward.zip(self.settled_map) else {
+                return Break(Err(if self.leads { Decline::Busy } else { Decline::NotLeader }));
+            };
+            if shards != map.splitting.wanted_shards
+                && let Some(objection) = steward.object_to_split(self.env, map, shards)
+            {
+                return Break(objection.map(|why| invalid(format!("cannot split: {why}"))));
+            }
+        }
+        edit(Change::Split(SplitChange::Want(shards)))
     }
 
     pub(crate) fn drop_table(self, id: TableId) -> Checked {

@@ -62,6 +62,11 @@ impl Roster {
         self.heard.insert(node.clone(), Heard { at: now, said, returned });
     }
 
+    /// A new group needs time for two elections, since the first may come before its voters exist.
+    pub(super) fn expect_leader(&mut self, env: &Env, shard: ShardId) {
+        self.led.insert(shard, env.now + env.election_timeout() * 2);
+    }
+
     /// The node's last announcement, even if it is down.
     pub(super) fn said(&self, node: &Address) -> Option<&Announcement> {
         self.heard.get(node).map(|heard| &heard.said)
@@ -98,6 +103,7 @@ impl Roster {
         for (node, said) in self.up(env, map) {
             let usage = Usage {
                 used_bytes: said.used_bytes,
+                disk_free_bytes: said.disk_free_bytes,
                 sizes: said.sizes.clone(),
                 is_seed: said.is_seed,
                 relief: said.relief,
@@ -108,7 +114,11 @@ impl Roster {
         let is_recent = |at: &Time| env.now - *at <= env.down_after(map.nodes.len());
         // An election is no reason to plan otherwise, and nor is a leader of the catalog that has heard too little.
         let is_led = |shard: &ShardId| is_recent(self.led.get(shard).unwrap_or(&self.since).max(&self.since));
-        facts.leaderless = map.shard_ids().filter(|shard| !is_led(shard)).collect();
+        facts.leaderless = map
+            .shard_ids()
+            .chain(map.ranges.pending().map(|(child, ..)| child))
+            .filter(|shard| !is_led(shard))
+            .collect();
         facts
     }
 
@@ -181,9 +191,10 @@ impl Roster {
             return changes;
         }
         let mut zones = std::mem::take(&mut self.absent_zones);
-        zones.observe(env.now, grace, map, |node| {
-            self.silence(env.now, node) >= env.down_after(map.nodes.len())
-        });
+        // Nodes announce themselves at different times, and most of a zone must count before its first is given up.
+        let nodes = map.nodes.len();
+        let down_after = env.down_after(nodes).min(grace - 2 * env.announce_period(nodes));
+        zones.observe(env.now, grace, map, |node| self.silence(env.now, node) >= down_after);
         self.absent_zones = zones;
         let holders = LazyCell::new(|| {
             let placements = map.placements().map(|(_, it)| it);

@@ -12,10 +12,10 @@ use embedps_protocol::{
 };
 use embedps_table::{TableId, TableSpec};
 
-use super::FormerNodes;
 use super::placement::{Facts, Heat, Planner, Relief};
 use super::roster::Roster;
 use super::table_room::NewTables;
+use super::{FormerNodes, Records, Splits, splits};
 use crate::context::{Env, Outbox};
 
 pub(crate) struct Steward {
@@ -37,6 +37,7 @@ pub(crate) struct Steward {
     settled: (u64, Facts, Vec<Change>),
     shortfall: Option<Shortfall>,
     new_tables: NewTables,
+    splits: Splits,
 }
 
 impl Steward {
@@ -55,6 +56,7 @@ impl Steward {
             settled: Default::default(),
             shortfall: None,
             new_tables: NewTables::default(),
+            splits: Splits::default(),
         }
     }
 
@@ -125,6 +127,28 @@ impl Steward {
         self.shortfall.clone()
     }
 
+    pub(crate) fn split_hold_up(&self) -> Option<String> {
+        self.splits.hold_up()
+    }
+
+    fn has_heard_enough(&self, env: &Env, map: &ClusterMap, facts: &Facts) -> bool {
+        self.roster.knows_who_is_up(env, map) || map.nodes.keys().all(|it| facts.up.contains_key(it))
+    }
+
+    /// Why there may not be so many shards, or why that cannot be said now.
+    pub(super) fn object_to_split(
+        &self,
+        env: &Env,
+        map: &ClusterMap,
+        shards: u32,
+    ) -> Option<Result<String, Decline>> {
+        let facts = self.facts(env, map);
+        if !self.has_heard_enough(env, map, &facts) {
+            return Some(Err(Decline::Busy));
+        }
+        splits::objection(map, &facts, &self.planner, shards).err().map(Ok)
+    }
+
     /// Why the nodes may not be drained, or why that cannot be said now.
     pub(super) fn object_to_drain(
         &self,
@@ -135,7 +159,7 @@ impl Steward {
         let is_active = |node: &&Address| map.nodes.get(node).is_some_and(|it| it.state == NodeState::Active);
         nodes.iter().find(is_active)?;
         let facts = self.facts(env, map);
-        if !self.roster.knows_who_is_up(env, map) && map.nodes.keys().any(|it| !facts.up.contains_key(it)) {
+        if !self.has_heard_enough(env, map, &facts) {
             return Some(Err(Decline::Busy));
         }
         if let Some(why) = map.lacks_nodes_without(nodes, |other| facts.up.contains_key(other)) {
@@ -172,7 +196,7 @@ impl Steward {
         env: &Env,
         out: &mut Outbox,
         map: &ClusterMap,
-        former: &FormerNodes,
+        (former, records): (&FormerNodes, &Records),
         unfit_restore: Option<u64>,
     ) -> Vec<Change> {
         self.call_on_the_unheard(env, out, map, former);
@@ -187,6 +211,20 @@ impl Steward {
         changes.extend(self.roster.judge_the_heard(env, out, map, &facts, former));
         changes.extend(self.roster.judge_the_silent(env, map));
         changes.extend(self.judge_restores(env, map, unfit_restore));
+        changes.extend(self.splits.settle(env, out, map, &self.roster, &facts));
+        if map.splitting.wanted_shards == 0 {
+            self.splits = Splits::default();
+        } else if self.has_heard_enough(env, map, &facts) {
+            let mut next = map.clone();
+            changes.iter().for_each(|change| next.edit(change));
+            changes.extend(self.splits.begin(
+                env,
+                &next,
+                records,
+                (&mut self.roster, &facts),
+                &mut self.planner,
+            ));
+        }
 
         let absences = self.roster.absences(env, map);
         let is_settled = changes.is_empty()
@@ -223,7 +261,7 @@ impl Steward {
     }
 
     fn facts(&self, env: &Env, map: &ClusterMap) -> Facts {
-        self.roster.facts(env, map, self.heat.weights())
+        Facts { costs: self.relief.costs(), ..self.roster.facts(env, map, self.heat.weights()) }
     }
 
     /// Samples the loads of shards and nodes once in each period of announcements.
@@ -234,7 +272,7 @@ impl Steward {
             for (shard, rows_per_s) in self.roster.up(env, map).flat_map(|(_, said)| &said.loads) {
                 sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
             }
-            self.heat.sample(&sums, env.limits.hot_rows_per_s);
+            self.heat.sample(&without_idlers(map, &sums), env.limits.hot_rows_per_s);
             for (node, steps) in self.relief.sample(map, self.roster.up(env, map), &sums) {
                 out.send(node, Note::Relief(steps));
             }
@@ -257,6 +295,14 @@ impl Steward {
         }
         Some(Change::Restore(RestoreStep::Abandon { key }))
     }
+}
+
+/// Heat goes by the median shard, so those that own no range count as that.
+fn without_idlers(map: &ClusterMap, loads: &[u64]) -> Vec<u64> {
+    let mut of_owners = Vec::from_iter(map.shard_ids().map(|shard| loads[shard.0 as usize]));
+    of_owners.sort_unstable();
+    let median = of_owners.get(of_owners.len() / 2).copied().unwrap_or(0);
+    (0..).zip(loads).map(|(shard, load)| map.ranges.of(ShardId(shard)).map_or(median, |_| *load)).collect()
 }
 
 #[cfg(test)]
@@ -294,7 +340,7 @@ mod tests {
             }
             assert!(steward.tick(&env));
             steward
-                .decide(&env, &mut out, &map, &FormerNodes::default(), None)
+                .decide(&env, &mut out, &map, (&FormerNodes::default(), &Records::default()), None)
                 .iter()
                 .for_each(|it| map.edit(it));
             if map.nodes[&names[0]].state == NodeState::Dead {

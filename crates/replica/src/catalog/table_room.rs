@@ -13,6 +13,8 @@ use embedps_protocol::peer::Announcement;
 use embedps_protocol::{Address, Change, ClusterMap, Decline, Durability, NodeState, RestoreStep, Time};
 use embedps_table::{Portion, Rate, Table, TableSpec};
 
+use super::splits::narrowest_width;
+
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
 /// About the most that the process takes for an empty table in a replica, without its counts. A node counts half of it.
@@ -73,9 +75,23 @@ fn check_alteration(map: &ClusterMap, old: &Table, spec: &TableSpec) -> Result<(
 
 fn check_shares(map: &ClusterMap, spec: &TableSpec) -> Result<(), String> {
     if spec.capacity.is_some_and(|it| map.shard_ids().any(|shard| map.portion(shard).of(it.max_rows) == 0)) {
-        return Err(format!("max_rows must allow each of the {} shards a row", map.shards.len()));
+        return Err(format!("max_rows must allow each of the {} shards a row", map.shard_ids().count()));
+    }
+    check_shares_of(map, spec, map.splitting.wanted_shards)
+}
+
+/// The same for the ranges after a split into so many shards, unless that is 0.
+pub(super) fn check_shares_of(map: &ClusterMap, spec: &TableSpec, shards: u32) -> Result<(), String> {
+    let lacks_rows = |max_rows| narrowest_width(&map.ranges, shards) * u128::from(max_rows) < 1 << u64::BITS;
+    if shards > 0 && spec.capacity.is_some_and(|it| lacks_rows(it.max_rows)) {
+        return Err(format!("max_rows must allow each of {shards} shards a row"));
     }
     Ok(())
+}
+
+/// What a replica takes whatever its range.
+pub(super) fn empty_shard_bytes(map: &ClusterMap) -> u64 {
+    map.tables.tables.iter().map(|table| EMPTY_TABLE_BYTES / 2 + table.spec.count_bytes()).sum()
 }
 
 /// Says why the table of this name, new or not, may not have this definition.
@@ -143,7 +159,7 @@ fn nodes(
     bytes: impl Fn(Portion) -> u64,
 ) -> impl Iterator<Item = (&Address, u64, (u64, u64))> {
     let mut sums = BTreeMap::<&Address, (u64, u64)>::new();
-    for (shard, placement) in map.shard_ids().zip(&map.shards) {
+    for (shard, placement) in map.shard_ids().map(|shard| (shard, &map.shards[shard.0 as usize])) {
         let (members, bytes) = (placement.members.members().map(|it| &it.node), bytes(map.portion(shard)));
         for node in members.filter(|node| !placement.target.contains(node)).chain(&placement.target) {
             let (count, sum) = sums.entry(node).or_default();

@@ -52,6 +52,11 @@ impl Complaints {
         Some(delay)
     }
 
+    /// Whether the voter has lately complained of the leader of this term.
+    pub(crate) fn is_made_by(&self, now: Time, limits: &Limits, voter: ReplicaId, term: u64) -> bool {
+        self.heard.get(&voter).is_some_and(|(theirs, at)| theirs.term == term && now - *at < limits.slow_span)
+    }
+
     /// Takes the leader of this term for gone.
     pub(crate) fn uphold(&mut self, now: Time, term: u64) {
         self.heard.clear();

@@ -175,6 +175,15 @@ impl Log {
         entry
     }
 
+    /// Asks for the entries after the run that holds `index`, so that the disk works while that run is applied.
+    pub(crate) fn read_ahead(&self, index: u64) {
+        if let (1 | 2, Some(last)) = (self.read_back.len(), self.read_back.front().and_then(|run| run.last()))
+            && self.in_memory(index).is_some()
+        {
+            self.get(last.position.index + 1);
+        }
+    }
+
     fn in_memory(&self, index: u64) -> Option<&Entry> {
         match index.checked_sub(self.cached_from()) {
             Some(offset) => self.cache.get(offset as usize).map(|(_, entry)| entry),

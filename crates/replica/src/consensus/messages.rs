@@ -40,6 +40,7 @@ pub(super) fn to_wire(Outbound(message): &Outbound, log: &Log) -> Option<(Replic
         reject_hint: message.reject_hint,
         handover: message.context == raft::CAMPAIGN_TRANSFER,
         entries: message.entries.iter().map(|entry| log.get(entry.index).cloned()).collect::<Option<_>>()?,
+        kept: Vec::new(),
     };
     Some((ReplicaId(message.to), ours))
 }

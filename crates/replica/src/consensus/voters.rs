@@ -71,7 +71,7 @@ impl Voters {
         if self.is_judged_by_cpu(leader) {
             // Grants keep a backlog at the workers, where no delay counts it. So if the heirs have time to spare, the
             // delay need only show that the leader is still held back, and did not just freeze once.
-            let margin = if self.are_saturated(leader) { self.margin } else { self.margin / 4 };
+            let margin = if self.are_saturated(leader) { self.margin } else { self.margin * 3 / 4 };
             let better = self.without(Some(leader)).filter(|it| gets_less_cpu(theirs, it));
             return (delay > self.of_majority(better.map(expected))? + margin).then_some(delay);
         }
@@ -80,6 +80,10 @@ impl Voters {
         let prompt = heirs.map(|(_, it)| it).filter(|it| it.usual <= self.margin / 2).map(expected);
         let theirs = prompt.chain(self.of_majority(self.without(Some(leader)).map(expected))).min()?;
         (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
+    }
+
+    pub(crate) fn is_saturated(&self, id: ReplicaId) -> bool {
+        self.get(id).is_some_and(|it| it.is_saturated)
     }
 
     /// Whether CPU times tell more about the leader than delays do.
@@ -203,9 +207,10 @@ mod tests {
             (voters.present[0].1.is_saturated, voters.present[0].1.millicores) = (is_saturated, millicores);
             voters.slow_leader(LEADER).is_some()
         };
-        assert!(is_slow(50, true, 130));
-        assert!(!is_slow(50, true, 1000), "it only has the most work");
-        assert!(!is_slow(50, false, 130), "it only has the least work");
+        assert!(is_slow(75, true, 130));
+        assert!(!is_slow(50, true, 130), "its delay is short");
+        assert!(!is_slow(75, true, 1000), "it only has the most work");
+        assert!(!is_slow(75, false, 130), "it only has the least work");
         assert!(!is_slow(20, true, 130), "it is no longer held back");
     }
 

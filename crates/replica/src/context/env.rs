@@ -24,8 +24,12 @@ pub(crate) struct Env {
     pub(crate) now: Time,
     pub(crate) ticks: u64,
     pub(crate) address: Address,
+    /// Tells this run of the node from every other.
+    pub(crate) process: u64,
     pub(crate) limits: Limits,
     pub(crate) map: Option<Arc<ClusterMap>>,
+    /// As of the last tick, unless the map has changed since.
+    pub(crate) is_map_synced: bool,
     pub(crate) map_updates: MapUpdates,
     /// Whatever a later level adds to messages or records may be used only once `active` says so.
     pub(crate) levels: FolderLevels,
@@ -35,7 +39,9 @@ pub(crate) struct Env {
     pub(crate) saving: bool,
     /// [`Limits::queue_bytes`], or less while the process is full.
     pub(crate) queue_bytes: usize,
-    /// How many replicas share that.
+    /// [`Limits::change_bytes`], or less while memory is [short](crate::ledger).
+    pub(crate) all_change_bytes: usize,
+    /// How many replicas share those.
     pub(crate) replicas: usize,
 }
 
@@ -45,10 +51,13 @@ impl Env {
         Self {
             now,
             ticks: 0,
+            process: 0,
             address,
             queue_bytes: limits.queue_bytes,
+            all_change_bytes: limits.change_bytes,
             limits,
             map: None,
+            is_map_synced: false,
             levels: FolderLevels::default(),
             map_updates: MapUpdates::default(),
             claim_keys,
@@ -105,7 +114,7 @@ impl Env {
 
     /// What one replica may keep for the readers of its changes.
     pub(crate) fn change_bytes(&self) -> usize {
-        self.limits.change_bytes / self.replicas.max(1)
+        self.all_change_bytes / self.replicas.max(1)
     }
 
     /// The threads that each shard can count on. One of the replicas may be the catalog's, which needs none.

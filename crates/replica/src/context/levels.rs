@@ -1,12 +1,13 @@
 //! The level in which this node speaks and writes.
 //!
 //! Nothing of a level enters the node, or is made by it, until its folder's floor is synced at that level. So a program that
-//! would misread the folder refuses to open it.
+//! would misread the folder refuses to open it. Only a node without a map need not wait, and must not miss the call to join: its
+//! log is empty, and keeps the floor before anything that it could promise.
 //!
 //! The active level only rises, and a node learns it from any frame as well as from the map. So it outlasts a catalog that
 //! `embedps recover` has taken back: that one's leader hears of it, and puts it into the map again.
 
-use embedps_protocol::{FolderLevels, Level, LevelOffer, Levels};
+use embedps_protocol::{FolderLevels, Level, LevelOffer, Levels, ShardId};
 
 use super::Context;
 use crate::disk::{Found, Record};
@@ -16,12 +17,7 @@ use crate::machine::State;
 pub fn check_levels(found: &Found, speaks: Levels) -> Result<(), String> {
     let mut level = found.map.as_ref().map(|map| map.level.max(found.levels.active));
     for (shard, head) in &found.checkpoints {
-        let unknown = || {
-            format!(
-                "the checkpoint of shard {shard} is sound, but this program does not understand it; run the release that wrote it"
-            )
-        };
-        let state = State::decode(&head.state).ok_or_else(unknown)?;
+        let state = State::decode(&head.state).ok_or_else(|| not_understood(*shard))?;
         level = level.max(Some(state.level().max(found.levels.active)));
     }
     let floor = found.levels.floor.max(level.unwrap_or_default());
@@ -37,6 +33,12 @@ pub fn check_levels(found: &Found, speaks: Levels) -> Result<(), String> {
     }
 }
 
+pub(crate) fn not_understood(shard: ShardId) -> String {
+    format!(
+        "the checkpoint of shard {shard} is sound, but this program does not understand it; run the release that wrote it"
+    )
+}
+
 impl Context {
     pub(crate) fn level_offer(&self) -> LevelOffer {
         LevelOffer { speaks: self.limits.levels, active: self.map.is_some().then_some(self.levels.active) }
@@ -46,7 +48,10 @@ impl Context {
     pub(crate) fn raise_floor(&mut self, floor: Level) -> bool {
         if floor > self.levels.floor && self.limits.levels.contains(floor) {
             self.env.levels.floor = floor;
-            self.floor_write = self.write(Record::Levels(self.levels));
+            let write = self.write(Record::Levels(self.levels));
+            if self.map.is_some() {
+                self.floor_write = write;
+            }
         }
         floor <= self.levels.active || (floor <= self.levels.floor && self.disk.is_synced(self.floor_write))
     }

@@ -21,6 +21,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 pub(crate) use self::disk::Disk;
 pub(crate) use self::env::Env;
 pub use self::levels::check_levels;
+pub(crate) use self::levels::not_understood;
 pub(crate) use self::outbox::Outbox;
 use crate::Config;
 use crate::asker::Asker;
@@ -30,6 +31,7 @@ use crate::given_up::GivenUp;
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::memory::Memory;
+use crate::split::chores::Chores;
 use crate::transfer::Transfers;
 use crate::trust::Arrival;
 
@@ -45,6 +47,7 @@ pub(crate) struct Context {
     pub(crate) arrival: Arrival,
     pub(crate) given_up: GivenUp,
     pub(crate) transfers: Transfers,
+    pub(crate) chores: Chores,
     pub(crate) rng: Xoshiro256PlusPlus,
     /// The one that last raised the folder's floor.
     floor_write: Ticket,
@@ -74,7 +77,8 @@ impl Context {
             congestion: Congestion::default(),
             arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
             given_up: GivenUp::default(),
-            transfers: Transfers { next_piece_at: now, ..Transfers::default() },
+            transfers: Transfers::new(&config.limits),
+            chores: Chores::default(),
             rng,
         }
     }

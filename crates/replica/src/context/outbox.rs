@@ -54,6 +54,10 @@ impl Outbox {
         self.notes.push((to.clone(), note));
     }
 
+    pub(crate) fn page(&mut self, shard: ShardId, ticket: Ticket, draft: Vec<embedps_table::PageDraft>) {
+        self.outputs.push(Output::Page(shard, ticket, draft));
+    }
+
     pub(crate) fn rows(&mut self, shard: ShardId, job: RowJob) {
         self.outputs.push(Output::Rows(shard, job));
     }
@@ -62,7 +66,7 @@ impl Outbox {
         self.outputs.push(Output::Checkpoint(shard, op));
     }
 
-    pub(super) fn respond(&mut self, to: Asker, response: Response) {
+    pub(crate) fn respond(&mut self, to: Asker, response: Response) {
         match to.route {
             Route::Relay { process } => {
                 if let Some(node) = self.relays.get(&process).cloned() {

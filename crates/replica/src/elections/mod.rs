@@ -21,6 +21,9 @@ use crate::link::{Delays, Links};
 use crate::trust::{Arrival, Trust};
 use crate::view::View;
 
+/// For so many [`crate::Limits::slow_span`] at most, a slow voter holds its complaint back until a quick one could win.
+const HEIR_SPANS: u32 = 8;
+
 #[derive(Default)]
 pub(crate) struct Elections {
     timer: ElectionTimer,
@@ -194,14 +197,29 @@ impl Elections {
         voters.unelectable = is_left_behind.then_some(view.meta.id);
         let delay = voters.slow_leader(leader);
         let suspected = self.complaints.suspect(view.env.now, view.meta.term, delay.is_some());
-        if suspected < self.patience.of_predecessor(&view.env.limits) {
+        let (delay, limits) = (delay?, &view.env.limits);
+        let is_clear = voters.is_judged_by_cpu(leader) || !voters.are_mostly_slow();
+        let wait = self.patience.of_predecessor(limits).max(limits.slow_span * if is_clear { 0 } else { 4 });
+        let heir_spans = if self.may_beat_heir(view, &voters, leader) { HEIR_SPANS } else { 0 };
+        if suspected < wait + limits.slow_span * heir_spans {
             return None;
         }
-        let has_lasted = suspected >= 4 * view.env.limits.slow_span;
-        let delay =
-            delay.filter(|_| has_lasted || voters.is_judged_by_cpu(leader) || !voters.are_mostly_slow())?;
         let is_unled = |voter: &&Member| voter.id != leader && view.prospects_of(voter.id).is_unled;
         let unled = view.members().voters.iter().filter(is_unled).count() as u8;
         Some(Complaint { leader, term: view.meta.term, delay, unled })
+    }
+
+    /// Whether this replica is slow too, and no quicker voter that has all its entries has yet turned from the leader.
+    ///
+    /// It could not vote for a shorter log. And if it complained first, it would go on taking entries until the other did.
+    fn may_beat_heir(&self, view: &View, voters: &Voters, leader: ReplicaId) -> bool {
+        let is_heir = |id: &ReplicaId| *id != leader && view.is_present(*id) && !voters.is_slow(*id);
+        let is_ready = |id| {
+            let has_turned = view.prospects_of(id).is_unled
+                || self.complaints.is_made_by(view.env.now, &view.env.limits, id, view.meta.term);
+            Some(view.peers.get(id)?.progress >= view.log().last().index && has_turned)
+        };
+        let heirs = view.members().voters.iter().map(|voter| voter.id).filter(is_heir);
+        voters.is_slow(view.meta.id) && heirs.filter_map(is_ready).max() == Some(false)
     }
 }

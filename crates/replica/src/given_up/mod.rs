@@ -29,15 +29,6 @@ use self::rereads::Rereads;
 use crate::context::{Disk, Env, Outbox};
 use crate::disk::{CheckpointHead, Meta, Origin, Record, Ticket, Traces};
 
-/// What is wrong with a checkpoint. It is kept all the same, as it may be the last copy of some rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Flaw {
-    /// The pieces before the damage can be read.
-    Damaged,
-    /// It is as it was written, and cannot be loaded.
-    Useless,
-}
-
 #[derive(Default)]
 pub(crate) struct GivenUp {
     /// Each with the offset from which it keeps the node's log.
@@ -49,8 +40,8 @@ pub(crate) struct GivenUp {
     /// Of these records, and of logs that were set aside. The node asks the members about them.
     pub(crate) traces: Traces,
     pub(crate) rereads: Rereads,
-    /// What reading has shown of each shard's checkpoint, and the index of that checkpoint.
-    flaws: BTreeMap<ShardId, (u64, Flaw)>,
+    /// The shards whose checkpoints reading has shown to be damaged, each with the index of that checkpoint.
+    damaged: BTreeMap<ShardId, u64>,
 }
 
 impl GivenUp {
@@ -75,7 +66,7 @@ impl GivenUp {
     /// The disk reads again. Returns the record and its entries, unless the checkpoint is all that there is.
     pub(crate) fn take_back(&mut self, shard: ShardId) -> Option<(Meta, Vec<Entry>)> {
         self.unreadable.remove(&shard);
-        self.flaws.remove(&shard);
+        self.damaged.remove(&shard);
         self.rereads.cancel(shard);
         self.rereads.outlines(shard)?;
         let (meta, _) = self.records.remove(&shard)?;
@@ -95,12 +86,13 @@ impl GivenUp {
         self.retirements.insert(shard, write);
     }
 
-    pub(crate) fn note_flaw(&mut self, shard: ShardId, index: u64, flaw: Flaw) {
-        self.flaws.insert(shard, (index, flaw));
+    /// The checkpoint is kept all the same, since the pieces before the damage may be the last copy of their rows.
+    pub(crate) fn note_damage(&mut self, shard: ShardId, index: u64) {
+        self.damaged.insert(shard, index);
     }
 
-    pub(crate) fn flaw_of(&self, shard: ShardId, head: &CheckpointHead) -> Option<Flaw> {
-        self.flaws.get(&shard).filter(|(index, _)| *index == head.position.index).map(|(_, flaw)| *flaw)
+    pub(crate) fn is_damaged(&self, shard: ShardId, head: &CheckpointHead) -> bool {
+        self.damaged.get(&shard) == Some(&head.position.index)
     }
 
     /// Whether the shard's record in the log is one of these, so that no other replica may write to it.

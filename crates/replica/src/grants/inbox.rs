@@ -27,6 +27,8 @@ const MIN_OFFERS: usize = 16;
 const MIN_CREDIT_BYTES: usize = 4 << 10;
 /// Nor is it worth offering a session's next two pushes, up to this. Their grants would lapse while they wait in the sockets.
 const MAX_PAIR_BYTES: usize = 64 << 10;
+/// Among so many, a client that is slow to use its grant holds up nobody.
+const SEVERAL_GRANTS: usize = 8;
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
@@ -199,6 +201,11 @@ impl<A: Copy, R> Inbox<A, R> {
             self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, promise });
         assert!(earlier.is_none(), "an offer ends its session's earlier grant");
         self.offers.pop().map(|waiting| waiting.offer)
+    }
+
+    /// Whether several granted pushes are still to come, and at least so many bytes.
+    pub(crate) fn awaits(&self, bytes: usize) -> bool {
+        self.grants.len() >= SEVERAL_GRANTS && self.grants.values().map(|it| it.bytes).sum::<usize>() >= bytes
     }
 
     /// The request that is next for the log.

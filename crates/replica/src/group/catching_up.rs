@@ -1,18 +1,19 @@
 //! How a replica gets its rows: it [loads](Load) its checkpoint and replays its log, takes a [copy](struct@Copy) from another,
 //! or is [filled](Filling) from a snapshot.
 
-use embedps_protocol::peer::{Body, Parcel, Start};
+use embedps_protocol::peer::{Fetch, Parcel, Start};
 use embedps_protocol::{Answer, Decline, Entry, Fill, Holder, Order, Position, ReplicaId, ShardId, Time};
 use embedps_table::{Cursor, Piece};
 
 use super::Replica;
+use crate::Output;
 use crate::consensus::{Engine, Log, MAX_INDEX};
-use crate::context::{Context, nonce};
+use crate::context::{Context, nonce, not_understood};
 use crate::disk::{CheckpointHead, Damaged, LogOp, Meta, Origin, Ticket};
-use crate::given_up::{Flaw, Read};
+use crate::given_up::Read;
 use crate::machine::State;
 use crate::stage::{Fate, Stage};
-use crate::transfer::{Checkpoints, Copy, Fetch, Filling, Load, spares};
+use crate::transfer::{Checkpoints, Copy, Filling, Load, Means, spares};
 use crate::trust::Takeover;
 use crate::view::Peer;
 
@@ -78,8 +79,7 @@ impl Replica {
 
     pub(super) fn start_loading(&mut self, cx: &mut Context, head: &CheckpointHead, log: Log) {
         let Some(state) = State::decode(&head.state) else {
-            cx.given_up.note_flaw(self.shard, head.position.index, Flaw::Useless);
-            return self.give_up(cx, "the head of its checkpoint does not parse");
+            return self.refuse_checkpoint(cx);
         };
         self.peers.meet_all(&state.members);
         self.machine.replace(state, head.position.index);
@@ -97,16 +97,19 @@ impl Replica {
             }
             self.meta.commit = self.meta.commit.max(stamp).min(self.log().last().index);
             self.stage = Stage::Replaying;
-        } else if load.wants_piece() && self.machine.await_room_for_piece(cx, &cx.memory) {
-            self.storage.note_read(Read::Piece(load.read_next(&mut cx.out, self.shard)));
+        } else {
+            while load.wants_piece(cx, &cx.transfers) && self.machine.await_room_for_piece(cx, &cx.memory) {
+                load.read_next(&mut cx.out, self.shard);
+            }
         }
     }
 
     pub(crate) fn handle_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Result<Piece, Damaged>) {
         let Stage::Loading(load) = &mut self.stage else { return };
-        if !load.finish_reading(ticket) {
+        let Some(number) = load.finish_reading(&mut cx.transfers, ticket, piece.as_ref().ok()) else {
             return;
-        }
+        };
+        self.storage.note_read(Read::Piece(number));
         match piece {
             Ok(piece) => self.install(cx, piece),
             Err(Damaged) if self.takeover.as_ref().is_some_and(Takeover::accepts_damage) => {
@@ -116,7 +119,7 @@ impl Replica {
                 self.install(cx, rest);
             }
             Err(Damaged) => {
-                cx.given_up.note_flaw(self.shard, self.machine.applied(), Flaw::Damaged);
+                cx.given_up.note_damage(self.shard, self.machine.applied());
                 self.give_up(cx, "a piece of its checkpoint is damaged");
             }
         }
@@ -135,12 +138,15 @@ impl Replica {
             return;
         }
         match self.stage {
-            Stage::Loading(_) => {
-                cx.given_up.note_flaw(self.shard, self.machine.applied(), Flaw::Useless);
-                self.give_up(cx, "a piece of its checkpoint does not fit");
-            }
+            Stage::Loading(_) => self.refuse_checkpoint(cx),
             _ => self.restart_copy(cx),
         }
+    }
+
+    /// It is as it was written, so it is no damage, and nothing may take its place.
+    fn refuse_checkpoint(&mut self, cx: &mut Context) {
+        cx.out.outputs.push(Output::Fatal(not_understood(self.shard)));
+        self.shut_down(cx, Fate::Abandoned);
     }
 
     /// Replay is over once the committed entries are applied and the others are in memory.
@@ -148,7 +154,7 @@ impl Replica {
         let applied = self.machine.applied();
         self.engine.log_mut().evict_read_back(applied);
         if applied < self.meta.commit {
-            return;
+            return self.log().read_ahead(applied + 1);
         }
         if self.log().cached_from() > applied + 1 {
             self.read_back(cx, applied + 1, usize::MAX);
@@ -223,12 +229,16 @@ impl Replica {
             && (self.meta.members.is_voter(self.meta.id)
                 || cx.has_room_to_join(self.shard, &self.meta.members));
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
-        let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.transfers.next_piece_at && has_room);
+        let may_grow = self.shard == ShardId::CATALOG || (cx.transfers.receiving.is_open(cx.now) && has_room);
         let Stage::Copying(copy) = &mut self.stage else { return };
-        let request =
-            copy.poll_fetch(view!(self, cx), &mut cx.out, may_grow, self.elections.last_leader(), || {
-                nonce(&mut cx.rng)
-            });
+        let request = copy.poll_fetch(
+            view!(self, cx),
+            &mut cx.out,
+            (&cx.transfers, &cx.links),
+            may_grow,
+            self.elections.last_leader(),
+            || nonce(&mut cx.rng),
+        );
         if let Some((source, fetch)) = request {
             self.send(cx, source, fetch);
         }
@@ -238,26 +248,33 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         from: ReplicaId,
-        nonce: u64,
+        (nonce, number): (u64, u64),
         parcel: Option<Box<Parcel>>,
     ) {
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if !copy.awaits(nonce) {
-            return;
-        }
         let must_start_over = match parcel {
+            _ if !copy.has_nonce(nonce) => false,
             Some(parcel) => {
-                let is_heard = |peer: &Peer| peer.heard_within(cx.election_timeout(), cx.now);
-                let leader =
-                    self.elections.last_leader().filter(|id| self.peers.get(*id).is_some_and(is_heard));
-                copy.handle_parcel(cx.now, &cx.limits, &self.meta, from, leader);
-                self.unpack(cx, *parcel).is_none()
+                copy.keep_parcel(&cx.limits, *parcel);
+                self.unpack_all(cx, from).is_none()
             }
-            None => copy.handle_refusal(cx.now, &cx.limits, &self.meta, from),
+            None => copy.awaits(number) && copy.handle_refusal(cx.now, &cx.limits, &self.meta, from),
         };
         if must_start_over {
             self.restart_copy(cx);
         }
+    }
+
+    fn unpack_all(&mut self, cx: &mut Context, from: ReplicaId) -> Option<()> {
+        while let Stage::Copying(copy) = &mut self.stage
+            && let Some(parcel) = copy.take_parcel(copy.reached(&self.meta, self.engine.log().last()))
+        {
+            let is_heard = |peer: &Peer| peer.heard_within(cx.election_timeout(), cx.now);
+            let leader = self.elections.last_leader().filter(|id| self.peers.get(*id).is_some_and(is_heard));
+            copy.handle_parcel(cx.now, &cx.limits, &self.meta, from, leader);
+            self.unpack(cx, parcel)?;
+        }
+        Some(())
     }
 
     /// `None` if the parcel does not fit what has come before.
@@ -278,7 +295,7 @@ impl Replica {
         matches!(&self.stage, Stage::Copying(copy) if copy.has_begun()).then_some(())?;
         if let Some(piece) = parcel.piece {
             (piece.stamp >= self.machine.applied()).then_some(())?;
-            cx.transfers.count_copied(&cx.env, &piece);
+            cx.transfers.receiving.count(&cx.env, piece.rows.len(), cx.env.limits.copy_bytes_per_s);
             self.install(cx, piece);
         }
         for entry in parcel.entries {
@@ -306,40 +323,47 @@ impl Replica {
         let progressed = self.peers.get(from).map_or(Some(cx.now), |peer| peer.progressed);
         if let Some(peer) = self.peers.get_mut(from) {
             peer.note_progress(
-                if fetch.begun { fetch.committed.index } else { self.machine.applied() },
+                if fetch.reached.has_begun { fetch.reached.committed.index } else { self.machine.applied() },
                 cx.now,
             );
         }
         // With the leader gone, the copier may be the only one who knows it.
-        self.learn_commit(fetch.committed);
-        self.source.take_in(cx, from, fetch, progressed);
+        self.learn_commit(fetch.reached.committed);
+        self.source.take_in(cx, from, fetch, progressed, self.is_in_use(cx));
+    }
+
+    /// Whether clients have lately pulled from it.
+    pub(crate) fn is_in_use(&self, cx: &Context) -> bool {
+        self.stage.is_ready() && self.reads.idle_time(cx.now) < cx.election_timeout()
+    }
+
+    pub(crate) fn takes_pieces(&self) -> bool {
+        matches!(self.stage, Stage::Loading(_) | Stage::Copying(_))
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
-        let (is_ready, is_in_use) =
-            (self.stage.is_ready(), self.reads.idle_time(cx.now) < cx.election_timeout());
-        for (copier, request) in self.source.take_waiting() {
-            if let Some(parcel) =
-                self.source.serve(view!(self, cx), &mut cx.out, copier, request, is_ready, is_in_use)
-            {
-                self.send(cx, copier, parcel);
-            }
+        let may_cut = self.shard == ShardId::CATALOG || cx.transfers.sending.is_open(cx.now);
+        let means = Means { is_ready: self.stage.is_ready(), may_cut, room: &cx.transfers.parcel_room };
+        for (copier, parcel) in self.source.serve(view!(self, cx), &mut cx.out, means) {
+            self.send(cx, copier, parcel);
         }
     }
 
     pub(super) fn send_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Piece) {
-        if let Some((copier, nonce, parcel)) = self.source.finish_cut(ticket, piece) {
-            self.send(cx, copier, Body::Parcel { nonce, parcel: Some(Box::new(parcel)) });
+        cx.transfers.sending.count(&cx.env, piece.rows.len(), u64::MAX);
+        if let Some((copier, parcel)) = self.source.finish_cut(ticket, piece) {
+            self.send(cx, copier, parcel);
         }
     }
 
     /// One that has the order's tables, and waits for their rows.
     pub(crate) fn to_fill(cx: &mut Context, order: Order) -> Self {
-        let state = Filling::first_state(&order);
+        let (state, range) = (Filling::first_state(&order), order.range);
         let mut replica = Self::salvage(cx, order.shard, None, Takeover::new(order));
         tracing::info!(shard = %replica.shard, "taking the shard's rows from a snapshot");
         replica.machine.replace(state, 0);
         replica.machine.reset_rows(&cx.env, &mut cx.out, true);
+        range.into_iter().for_each(|range| replica.machine.impose_range(&cx.env, &mut cx.out, range));
         replica.filling = Some(Filling::new(cx.now));
         replica
     }

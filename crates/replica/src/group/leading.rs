@@ -13,21 +13,21 @@ use crate::consensus::Voters;
 use crate::context::Context;
 use crate::leader::{Admission, Leader, Trial, Vetted, heir_with_newer_map, steering};
 use crate::memory::Allotment;
-use crate::push::Proposal;
+use crate::push::{Attempt, Proposal};
 
 const INVITE_TICKS: u64 = 4;
 
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
         let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
-        let (tag, holds_push) = (proposal.tag(), proposal.holds_up_a_push());
+        let (tag, attempt) = (proposal.tag(), proposal.attempt());
         let taken = self.check_leading(cx, claims, proposal.saves()).and_then(|()| {
             let leader = self.leader.as_mut().ok_or(Decline::NotLeader)?;
             leader.take_in(view!(self, cx), &mut cx.out, &cx.buffers.push_reserve, asker, proposal)
         });
         if let Err(decline) = taken {
             cx.out.counters.declined_pushes += u64::from(tag.is_some());
-            self.put_off(cx, asker, holds_push, decline);
+            self.put_off(cx, asker, attempt, decline);
         }
     }
 
@@ -36,22 +36,26 @@ impl Replica {
             self.leader.as_mut().ok_or(Decline::NotLeader)?.take_offer(view!(self, cx), asker, tag, bytes)
         });
         if let Err(decline) = taken {
-            self.put_off(cx, asker, true, decline);
+            self.put_off(cx, asker, Some(tag.into()), decline);
         }
     }
 
-    fn put_off(&mut self, cx: &mut Context, asker: Asker, holds_push: bool, decline: Decline) {
-        if let (Some(leader), true) = (&mut self.leader, holds_push) {
-            leader.note_waiting(view!(self, cx));
+    fn put_off(&mut self, cx: &mut Context, asker: Asker, attempt: Option<Attempt>, decline: Decline) {
+        if let (Some(leader), Some(attempt)) = (&mut self.leader, attempt) {
+            leader.note_waiting(view!(self, cx), attempt);
         }
         self.respond(cx, asker, Err(decline));
     }
 
     /// Moves what has arrived into the log. Returns whether the next request waits for memory.
     pub(super) fn admit(&mut self, cx: &mut Context) -> bool {
+        if self.is_in_office() && self.give(cx) {
+            cx.links.rush(&cx.env);
+            return false;
+        }
         let (true, Some(leader)) = (self.is_in_office(), &mut self.leader) else { return false };
         let level = leader.follow_level(view!(self, cx));
-        for command in [level].into_iter().chain(leader.follow_tables(view!(self, cx))).flatten() {
+        for command in level.into_iter().chain(leader.follow_tables(view!(self, cx))) {
             self.propose(cx, command, Bytes::new());
         }
         while self.has_admissible(cx)
@@ -90,7 +94,8 @@ impl Replica {
             self.respond(cx, asker, Ok(Answer::OfferAgain));
         }
         while let Some(leader) = &mut self.leader
-            && let Some((asker, grant)) = leader.grant_next(view!(self, cx), &cx.buffers.push_reserve)
+            && let Some((asker, grant)) =
+                leader.grant_next(view!(self, cx), &cx.buffers.push_reserve, cx.delays.own().is_saturated)
         {
             cx.cover("an offer is granted");
             self.respond(cx, asker, Ok(grant));
@@ -111,6 +116,12 @@ impl Replica {
             && let Some(sweep) = leader.poll_sweep(view!(self, cx))
         {
             self.propose(cx, Command::Sweep(sweep), Bytes::new());
+        }
+        if self.is_in_office()
+            && let Some(leader) = &mut self.leader
+            && let Some(command) = leader.poll_shrink(view!(self, cx))
+        {
+            self.propose(cx, command, Bytes::new());
         }
     }
 
@@ -135,8 +146,10 @@ impl Replica {
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
         let age = self.trust.history_age(view!(self, cx));
+        let owes_checkpoint = self.owes_checkpoint_of_child(cx);
         while let Some(leader) = &mut self.leader
-            && let Some((asker, result)) = leader.answer_next(view!(self, cx), &mut cx.congestion, age)
+            && let Some((asker, result)) =
+                leader.answer_next(view!(self, cx), &mut cx.congestion, age, owes_checkpoint)
         {
             self.respond(cx, asker, result);
         }
@@ -144,7 +157,8 @@ impl Replica {
 
     /// Sends every client that still waits to the next leader.
     pub(super) fn end_leadership(&mut self, cx: &mut Context) {
-        let Some(leader) = self.leader.take() else { return };
+        let Some(mut leader) = self.leader.take() else { return };
+        leader.giving.end_run(&mut cx.out, self.shard);
         // Its heir's requests for votes may reach nobody.
         if let Some(heir) = leader.last_heir() {
             self.peers.count_bid(cx, heir, leader.term().saturating_add(1));

@@ -1,6 +1,6 @@
 //! Keeps the replica on the disk: its log through the [storage](crate::storage), and its rows in [checkpoints](Checkpoints).
 
-use embedps_protocol::Entry;
+use embedps_protocol::{Command, Entry};
 
 use super::Replica;
 use crate::context::Context;
@@ -10,10 +10,22 @@ use crate::storage::Needs;
 use crate::transfer::Checkpoints;
 
 const CALL_TICKS: u64 = 4;
+/// Fewer are created within half a second at the usual rate of turns.
+const MANY_TABLES: usize = 8;
+/// A replica has one read under way, so that of a shard with several threads must be larger to keep the disk busy.
+const MAX_REPLAY_WINDOWS: usize = 4;
+/// Fewer entries than this are not worth freeing before the tick.
+const WARM_CACHE_BYTES: usize = 128 << 10;
 
 impl Replica {
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         cx.links.count_logged(entry.cost_bytes());
+        // A job creates hundreds of tables at its start, each after the last.
+        let is_awaited = matches!(entry.command, Command::AddTables(_))
+            && cx.map.as_ref().is_some_and(|map| map.tables.tables.len() >= MANY_TABLES);
+        if is_awaited || matches!(&entry.command, Command::Split(step) if step.is_urgent()) {
+            cx.links.rush(&cx.env);
+        }
         self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
     }
 
@@ -90,7 +102,11 @@ impl Replica {
             && self.storage.damage_on_disk(self.engine.log()).is_none()
             && from > self.log().base().index
         {
-            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2 * self.windows(cx)));
+            let windows = match self.stage {
+                Stage::Replaying => cx.threads_per_shard().min(MAX_REPLAY_WINDOWS),
+                _ => self.windows(cx),
+            };
+            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2 * windows));
         }
     }
 
@@ -185,6 +201,15 @@ impl Replica {
         self.storage.trim(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log_mut(), needs, bounds);
     }
 
+    /// A sole member keeps entries for nobody. If it frees them before the tick, the next pushes are read into memory that is
+    /// still in the CPU's cache (journal 2522).
+    pub(super) fn trim_if_alone(&mut self, cx: &mut Context) {
+        let is_alone = || self.meta.members.others(self.meta.id).next().is_none();
+        if self.cache_bytes() > WARM_CACHE_BYTES && self.stage.is_joined() && is_alone() {
+            self.trim(cx, usize::MAX, u64::MAX);
+        }
+    }
+
     pub(crate) fn pinned_log_bytes(&self, cx: &Context) -> u64 {
         self.storage.pinned_log_bytes(&cx.disk, self.log())
     }
@@ -227,6 +252,11 @@ impl Replica {
     pub(crate) fn lacks_room_for_copy(&self) -> bool {
         matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.machine.applied()))
             && self.checkpoints.has_failed()
+    }
+
+    /// Whether it is in memory, and goes on though its last checkpoint has failed.
+    pub(crate) fn goes_without_checkpoints(&self) -> bool {
+        !self.is_durable() && self.checkpoints.has_failed()
     }
 
     pub(crate) fn checkpoints(&self) -> &Checkpoints {

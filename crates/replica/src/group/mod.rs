@@ -29,12 +29,11 @@ mod log;
 mod members;
 mod notes;
 mod queries;
+mod splitting;
 mod trust;
 
 use embedps_protocol::peer::Lives;
-use embedps_protocol::{
-    Address, Answer, CutFate, Decline, History, Membership, Position, ReplicaId, ShardId,
-};
+use embedps_protocol::{Address, Answer, Decline, History, Membership, Position, ReplicaId, ShardId};
 
 pub(crate) use self::trust::FIRST_POSITION;
 use crate::RowResult;
@@ -138,31 +137,31 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, mut result: RowResult) {
+    pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
         match result {
             RowResult::Applied | RowResult::Digest(_) => self.machine.handle_rows(ticket, result),
             RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Ok(Answer::Rows(rows))),
-            RowResult::Changes(claim, page) => {
-                self.handle_gathered(cx, ticket, Ok(Answer::Changes { claim, page }))
+            RowResult::Changes(claim, pages) => {
+                self.handle_gathered(cx, ticket, Ok(Answer::Changes { claim, pages }))
             }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => {
                 self.checkpoints.write_piece(self.shard, &mut cx.out, &mut cx.transfers, piece)
             }
             RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
+            RowResult::Delivery(delivery) => self.handle_delivery(cx, ticket, delivery),
             RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Weighed(growth) => {
                 self.leader.iter_mut().for_each(|leader| leader.handle_weighed(ticket, growth));
                 self.machine.handle_rows(ticket, result);
             }
-            RowResult::Measured { ref mut lost_cuts, .. } => {
-                let lost_cuts = std::mem::take(lost_cuts);
+            RowResult::Measured { .. } => {
                 self.machine.handle_rows(ticket, result);
                 self.checkpoints.abandon_if_bloated(view!(self, cx), &mut cx.out);
-                lost_cuts.into_iter().for_each(|index| self.end_cut_for_room(cx, index));
             }
-            RowResult::CutLost => self.handle_gathered(cx, ticket, Err(Decline::NoCut(CutFate::OutOfRoom))),
+            RowResult::Drafted(draft) => cx.out.page(self.shard, ticket, draft),
+            RowResult::CutLost(loss) => self.handle_gathered(cx, ticket, Err(Decline::NoCut(loss.into()))),
         }
     }
 
@@ -200,12 +199,15 @@ impl Replica {
         }
         self.release_withheld(cx);
         self.hurry_overdue_followers(cx);
-        self.steer(cx);
-        self.age(cx);
+        if !self.is_sealed(cx) {
+            self.steer(cx);
+            self.age(cx);
+        }
+        self.tick_split(cx);
         if self.reads.limit_changes(&cx.env, &mut cx.out, self.shard) {
             self.machine.note_changed_rows();
         }
-        self.machine.end_silent_cuts(&cx.env, &mut cx.out);
+        self.machine.end_useless_cuts(&cx.env, &mut cx.out, self.engine.leader().is_some());
         self.machine.measure_rows(&cx.env, &mut cx.out);
         self.peers.forget_strangers(&self.meta.members, self.machine.members());
     }
@@ -256,13 +258,16 @@ impl Replica {
             self.reads.conclude_proofs(self.machine.state());
         }
         self.serve_reads(cx);
-        if !self.leaves_history() {
+        if self.leaves_history() {
+            self.source = Source::default();
+        } else {
             self.serve_fetches(cx);
             self.serve_tails(cx);
         }
         self.outgrow_damage(cx);
         self.checkpoints.advance(view!(self, cx), &mut cx.out, &mut cx.transfers);
         self.read_back_wanted(cx);
+        self.trim_if_alone(cx);
     }
 
     fn applied_position(&self) -> Position {
@@ -308,18 +313,23 @@ impl Replica {
             match event {
                 Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
                 Some(Event::NewMembers) => self.follow_members(cx),
-                Some(Event::NewLayout) => {
-                    self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
-                    if !self.is_whole() {
-                        self.restart_copy(cx);
-                    }
-                }
+                Some(Event::NewLayout) => self.follow_layout(cx),
+                Some(Event::NewRange { old }) => self.follow_range(cx, old),
                 Some(Event::Halt(loss)) => self.halt(cx, loss),
                 Some(Event::Pushed { .. }) | None => {}
             }
             if let Some(leader) = &mut self.leader {
                 leader.handle_applied(&entry, outcome);
             }
+        }
+    }
+
+    /// See [`Event::NewLayout`].
+    fn follow_layout(&mut self, cx: &mut Context) {
+        self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
+        self.leader.iter_mut().for_each(|leader| leader.giving.end_run(&mut cx.out, self.shard));
+        if !self.is_whole() {
+            self.restart_copy(cx);
         }
     }
 
@@ -345,10 +355,6 @@ impl Replica {
             self.absorb(cx, Vec::new());
         }
         self.adopt_members(cx, members);
-    }
-
-    pub(crate) fn end_cut_for_room(&mut self, cx: &mut Context, index: u64) {
-        self.machine.end_cut_for_room(&mut cx.out, index);
     }
 
     fn history(&self) -> &History {

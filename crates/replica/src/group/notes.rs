@@ -7,7 +7,6 @@ use super::{Replica, Sender};
 use crate::context::Context;
 use crate::link::forwarding;
 use crate::stage::Stage;
-use crate::transfer::Fetch;
 
 impl Replica {
     pub(crate) fn handle_note(
@@ -64,10 +63,8 @@ impl Replica {
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender), nonce, testimony),
             Body::WantTail { after, floor } => self.trust.want_tail(from, after, floor),
             Body::Tail(tail) => self.take_tail(cx, *tail),
-            Body::Fetch { nonce, committed, begun, rows_from } => {
-                self.handle_fetch(cx, from, Fetch { nonce, committed, begun, rows_from });
-            }
-            Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
+            Body::Fetch(fetch) => self.handle_fetch(cx, from, fetch),
+            Body::Parcel { nonce, number, parcel } => self.handle_parcel(cx, from, (nonce, number), parcel),
             Body::Complaint(complaint) => self.handle_complaint(cx, from, complaint),
             Body::GivesWay { term, doublings } => self.handle_gives_way(cx, from, term, doublings),
             Body::Joining => self.handle_joining(cx, from, sender.node),
@@ -138,6 +135,7 @@ impl Replica {
             room: self.machine.room(),
             log_rate: self.log_rate(cx),
             disk_shortage: cx.disk.shortage,
+            owes_checkpoint: self.owes_checkpoint_of_child(cx),
             want: self.leader.as_ref().and_then(|leader| leader.account().want_of(&self.view(cx), to)),
             backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }

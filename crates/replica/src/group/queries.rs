@@ -6,7 +6,7 @@ use std::time::Duration;
 use embedps_protocol::peer::Headway;
 use embedps_protocol::{
     Address, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, LeaderHint, Membership, Phase, Progress,
-    ReplicaReport, ShardId, SignedClaim, Time,
+    ReplicaReport, Response, ShardId, SignedClaim, Time,
 };
 use embedps_table::{Cursor, Portion, TableId};
 
@@ -156,9 +156,6 @@ impl Replica {
         (key, index): (u64, u64),
         skip: u32,
     ) {
-        if let Err(decline) = self.view(cx).check_epoch(asker) {
-            return self.respond(cx, asker, Err(decline));
-        }
         if !self.view(cx).may_show(self.machine.last_visible().min(index)) {
             return self.respond(cx, asker, Err(Decline::Behind));
         }
@@ -193,6 +190,10 @@ impl Replica {
             _ if has_halted => Decline::Halted,
             decline => decline,
         });
+        if let Ok(Answer::Rows(_)) = result {
+            let (leader, map_version) = (self.leader_for_clients(cx), self.view(cx).map_version_of_rows());
+            return cx.out.respond(to, Response { leader, map_version, ..Response::bare(to.id, result) });
+        }
         // The catalog's own map may be ahead of its node's.
         let map =
             self.machine.state().map.as_ref().filter(|_| {
@@ -256,6 +257,8 @@ impl Replica {
             last: self.last_kept(cx),
             applied: self.machine.applied(),
             level: self.machine.state().level(),
+            tenancy: self.machine.tenancy(cx),
+            ceded_rows: self.machine.rows().ceded_rows(),
             members: self.meta.members.clone(),
             missing: self.view(cx).missing(&self.meta.members.voters),
             unreached: voters.filter(|node| cx.links.loses_large_packets(node)).cloned().collect(),

@@ -1,5 +1,5 @@
-//! Carries out what [trust](crate::trust) decides: recoveries and halts. Also the only two ways in which a history begins,
-//! `embedps init` and `embedps recover`. No log has led to their state, so the replica writes a checkpoint before anything else.
+//! Carries out what [trust](crate::trust) decides: recoveries and halts. Also how a history begins, by
+//! `embedps init`, a split or `embedps recover`. No log has led to their state, so the replica writes a checkpoint before anything else.
 
 use std::sync::Arc;
 
@@ -206,8 +206,13 @@ impl Replica {
 
     /// Has a leader propose to halt the group, if its log lacks this genuine claim.
     pub(crate) fn challenge(&mut self, cx: &mut Context, loss: Loss) {
-        let is_lacking = self.view(cx).lacks_entry(&loss.claim);
-        if is_lacking && self.leader.as_mut().is_some_and(Leader::begin_halting) {
+        if self.view(cx).lacks_entry(&loss.claim) {
+            self.propose_halt(cx, loss);
+        }
+    }
+
+    pub(super) fn propose_halt(&mut self, cx: &mut Context, loss: Loss) {
+        if self.leader.as_mut().is_some_and(Leader::begin_halting) {
             cx.cover("halt proposed");
             self.propose(cx, Command::Halt(loss), Bytes::new());
         }
@@ -363,10 +368,13 @@ impl Replica {
         cx.cover("group recovered by the operator");
         let (id, (members, map)) = (takeover.replica(), takeover.first_state(&self.view(cx)));
         let position = members.position();
+        if let Some(range) = takeover.range(self.machine.tenancy(cx)) {
+            self.machine.impose_range(&cx.env, &mut cx.out, range);
+        }
         self.found(cx, id, members, position, map);
     }
 
-    fn found(
+    pub(super) fn found(
         &mut self,
         cx: &mut Context,
         id: ReplicaId,

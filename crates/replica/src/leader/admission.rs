@@ -16,9 +16,12 @@ use crate::grants::{Offer, group_rate};
 use crate::link::Links;
 use crate::machine::Machine;
 use crate::memory::Memory;
-use crate::push::{Pending, Proposal};
+use crate::push::{Aging, Attempt, Pending, Proposal};
 use crate::reserve::Reserve;
 use crate::view::View;
+
+/// A saturated node awaits so many times [`crate::Limits::working_push_bytes`] of granted pushes: some ten milliseconds of work.
+const AWAITED_FACTOR: usize = 4;
 
 /// A request has left the line.
 pub(crate) struct Admission {
@@ -62,8 +65,8 @@ impl Leader {
     }
 
     /// Call it for every push that is declined, so that its rows do not expire while it waits.
-    pub(crate) fn note_waiting(&mut self, view: &View) {
-        self.aging.turned_away(view.env.now);
+    pub(crate) fn note_waiting(&mut self, view: &View, attempt: Attempt) {
+        self.aging.turned_away(view.env.now, attempt);
     }
 
     /// Only if its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
@@ -72,7 +75,7 @@ impl Leader {
         if view.machine.applied() < self.first_index
             || view.machine.state().sessions.next_sequence(tag.session).is_some()
         {
-            self.note_waiting(view);
+            self.note_waiting(view, tag.into());
         }
     }
 
@@ -82,8 +85,17 @@ impl Leader {
     }
 
     /// The next offer that there is room for, and its answer.
-    pub(crate) fn grant_next(&mut self, view: &View, reserve: &Reserve) -> Option<(Asker, Answer)> {
-        if view.is_log_full() {
+    ///
+    /// A node that `is_saturated` asks for little more than it is about to read. The rest would only lie in its sockets,
+    /// ahead of those clients' pulls, which would then be sent again elsewhere.
+    pub(crate) fn grant_next(
+        &mut self,
+        view: &View,
+        reserve: &Reserve,
+        is_saturated: bool,
+    ) -> Option<(Asker, Answer)> {
+        let enough_bytes = view.env.limits.working_push_bytes * view.env.threads_per_shard() * AWAITED_FACTOR;
+        if view.is_log_full() || (is_saturated && self.inbox.awaits(enough_bytes)) {
             return None;
         }
         let offer = self.inbox.grant(view.env.now, inbox_bounds(view.env), reserve)?;
@@ -101,7 +113,11 @@ impl Leader {
 
     /// Whether a request waits, and little enough is under way to let it in.
     pub(crate) fn has_admissible(&self, view: &View) -> bool {
-        self.has_requests() && self.throttle.is_open() && self.majority.has_room(pipe_bounds(view))
+        self.has_requests()
+            && self.throttle.is_open()
+            && self.majority.has_room(pipe_bounds(view))
+            && !self.giving.is_sealed(view)
+            && !self.giving.is_braking(view.env.now)
     }
 
     /// The entry that raises the group to its node's level. It must come before any tables of that level.
@@ -115,12 +131,28 @@ impl Leader {
     }
 
     /// A push is checked against the tables, so these entries must go into the log before any is admitted.
-    pub(crate) fn follow_tables(&mut self, view: &View) -> [Option<Command>; 2] {
-        let (state, map) =
-            (view.machine.state(), view.env.map.as_ref().filter(|_| view.shard() != ShardId::CATALOG));
+    pub(crate) fn follow_tables(&mut self, view: &View) -> Vec<Command> {
+        // The catalog has no rows, and a child has its parent's tables until it opens.
+        if view.range().is_none() {
+            return Vec::new();
+        }
+        let (state, map) = (view.machine.state(), view.env.map.as_ref());
         let is_idle = !self.has_requests();
         let map = map.filter(|map| !self.tables.gathers(view.env.now, map, is_idle));
-        [map.and_then(|map| self.tables.follow(state, map)), self.tables.forget_strays(state)]
+        let earlier_map = self.tables.proposed_map.clone();
+        let old = earlier_map.as_ref().map_or(&*state.tables, |map| &map.tables);
+        let change = map.and_then(|map| self.tables.follow(state, map));
+        let mut commands = match &change {
+            Some(Command::TablesOf(_, changes)) => self.shrinker.hold(view, old, &changes.defined),
+            _ => Vec::new(),
+        };
+        commands.extend(change.into_iter().chain(self.tables.forget_strays(state)));
+        commands
+    }
+
+    /// At each tick.
+    pub(crate) fn poll_shrink(&mut self, view: &View) -> Option<Command> {
+        (!view.is_log_full() && !view.has_too_few_replicas()).then(|| self.shrinker.poll(view))?
     }
 
     pub(crate) fn awaits_memory(&self) -> bool {
@@ -138,13 +170,18 @@ impl Leader {
         let now = view.env.now;
         let mut next = self.take_next(now)?;
         let tables = self.tables.at_end(view.machine.state());
-        let Some(fit) = self.account.find_room(view, out, memory, links, tables, &mut next) else {
+        let in_epoch = if next.proposal.suits_any_epoch() { Ok(()) } else { view.check_epoch(next.asker) };
+        let fit = match in_epoch {
+            Ok(()) => self.account.find_room(view, out, memory, links, tables, &mut next),
+            Err(_) => Some(Fit::Fits(0)),
+        };
+        let Some(fit) = fit else {
             self.next = Some(next);
             return None;
         };
         let (Next { asker, proposal, loan: _loan, crowding, ignored_by, .. }, mut logged) = (next, None);
-        let (tag, holds_push, saves) = (proposal.tag(), proposal.holds_up_a_push(), proposal.saves());
-        let entry = view.check_epoch(asker).and_then(|()| self.vet(view, out, proposal, fit));
+        let (tag, attempt, saves) = (proposal.tag(), proposal.attempt(), proposal.saves());
+        let entry = in_epoch.and_then(|()| self.vet(view, out, asker, proposal, fit));
         if let Ok(Vetted { before, command, payload }) = &entry {
             let index = view.log().last().index + 1 + u64::from(before.is_some());
             // The answers to all that is let in may be made at once.
@@ -157,17 +194,29 @@ impl Leader {
             if let (Command::Push(_) | Command::Write(..), Fit::Fits(bytes)) = (command, fit) {
                 logged = Some((index, bytes));
             }
-            if tag.is_some() && !matches!(command, Command::Repeat(_)) {
-                self.aging.logged();
+            if let Some(tag) = tag
+                && !matches!(command, Command::Repeat(_))
+            {
+                self.aging.logged(tag.into());
             }
             self.majority.send(now, index, cost_bytes);
             self.stopwatch.send(now, index);
             let shows = matches!(command, Command::Writers { .. });
-            self.unanswered.push(Pending { index, asker, saves, shows, cost_bytes, admitted: now, _loan });
+            let needs_all = matches!(command, Command::Split(step) if step.is_state());
+            self.unanswered.push(Pending {
+                index,
+                asker,
+                saves,
+                shows,
+                needs_all,
+                cost_bytes,
+                admitted: now,
+                _loan,
+            });
         } else {
             out.counters.declined_pushes += u64::from(tag.is_some());
-            if holds_push {
-                self.note_waiting(view);
+            if let Some(attempt) = attempt {
+                self.note_waiting(view, attempt);
             }
         }
         self.account.charge(view.env.ticks, logged, crowding.unwrap_or(0));
@@ -183,6 +232,7 @@ impl Leader {
         &mut self,
         view: &View,
         out: &mut Outbox,
+        asker: Asker,
         proposal: Proposal,
         fit: Fit,
     ) -> Result<Vetted, Decline> {
@@ -195,6 +245,7 @@ impl Leader {
             {
                 Err(Decline::Behind)
             }
+            Proposal::Split(step, payload) => self.vetting.vet_split(view, asker, step, payload, fit),
             Proposal::Command(command) => self.vetting.vet_command(view, out, &self.inbox, command),
             Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
                 let push = Push { tag, writer, tables_version, batch, screened, fit };
@@ -203,13 +254,21 @@ impl Leader {
         }
     }
 
-    /// At each tick. See [`crate::push::Aging`].
+    /// For a child that opens. Its parent may just have counted a second, and the workers have yet to find it.
+    pub(crate) fn begin_aging(&mut self, now: Time) {
+        self.aging = Aging::after_election(now);
+    }
+
+    /// At each tick. See [`Aging`].
     pub(crate) fn poll_sweep(&mut self, view: &View) -> Option<Sweep> {
-        if view.is_log_full() || view.has_too_few_replicas() {
+        if view.range().is_none() || view.is_log_full() || view.has_too_few_replicas() {
             return None;
         }
         let (age_s, in_line) = (view.machine.state().age_s, self.in_line_since());
-        self.aging.poll(view.env.now, age_s, in_line, || rows_to_sweep_each_second(view.machine))
+        let has_unseen_session = || view.machine.state().sessions.has_one_unused_since(self.first_index);
+        self.aging.poll(view.env.now, age_s, in_line, has_unseen_session, || {
+            rows_to_sweep_each_second(view.machine)
+        })
     }
 
     /// At each tick. The members' disks say [how fast](crate::grants::LogPace) it may log.

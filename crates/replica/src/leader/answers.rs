@@ -25,6 +25,7 @@ impl Leader {
         view: &View,
         congestion: &mut Congestion,
         history_age: HistoryAge,
+        owes_checkpoint: bool,
     ) -> Option<(Asker, Result<Answer, Decline>)> {
         let (now, limits) = (view.env.now, &view.env.limits);
         let next @ &Pending { index, .. } = self.unanswered.next_applied()?;
@@ -33,9 +34,14 @@ impl Leader {
         if !(is_known || ((next.saves || next.shows) && view.has_too_few_replicas())) {
             return None;
         }
+        let lacks_voters = next.needs_all && !view.do_all_voters_hold(index, owes_checkpoint);
+        if lacks_voters && now - next.admitted < view.env.election_timeout() * 2 {
+            return None;
+        }
         let (pending, outcome) = self.unanswered.pop_applied()?;
         let result = match outcome {
             _ if !is_known => Err(Decline::TooFewReplicas(history_age)),
+            _ if lacks_voters => Ok(Answer::Done),
             Outcome::Saved => {
                 // A leader answers only for its own entries, and its log ends in them.
                 let claim = view.claim_at(Position { index, ..view.log().last() });

@@ -29,6 +29,13 @@ impl Leader {
         if rank(&view.env.address) == 0 && unreached == 0 && !view.env.stopping {
             return None;
         }
+        if self.giving.is_filling()
+            && unreached == 0
+            && !view.env.stopping
+            && rank(&view.env.address) < usize::MAX
+        {
+            return None;
+        }
         let voters = view.voters(delays);
         let order = |voter: &&Member| {
             let rank = rank(&voter.node);

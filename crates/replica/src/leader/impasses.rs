@@ -76,7 +76,10 @@ impl Leader {
     fn oldest_work(&self, view: &View, reserve: &Reserve, is_in_office: bool) -> Option<(u64, u64)> {
         let index = self.oldest_index().unwrap_or(u64::MAX).min(view.machine.applied() + 1);
         // Any other leader would keep to the same rate.
-        if index > view.log().last().index && is_in_office && self.is_throttled() {
+        if index > view.log().last().index
+            && is_in_office
+            && (self.is_throttled() || self.giving.is_braking(view.env.now))
+        {
             return None;
         }
         if index > view.log().last().index && is_in_office && !self.has_requests() {

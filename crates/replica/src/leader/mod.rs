@@ -10,6 +10,7 @@ mod bounds;
 mod handover;
 mod impasses;
 mod room;
+mod shrinking;
 pub(crate) mod steering;
 mod tables;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use embedps_table::Growth;
 pub(crate) use self::admission::Admission;
 pub(crate) use self::handover::heir_with_newer_map;
 use self::room::{Account, Next};
+use self::shrinking::Shrinker;
 use self::steering::Steering;
 pub(crate) use self::steering::Trial;
 use self::tables::Tables;
@@ -35,6 +37,7 @@ use crate::disk::Ticket;
 use crate::grants::{Followers, Inbox, Pipe, Stopwatch, Throttle};
 use crate::machine::{Machine, State};
 use crate::push::{Aging, Outcome, Proposal, Unanswered};
+use crate::split::Giving;
 use crate::view::View;
 
 type Requests = Inbox<Asker, (Asker, Proposal)>;
@@ -54,7 +57,9 @@ pub(crate) struct Leader {
     tables: Tables,
     logged_level: Level,
     aging: Aging,
+    shrinker: Shrinker,
     steering: Steering,
+    pub(crate) giving: Giving,
     impasses: Impasses,
     /// What is under way to a majority, and to each follower.
     majority: Pipe,
@@ -81,8 +86,10 @@ impl Leader {
             vetting: Vetting::default(),
             tables: Tables::new(),
             logged_level: Level::FIRST,
+            shrinker: Shrinker::default(),
             aging: Aging::after_election(now),
             steering: Steering::default(),
+            giving: Giving::default(),
             impasses: Impasses::default(),
             majority: Pipe::default(),
             followers: Followers::default(),

@@ -98,6 +98,9 @@ impl Account {
         tables: &TableSet,
         next: &mut Next,
     ) -> Option<Fit> {
+        if matches!(next.proposal, Proposal::Split(..)) && has_full_voter(view, memory) {
+            return Some(Fit::TooMuch);
+        }
         let Proposal::Push { batch, screened, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let is_reserved = |table| tables.get(table).is_some_and(Table::has_reserved_room);
         let unreserved = || batch::sections(batch).flatten().filter(|section| !is_reserved(section.table));

@@ -42,7 +42,7 @@ struct Descent {
 
 pub(crate) struct Tables {
     /// The last map whose tables this leader has put into the log.
-    proposed_map: Option<Arc<ClusterMap>>,
+    pub(super) proposed_map: Option<Arc<ClusterMap>>,
     descent: Option<Descent>,
     burst: Burst,
     /// Whether any of the [writers](crate::push::writers) may have become a stray since it last looked.

@@ -1,7 +1,5 @@
 use bytes::Bytes;
-use embedps_protocol::{
-    Answer, Command, Decline, Epoch, HistoryAge, PushTag, Ranges, Refusal, ReplicaId, SessionId,
-};
+use embedps_protocol::{Answer, Command, Decline, Epoch, HistoryAge, PushTag, Refusal, ReplicaId, SessionId};
 use embedps_table::{Growth, batch};
 
 use super::*;
@@ -29,10 +27,11 @@ fn elected() -> (Scene, Leader, SessionId) {
 }
 
 fn submit(scene: &mut Scene, leader: &mut Leader, tag: PushTag, batch: Bytes) {
+    let asker = Asker { epoch: Epoch::of(scene.view().range()), ..ASKER };
     let push =
         Proposal::Push { tag, writer: None, claims: [].into(), tables_version: 1, batch, screened: None };
     let (view, out, _) = scene.parts();
-    leader.take_in(&view, out, &Reserve::new(0), ASKER, push).unwrap();
+    leader.take_in(&view, out, &Reserve::new(0), asker, push).unwrap();
 }
 
 /// Appends the next entry, and returns its command.
@@ -65,9 +64,22 @@ fn a_push_that_queued_through_a_split_is_declined_and_keeps_its_sequence_number(
     submit(&mut scene, &mut leader, tag(session, 0), deletion());
     let epoch = scene.halve_range();
     assert_eq!(admit(&mut scene, &mut leader), Some(Err(Decline::WrongEpoch(epoch))));
-    scene.map_mut().ranges = Ranges::even(1);
-    submit(&mut scene, &mut leader, tag(session, 0), deletion());
+    // Its only ID went to the child.
+    submit(&mut scene, &mut leader, tag(session, 0), Bytes::new());
     assert_eq!(admit(&mut scene, &mut leader), Some(Ok(Command::Push(tag(session, 0)))));
+}
+
+#[test]
+fn a_saturated_node_awaits_few_large_pushes_but_many_small_ones() {
+    let granted = |bytes, is_saturated| {
+        let ((mut scene, mut leader, _), reserve) = (elected(), Reserve::new(0));
+        let (view, ..) = scene.parts();
+        for index in 0..30 {
+            leader.take_offer(&view, ASKER, tag(SessionId { index, key: 0 }, 0), bytes).unwrap();
+        }
+        std::iter::from_fn(|| leader.grant_next(&view, &reserve, is_saturated)).count()
+    };
+    assert_eq!([granted(1 << 20, false), granted(1 << 20, true), granted(100_000, true)], [30, 8, 30]);
 }
 
 #[test]
@@ -80,7 +92,7 @@ fn an_applied_push_is_answered_only_once_a_majority_know_that_it_is_committed() 
     let age = HistoryAge { history: Default::default(), at_least: Default::default() };
     let mut answer = |knows| {
         scene.hear(2).knows = knows;
-        leader.answer_next(&scene.view(), &mut Congestion::default(), age)
+        leader.answer_next(&scene.view(), &mut Congestion::default(), age, false)
     };
     assert!(answer(entry.position.index - 1).is_none());
     assert!(
@@ -111,8 +123,8 @@ fn a_push_beyond_the_room_is_weighed_then_asked_for_and_refused_if_one_voter_dec
 fn new_tables_go_into_the_log_once() {
     let (mut scene, mut leader, _) = elected();
     scene.map_mut().tables.version += 1;
-    assert!(matches!(leader.follow_tables(&scene.view()), [Some(Command::TablesOf(..)), None]));
-    assert_eq!(leader.follow_tables(&scene.view()), [None, None]);
+    assert!(matches!(leader.follow_tables(&scene.view())[..], [Command::TablesOf(..)]));
+    assert_eq!(leader.follow_tables(&scene.view()), []);
 }
 
 #[test]

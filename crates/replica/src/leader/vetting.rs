@@ -7,12 +7,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_protocol::{ClusterMap, Command, Decline, PushTag, Refusal, SessionId, Time, WriterTag, codec};
+use embedps_protocol::{
+    ClusterMap, Command, Decline, Epoch, PushTag, Refusal, Serial, SessionId, SplitStep, Tenancy, Time,
+    WriterTag, codec,
+};
 use embedps_table::{TableSet, batch};
 
 use super::Requests;
 use super::room::Fit;
 use crate::Screened;
+use crate::asker::Asker;
 use crate::context::{Env, Outbox};
 use crate::grants::Openings;
 use crate::push::screening;
@@ -51,6 +55,8 @@ pub(super) struct Vetting {
     /// Sessions' next sequence numbers, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     openings: Openings,
+    /// In a child, the bequest that will be next at the end of the log, if this leader has logged any.
+    next_bequest: Option<Serial>,
     /// When it last turned a push away because its client knew newer tables.
     declined_for_tables: Option<Time>,
 }
@@ -103,6 +109,35 @@ impl Vetting {
         Ok(command.into())
     }
 
+    /// A step that will be ignored is logged for its answer alone.
+    pub(super) fn vet_split(
+        &mut self,
+        view: &View,
+        asker: Asker,
+        step: Box<SplitStep>,
+        payload: Bytes,
+        fit: Fit,
+    ) -> Result<Vetted, Decline> {
+        let (&SplitStep::Inherit(serial, _), Some(Tenancy::Filling { range, next, .. })) =
+            (&*step, view.tenancy())
+        else {
+            return Ok(Command::Split(step).into());
+        };
+        let next = self.next_bequest.unwrap_or(next);
+        if asker.epoch != Epoch::of(Some(range)) {
+            Err(Decline::NotHere)
+        } else if serial < next {
+            Ok(Command::Split(step).into())
+        } else if serial > next && serial.number > 0 {
+            Err(Decline::Gap)
+        } else if fit == Fit::TooMuch {
+            Err(Decline::Busy)
+        } else {
+            self.next_bequest = Some(serial.next());
+            Ok(Vetted { before: None, command: Command::Split(step), payload })
+        }
+    }
+
     /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
     /// that a deposed leader cannot give one.
     pub(super) fn vet_push(
@@ -133,7 +168,7 @@ impl Vetting {
         let map = view.env.map.clone().ok_or(Decline::Uninitialized)?;
         self.next_sequences.insert(tag.session, tag.sequence + 1);
         inbox.count_pusher(tag.session);
-        let verdict = screening::check(&batch, view.shard(), &map, tables, screened.as_ref());
+        let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {
             Some(writer) => check_write(view, tables, writer, &batch, fit),
             None => check_memory(fit),

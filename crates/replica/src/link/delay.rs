@@ -187,6 +187,11 @@ impl Delays {
         }
     }
 
+    /// For how much of the last few ticks the node has had work.
+    pub(crate) fn busy_share(&self, limits: &Limits) -> f64 {
+        f64::from(self.effort.busy_percent(limits.tick)) / 100.0
+    }
+
     pub(crate) fn busy_percent(&self, limits: &Limits) -> u8 {
         self.effort.busy_percent(limits.slow_span)
     }

@@ -10,6 +10,8 @@ use embedps_protocol::Time;
 
 /// A node that is busy for more of the time could not take on a share of another's work.
 const SATURATED_SHARE: f64 = 0.8;
+/// A process that uses this much of busy cores is taken for the cause. The kernel may spend several times as much on its packets.
+const OWN_SHARE_OF_CORES: f64 = 0.1;
 /// Over so many [`crate::Limits::slow_span`], a hiccup makes little difference.
 const SPANS: u32 = 4;
 
@@ -20,6 +22,10 @@ pub struct CpuTimes {
     pub busy: Duration,
     /// The CPU time that all its threads have been given.
     pub used: Duration,
+    /// Only lately: how busy the cores were that it may run on, with anybody's work.
+    pub cores_busy_percent: u8,
+    /// How many those are.
+    pub cores: u32,
 }
 
 #[derive(Default)]
@@ -39,11 +45,22 @@ impl Effort {
     /// Whether it has no time to spare. That begins after one `span`, as fast as a delay can build up, and outlasts a short lull.
     pub(crate) fn is_saturated(&self, span: Duration) -> bool {
         [span, span * SPANS].into_iter().any(|window| self.rate(window, |it| it.busy) > SATURATED_SHARE)
+            || self.fills_its_cores(span)
     }
 
-    /// For how much of the time it has lately had work.
+    /// A node with little work of its own on a machine that others keep busy could still take on more.
+    fn fills_its_cores(&self, span: Duration) -> bool {
+        let used = self.rate(span * SPANS, |it| it.used);
+        self.readings.iter().any(|(_, it)| {
+            f64::from(it.cores_busy_percent) > 100.0 * SATURATED_SHARE
+                && used >= OWN_SHARE_OF_CORES * f64::from(it.cores)
+        })
+    }
+
+    /// For how much of the time it or its cores have lately had work.
     pub(crate) fn busy_percent(&self, span: Duration) -> u8 {
-        (self.rate(span * SPANS, |it| it.busy) * 100.0) as u8
+        let cores = self.readings.back().map_or(0, |(_, it)| it.cores_busy_percent);
+        cores.max((self.rate(span * SPANS, |it| it.busy) * 100.0) as u8)
     }
 
     /// The thousandths of a core that it has lately used.
@@ -62,6 +79,19 @@ impl Effort {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busy_cores_saturate_only_a_node_that_has_a_large_part_in_them() {
+        let is_saturated = |(cores_busy_percent, cores)| {
+            let (mut effort, span) = (Effort::default(), Duration::from_millis(250));
+            for time in (0..8).map(|spans| span * spans) {
+                let times = CpuTimes { busy: time / 2, used: time / 5, cores_busy_percent, cores };
+                effort.tick(Time::default() + time, span, times);
+            }
+            effort.is_saturated(span)
+        };
+        assert_eq!([(90, 1), (70, 1), (100, 8)].map(is_saturated), [true, false, false]);
+    }
 
     #[test]
     fn saturation_begins_soon_and_outlasts_a_lull_whatever_share_of_the_core_is_given() {

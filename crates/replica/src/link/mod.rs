@@ -12,6 +12,7 @@ mod delay;
 mod effort;
 pub(crate) mod forwarding;
 mod fragments;
+mod kept;
 mod probes;
 mod rounds;
 mod turns;
@@ -27,6 +28,7 @@ use self::batches::{Batches, OVERDUE_TICKS};
 pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub use self::effort::CpuTimes;
 use self::fragments::Fragments;
+use self::kept::Kept;
 use self::probes::Probes;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
@@ -59,6 +61,7 @@ pub(crate) struct Links {
     links: BTreeMap<Address, Link>,
     pub(crate) rounds: Rounds,
     turns: Turns,
+    kept: Kept,
     turn_bytes: usize,
     idle_ticks: u64,
     /// The number of the last [batch](batches), on any link.
@@ -104,6 +107,7 @@ impl Links {
             links: BTreeMap::new(),
             rounds: Rounds::new(nonce),
             turns: Turns::new(limits.turn),
+            kept: Kept::new(limits.replication_bytes, nonce),
             turn_bytes: limits.turn_bytes,
             idle_ticks: (limits.election_ticks / FRAMES_PER_TIMEOUT).clamp(1, IDLE_TICKS) as u64,
             last_batch: nonce,
@@ -119,6 +123,7 @@ impl Links {
     /// Begins a round.
     pub(crate) fn tick(&mut self, ticks: u64) {
         self.rounds.tick();
+        self.kept.tick();
         if ticks.is_multiple_of(self.idle_ticks) {
             (self.has_news, self.are_all_due) = (true, true);
             let is_used = |link: &Link| self.rounds.ticks_since(link.used_round) < FORGET_TICKS;
@@ -150,10 +155,16 @@ impl Links {
         echo
     }
 
+    /// Call it for each note of a frame, before that is read. Returns whether a [kept] payload was put back.
+    pub(crate) fn receive(&mut self, from: &Address, note: &mut Note) -> bool {
+        self.kept.receive(from, note)
+    }
+
     /// Takes notes for other nodes. Those that do not wait for a turn are ready at once.
     pub(crate) fn post(&mut self, notes: impl Iterator<Item = (Address, Note)>) {
         let mut prompt: BTreeMap<(Address, Lane), Vec<(Note, usize)>> = BTreeMap::new();
         for (to, mut note) in notes {
+            self.kept.send(&to, &mut note);
             // Decoded, the smallest notes take many times their encoding.
             let bytes = size_of::<Note>() + message_bytes(&mut note);
             if note.lane() != Lane::Control && !is_tail(&note) {
@@ -190,6 +201,11 @@ impl Links {
     /// Entries pay for turns, so that the rate is no limit on the bytes.
     pub(crate) fn count_logged(&mut self, bytes: usize) {
         self.logged_bytes += bytes;
+    }
+
+    /// For the next moment turns keep to no rate, because somebody waits for a chain of commits.
+    pub(crate) fn rush(&mut self, env: &crate::context::Env) {
+        self.turns.rush_until(env.now + env.limits.tick);
     }
 
     /// When a turn may next begin or must end, if one is wanted or under way.

@@ -13,7 +13,7 @@ fn peer() -> Address {
     "peer".into()
 }
 
-fn note(body: Body) -> (Address, Note) {
+pub(super) fn note(body: Body) -> (Address, Note) {
     let ((from, to), (lives, history, committed)) = ((ReplicaId(1), ReplicaId(2)), Default::default());
     (
         peer(),

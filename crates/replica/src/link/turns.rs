@@ -15,17 +15,25 @@ pub(crate) struct Turns {
     period: Duration,
     /// When the credit will be whole again.
     whole_at: Time,
+    rushed_until: Time,
     /// While a turn is under way: when its frames leave, even if its sync has not finished.
     send_by: Option<Time>,
 }
 
 impl Turns {
     pub(crate) fn new(period: Duration) -> Self {
-        Self { period, whole_at: Time::default(), send_by: None }
+        Self { period, whole_at: Time::default(), rushed_until: Time::default(), send_by: None }
+    }
+
+    pub(crate) fn rush_until(&mut self, time: Time) {
+        self.rushed_until = time;
     }
 
     /// The earliest time, from `now` on, at which the rate allows a turn.
     pub(crate) fn allowed_at(&self, now: Time) -> Time {
+        if now < self.rushed_until {
+            return now;
+        }
         now + (self.whole_at - now).saturating_sub(self.period * (CREDIT_TURNS - 1))
     }
 

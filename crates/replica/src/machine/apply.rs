@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, Claim, Command, Entry, History, HistoryAge, Loss, MapDelta, Position, PushTag, Refusal,
-    SessionId, ShardId, WriterOp, WriterTag,
+    Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Loss, MapDelta, Position, PushTag,
+    Refusal, SessionId, ShardId, WriterOp, WriterTag,
 };
 use embedps_table::{Cursor, TableChanges, batch, mix};
 
@@ -47,6 +47,10 @@ pub(crate) enum Event {
     /// Pieces from after the entry do not go with a state or pieces from before it. A table's layout has changed, or `recover`
     /// has brought one back, whose pieces would pass for those of a dropped table.
     NewLayout,
+    /// Likewise, because the shard has ceded a part of the `old` range, or is a child that has opened.
+    NewRange {
+        old: Option<HashRange>,
+    },
     Halt(Loss),
 }
 
@@ -57,7 +61,7 @@ pub(super) struct Step<'a> {
     pub(super) memory: &'a Memory,
     pub(super) host: &'a Host<'a>,
     log: &'a mut Log,
-    event: Option<Event>,
+    pub(super) event: Option<Event>,
 }
 
 impl Machine {
@@ -82,7 +86,8 @@ impl Machine {
             return None;
         }
         self.applied += 1;
-        let before = self.state.last_update.unwrap_or(self.state.lineage.last());
+        let previous = self.state.lineage.last();
+        let before = self.state.last_update.unwrap_or(previous);
         self.state.last_update = Some(if self.is_update(&entry.command) { entry.position } else { before });
         self.state.lineage.extend(entry.position, env.limits.reigns);
         if self.shard != ShardId::CATALOG && entry.command.is_update() {
@@ -92,7 +97,7 @@ impl Machine {
             self.last_visible = self.applied;
         }
         let mut step = Step { env, out, memory, host, log, event: None };
-        let outcome = self.apply(&mut step, &entry);
+        let outcome = self.apply(&mut step, &entry, previous);
         Some(Applied { entry, outcome, event: step.event })
     }
 
@@ -106,7 +111,7 @@ impl Machine {
         }
     }
 
-    fn apply(&mut self, step: &mut Step, entry: &Entry) -> Outcome {
+    fn apply(&mut self, step: &mut Step, entry: &Entry, previous: Position) -> Outcome {
         let index = entry.position.index;
         match &entry.command {
             Command::Noop => return Outcome::Saved,
@@ -124,6 +129,12 @@ impl Machine {
                 self.state.age_s = sweep.age_s;
                 let ticket = self.begin_applying(step, entry);
                 step.out.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
+            }
+            &Command::Shrink(table, shrink) => {
+                step.out.cover("a table shrinks by a step");
+                step.event = shrink.apply(table, &mut self.state.shrinkings).then_some(Event::NewLayout);
+                let ticket = self.begin_applying(step, entry);
+                step.out.rows(self.shard, RowJob::Shrink { ticket, index, table, step: shrink });
             }
             Command::Push(tag) => return self.apply_push(step, entry, tag, Intent::Apply),
             Command::Write(tag, writer) => return self.apply_write(step, entry, tag, writer),
@@ -161,6 +172,7 @@ impl Machine {
             Command::Record(reports) => {
                 reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
             }
+            Command::Split(split) => return self.apply_split(step, entry, split, previous),
             Command::Halt(loss) => step.event = Some(Event::Halt(loss.clone())),
         }
         Outcome::Other(Answer::Done)
@@ -226,7 +238,13 @@ impl Machine {
         }
     }
 
-    fn apply_tables(&mut self, step: &mut Step, entry: &Entry, changes: &TableChanges, claim: Option<Claim>) {
+    pub(super) fn apply_tables(
+        &mut self,
+        step: &mut Step,
+        entry: &Entry,
+        changes: &TableChanges,
+        claim: Option<Claim>,
+    ) {
         let known = &self.state.tables;
         let has_new_layout = changes.defined.iter().any(|new| match known.get(new.id) {
             Some(old) => !new.present_spec().has_layout_of(&old.present_spec()),
@@ -272,7 +290,7 @@ impl Machine {
         })
     }
 
-    fn begin_applying(&mut self, step: &mut Step, entry: &Entry) -> Ticket {
+    pub(super) fn begin_applying(&mut self, step: &mut Step, entry: &Entry) -> Ticket {
         let ticket = step.out.ticket();
         self.rows.begin_applying(ticket, entry.cost_bytes());
         ticket
@@ -305,7 +323,11 @@ fn is_visible(command: &Command) -> bool {
         )
     };
     match command {
-        Command::Push(_) | Command::Write(..) | Command::Sweep(_) | Command::AddTables(_) => true,
+        Command::Push(_)
+        | Command::Write(..)
+        | Command::Sweep(_)
+        | Command::Shrink(..)
+        | Command::AddTables(_) => true,
         Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),
         Command::Catalog(changes) => changes.iter().any(is_of_tables),
         _ => false,

@@ -4,10 +4,11 @@
 //! every other that does, so a reader can go on at any of them. Each may give a cut up by itself, at any time, and then
 //! says so: that costs a snapshot at worst.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{CutFate, Position, Time, WriterPage, WriterState};
-use embedps_table::{Cursor, TableId, mix};
+use embedps_table::{Charge, Cursor, Spool, TableId, mix};
 
 /// Each adds to the work of a push to its tables. Beyond so many of the same tables, the oldest of those gives way, and so
 /// not another job's.
@@ -27,12 +28,13 @@ struct Cut {
     tables_hash: u64,
     /// The rows before this have been let go.
     from: Cursor,
-    heard: Time,
+    /// Since its last renewal.
+    silence: Duration,
+    counted_to: Time,
     writers: Vec<WriterState>,
-    writer_bytes: u64,
-    /// When they were last measured.
-    row_bytes: u64,
-    is_out_of_room: bool,
+    spool: Arc<Spool>,
+    /// For its writers and its list of tables, until it is known to be lost.
+    charge: Option<Charge>,
 }
 
 impl Cuts {
@@ -48,6 +50,7 @@ impl Cuts {
         position: Position,
         tables: &[TableId],
         writers: Vec<WriterState>,
+        spool: Arc<Spool>,
     ) -> Option<u64> {
         let tables_hash = tables.iter().fold(0, |hash, table| mix(hash ^ table.0));
         let mut alike = (0..self.0.len()).filter(|at| self.0[*at].tables_hash == tables_hash);
@@ -57,17 +60,17 @@ impl Cuts {
             (self.0.len() >= MAX_CUTS).then_some(0)
         };
         let ended = ousted.map(|at| self.0.remove(at).position.index);
-        let writer_bytes = writers.iter().map(bytes_of).sum::<usize>() as u64;
+        let charge = Some(spool.charge(writers.iter().map(bytes_of).sum::<usize>() + size_of_val(tables)));
         self.0.push(Cut {
             key,
             position,
             tables_hash,
             from: Cursor::START,
-            heard: now,
+            silence: Duration::ZERO,
+            counted_to: now,
             writers,
-            writer_bytes,
-            row_bytes: 0,
-            is_out_of_room: false,
+            spool,
+            charge,
         });
         ended
     }
@@ -75,35 +78,33 @@ impl Cuts {
     /// The index of the cut, if there is one with this key.
     pub(crate) fn advance(&mut self, now: Time, key: u64, to: Cursor) -> Option<u64> {
         let cut = self.0.iter_mut().find(|cut| cut.key == key)?;
-        (cut.from, cut.heard) = (cut.from.max(to), now);
+        (cut.from, cut.silence, cut.counted_to) = (cut.from.max(to), Duration::ZERO, now);
         let index = cut.position.index;
         self.0.retain(|cut| cut.from < Cursor::END);
         Some(index)
     }
 
-    pub(crate) fn end_silent(&mut self, now: Time, lease: Duration) -> Vec<u64> {
-        self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.position.index).collect()
-    }
-
-    /// It is remembered, so that its reader learns why. Returns whether it was held until now.
-    pub(crate) fn end_for_room(&mut self, index: u64) -> bool {
-        let held = self.0.iter_mut().find(|cut| cut.position.index == index && !cut.is_out_of_room);
-        held.map(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new())).is_some()
-    }
-
-    pub(crate) fn handle_measured(&mut self, sizes: &[(u64, u64)]) {
+    /// Renewals come through the log. So the time since the last call counts only if the replica `is_led`.
+    pub(crate) fn end_silent(&mut self, now: Time, lease: Duration, is_led: bool) -> Vec<u64> {
         for cut in &mut self.0 {
-            cut.row_bytes =
-                sizes.iter().find(|(index, _)| *index == cut.position.index).map_or(0, |(_, bytes)| *bytes);
+            let passed = now - std::mem::replace(&mut cut.counted_to, now);
+            cut.silence += if is_led { passed } else { Duration::ZERO };
         }
+        self.0.extract_if(.., |cut| cut.silence > lease).map(|cut| cut.position.index).collect()
     }
 
-    /// The bytes and the index of each.
-    pub(crate) fn sizes(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.0
-            .iter()
-            .filter(|cut| !cut.is_out_of_room)
-            .map(|cut| (cut.row_bytes + cut.writer_bytes, cut.position.index))
+    /// Those that have been lost since the last call. They are remembered, so that their readers learn why.
+    pub(crate) fn end_lost(&mut self) -> Vec<(u64, CutFate)> {
+        let end = |cut: &mut Cut| {
+            let (loss, _) = (cut.spool.loss()?, cut.charge.take()?);
+            cut.writers = Vec::new();
+            Some((cut.position.index, loss.into()))
+        };
+        self.0.iter_mut().filter_map(end).collect()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(crate) fn writers(&self, key: u64, index: u64, skip: usize) -> Result<WriterPage, CutFate> {
@@ -126,8 +127,7 @@ impl Cuts {
     /// Whether the cut at this index can be read from there on.
     pub(crate) fn check(&self, index: u64, from: Cursor) -> Result<(), CutFate> {
         match self.0.iter().find(|cut| cut.position.index == index && cut.from <= from) {
-            Some(cut) if cut.is_out_of_room => Err(CutFate::OutOfRoom),
-            Some(_) => Ok(()),
+            Some(cut) => cut.spool.loss().map_or(Ok(()), |loss| Err(loss.into())),
             None => Err(CutFate::Unknown),
         }
     }
@@ -146,7 +146,14 @@ mod tests {
         let mut cuts = Cuts::default();
         let mut take = |index, table| {
             let position = Position { index, ..Position::default() };
-            cuts.take(Time::default(), index, position, &[TableId(table)], Vec::new())
+            cuts.take(
+                Time::default(),
+                index,
+                position,
+                &[TableId(table)],
+                Vec::new(),
+                embedps_table::Spools::default().open(),
+            )
         };
         take(1, 1);
         assert_eq!(Vec::from_iter((2..8).filter_map(|index| take(index, 2))), [2, 3]);

@@ -23,13 +23,16 @@ impl Machine {
                     writer.positions.iter().any(|(id, _)| tables.binary_search(id).is_ok())
                 };
                 let writers = self.state.writers.after("").filter(has_batches).collect();
-                if let Some(ended) = self.cuts.take(step.env.now, key, position, tables, writers) {
+                let spool = step.memory.spools.open();
+                if let Some(ended) =
+                    self.cuts.take(step.env.now, key, position, tables, writers, spool.clone())
+                {
                     self.thaw(step.out, ended, Cursor::END);
                 }
-                let room = step.memory.cut_room.clone();
-                step.out
-                    .rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
-                self.rows.note_changed_rows();
+                step.out.rows(
+                    self.shard,
+                    RowJob::Freeze { index: position.index, tables: tables.clone(), spool },
+                );
             }
             CutStep::Take { .. } => {}
             CutStep::Advance { key, to } => {
@@ -42,23 +45,20 @@ impl Machine {
     }
 
     /// At each tick.
-    pub(crate) fn end_silent_cuts(&mut self, env: &Env, out: &mut Outbox) {
+    pub(crate) fn end_useless_cuts(&mut self, env: &Env, out: &mut Outbox, is_led: bool) {
         let Some(lease) = env.map.as_ref().map(|map| map.settings.lease()) else { return };
-        for index in self.cuts.end_silent(env.now, lease) {
+        for index in self.cuts.end_silent(env.now, lease, is_led) {
             tracing::warn!(shard = %self.shard, ?lease, "giving up a snapshot whose writer is silent");
             self.thaw(out, index, Cursor::END);
         }
-    }
-
-    pub(crate) fn end_cut_for_room(&mut self, out: &mut Outbox, index: u64) {
-        if self.cuts.end_for_room(index) {
-            tracing::warn!(shard = %self.shard, "giving up a snapshot, whose old rows take too much memory");
+        for (index, fate) in self.cuts.end_lost() {
+            tracing::warn!(shard = %self.shard, "this node is giving up a snapshot, since {fate}; other replicas may still serve it");
+            out.cover("cut lost for its spool");
             self.thaw(out, index, Cursor::END);
         }
     }
 
-    fn thaw(&mut self, out: &mut Outbox, index: u64, to: Cursor) {
+    fn thaw(&self, out: &mut Outbox, index: u64, to: Cursor) {
         out.rows(self.shard, RowJob::Thaw { index, to });
-        self.rows.note_changed_rows();
     }
 }

@@ -7,9 +7,12 @@ mod apply;
 mod cuts;
 mod fill;
 mod freezing;
+#[cfg(test)]
+mod golden;
 mod room;
 mod row_work;
 mod state;
+mod tenancy;
 #[cfg(test)]
 mod tests;
 
@@ -17,8 +20,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
-use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Time, WriterOp};
-use embedps_table::{Portion, TableId};
+use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Tenancy, Time, WriterOp};
+use embedps_table::{Portion, ShrinkStep, TableId};
 
 pub(crate) use self::apply::{Applied, Event, Host};
 use self::cuts::Cuts;
@@ -32,13 +35,14 @@ use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::memory::Promise;
 use crate::push::sessions::Sessions;
-use crate::{Limits, RowJob, RowResult};
+use crate::{Limits, RowJob, RowResult, SplitJob};
 
 pub(crate) struct Machine {
     shard: ShardId,
     state: State,
     applied: u64,
     last_visible: u64,
+    tenancy_index: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     rows: RowWork,
@@ -57,6 +61,7 @@ impl Machine {
             state: State::default(),
             applied: 0,
             last_visible: 0,
+            tenancy_index: 0,
             applied_lately: VecDeque::new(),
             rows: RowWork::default(),
             cuts: Cuts::default(),
@@ -112,7 +117,7 @@ impl Machine {
 
     /// Goes on from the state of a checkpoint or a copy, or from none. [`Self::reset_rows`] must follow.
     pub(crate) fn replace(&mut self, state: State, applied: u64) {
-        (self.state, self.applied) = (state, applied);
+        (self.state, self.applied, self.tenancy_index) = (state, applied, applied);
     }
 
     /// Begins a history at `position`, with the rows that it has. The catalog's begins with a `map`.
@@ -141,14 +146,17 @@ impl Machine {
                 bytes,
                 staged_bytes,
                 largest_crowd,
+                ceded_rows,
+                has_chores,
                 change_bytes,
                 tables,
-                frozen_bytes,
-                ..
             } => {
-                let crowd = (largest_crowd, !frozen_bytes.is_empty());
+                let crowd = (largest_crowd, !self.cuts.is_empty());
+                if has_chores {
+                    self.rows.note_changed_rows();
+                }
+                self.rows.note_ceded_rows(ceded_rows);
                 self.rows.handle_measured(ticket, (bytes, staged_bytes), crowd, change_bytes, tables);
-                self.cuts.handle_measured(&frozen_bytes);
             }
             _ => {}
         }
@@ -161,13 +169,26 @@ impl Machine {
 
     /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
     pub(crate) fn reset_rows(&mut self, env: &Env, out: &mut Outbox, whole: bool) {
-        let (seed, portion) =
-            env.map.as_ref().map_or((0, Portion::ALL), |map| (map.seed, map.portion(self.shard)));
+        let (seed, tenancy) = (env.map.as_ref().map_or(0, |map| map.seed), self.tenancy(env));
+        let portion = match tenancy {
+            // A child keeps its parent's pools until it opens, since the heats of its rows go by their clocks.
+            Some(Tenancy::Owns { range, .. } | Tenancy::Filling { parent_range: range, .. }) => range.into(),
+            Some(Tenancy::Cancelled) | None => Portion::NONE,
+        };
         (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
         self.last_visible = self.applied;
         out.rows(self.shard, RowJob::Reset { seed, portion, whole });
+        if let Some(Tenancy::Filling { range, .. }) = tenancy {
+            out.rows(self.shard, RowJob::Split(SplitJob::ReserveFor(range.into())));
+        } else if let Some(range) = self.state.tenancy.and_then(Tenancy::range) {
+            self.narrow(out, range);
+        }
         out.rows(self.shard, RowJob::Tables((*self.state.tables).clone()));
         out.rows(self.shard, RowJob::Age(self.state.age_s));
+        for (&table, &shrinking) in &self.state.shrinkings {
+            let (ticket, step) = (out.ticket(), ShrinkStep::Advance(shrinking));
+            out.rows(self.shard, RowJob::Shrink { ticket, index: 0, table, step });
+        }
         self.rows.note_changed_tables();
         self.rows.note_changed_rows();
     }

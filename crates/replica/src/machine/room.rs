@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use embedps_protocol::peer::{Room, Want};
-use embedps_protocol::{Command, Entry, ShardId};
+use embedps_protocol::{Bequest, Command, Entry, ShardId, SplitStep};
 use embedps_table::{Growth, Piece, batch};
 
 use super::Machine;
@@ -38,6 +38,11 @@ impl Weight {
     }
 }
 
+fn inherited_bytes(command: &Command) -> u64 {
+    let Command::Split(step) = command else { return 0 };
+    if let SplitStep::Inherit(_, Bequest::Rows { growth_bytes }) = **step { growth_bytes } else { 0 }
+}
+
 impl Machine {
     /// Takes the memory for the entry that is next to be applied, and says whether there was any.
     pub(super) fn take_room_for_entry(
@@ -51,10 +56,12 @@ impl Machine {
         let bytes = match self.next_weight {
             Weight::Known(growth) => growth.bytes,
             _ if is_push => batch::most_growth_bytes(&entry.payload, &self.state.tables),
-            _ => 0,
+            _ => inherited_bytes(&entry.command),
         };
         if !memory.has_room(&env.limits, bytes) {
-            self.next_weight.ask(env, out, self.shard, &entry.payload);
+            if is_push {
+                self.next_weight.ask(env, out, self.shard, &entry.payload);
+            }
             self.short_of_room_since.get_or_insert(env.now);
             return false;
         }

@@ -28,6 +28,7 @@ pub(crate) struct RowWork {
     /// The part of them that a restore is loading.
     staged_bytes: u64,
     largest_crowd: u64,
+    ceded_rows: u64,
     change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
@@ -129,6 +130,20 @@ impl RowWork {
     /// See [`embedps_table::Rows::largest_crowd`].
     pub(crate) fn largest_crowd(&self) -> u64 {
         self.largest_crowd
+    }
+
+    pub(super) fn note_ceded_rows(&mut self, rows: u64) {
+        self.ceded_rows = rows;
+    }
+
+    /// See [`embedps_table::Census::ceded_rows`].
+    pub(crate) fn ceded_rows(&self) -> u64 {
+        self.ceded_rows
+    }
+
+    /// Whether the last measure has come back.
+    pub(super) fn is_measured(&self) -> bool {
+        self.measuring.is_none()
     }
 
     pub(crate) fn staged_bytes(&self) -> u64 {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId};
-use embedps_table::{Table, TableSet};
+use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy};
+use embedps_table::{Shrinkings, Table, TableSet};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{FormerNodes, Records};
@@ -47,6 +47,21 @@ pub(crate) struct State {
     /// Of a shard. See [`Self::level`].
     #[serde(skip)]
     pub(super) level: Level,
+    /// See [`Self::tenancy`]. It is encoded ahead of the rest, so that a relic shows it.
+    #[serde(skip)]
+    pub(super) tenancy: Option<Tenancy>,
+    /// They are encoded with the level.
+    #[serde(skip)]
+    pub(crate) shrinkings: Shrinkings,
+}
+
+/// Comes before a tenancy. A state without one begins with a varint, and none is written with a needless zero.
+const TENANCY_MARK: [u8; 2] = [0x80, 0];
+
+/// The tenancy of an encoded state, and the rest.
+fn take_tenancy(bytes: &[u8]) -> Option<(Option<Tenancy>, &[u8])> {
+    let Some(marked) = bytes.strip_prefix(&TENANCY_MARK) else { return Some((None, bytes)) };
+    postcard::take_from_bytes(marked).ok().map(|(tenancy, rest)| (Some(tenancy), rest))
 }
 
 /// Where earlier releases wrote an `Option<Claim>`, whose variants have the same bytes as the first two. A level that adds
@@ -56,12 +71,18 @@ enum Extension {
     None,
     TablesClaim(Claim),
     AtLevel(Level, Option<Claim>),
+    Shrinking(Level, Option<Claim>, Shrinkings),
 }
 
 impl State {
     /// It decides what entries do, and how checkpoints are written. The node's own level must not, since replicas differ in that.
     pub(crate) fn level(&self) -> Level {
         self.map.as_ref().map_or(self.level, |map| map.level)
+    }
+
+    /// What the shard owns. Of the map only the number of shards at `init` counts, which never changes.
+    pub(crate) fn tenancy(&self, shard: ShardId, map: Option<&ClusterMap>) -> Option<Tenancy> {
+        self.tenancy.or_else(|| map?.first_range(shard).map(Tenancy::of))
     }
 
     pub(crate) fn encode(&self) -> Bytes {
@@ -79,14 +100,22 @@ impl State {
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
         let extension = match (self.level, self.tables_claim) {
+            (level, claim) if !self.shrinkings.is_empty() => {
+                Extension::Shrinking(level, claim, self.shrinkings.clone())
+            }
             (Level::FIRST, claim) => claim.map_or(Extension::None, Extension::TablesClaim),
             (level, claim) => Extension::AtLevel(level, claim),
         };
-        postcard::to_stdvec(&(self, extension, self.kept_until_s)).expect("a Vec accepts every state")
+        let ahead = self.tenancy.map_or(Ok(Vec::new()), |it| postcard::to_stdvec(&(TENANCY_MARK, it)));
+        ahead
+            .and_then(|ahead| postcard::to_extend(&(self, extension, self.kept_until_s), ahead))
+            .expect("a Vec accepts every state")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (tenancy, bytes) = take_tenancy(bytes)?;
         let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        state.tenancy = tenancy;
         if !rest.is_empty() {
             let extension;
             ((extension, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
@@ -94,6 +123,10 @@ impl State {
                 Extension::None => (Level::FIRST, None),
                 Extension::TablesClaim(claim) => (Level::FIRST, Some(claim)),
                 Extension::AtLevel(level, claim) => (level, claim),
+                Extension::Shrinking(level, claim, shrinkings) => {
+                    state.shrinkings = shrinkings;
+                    (level, claim)
+                }
             };
         }
         if !rest.is_empty() {
@@ -133,8 +166,8 @@ pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim
 
 /// Reads only the first fields of the [`State`], since the others may be large.
 pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
-    let ((members, _, updates), _) =
-        postcard::take_from_bytes::<(Membership, Lineage, u64)>(&head.state).ok()?;
+    let (tenancy, rest) = take_tenancy(&head.state)?;
+    let ((members, _, updates), _) = postcard::take_from_bytes::<(Membership, Lineage, u64)>(rest).ok()?;
     Some(Relic {
         shard,
         position: head.position,
@@ -143,6 +176,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         updates,
         damaged,
         is_committed: head.is_committed,
+        tenancy,
     })
 }
 
@@ -150,7 +184,9 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
 pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, members: &Membership) -> bool {
     shard != ShardId::CATALOG
         && !members.position().covers(head.position)
-        && postcard::take_from_bytes(&head.state).is_ok_and(|(own, _)| members.may_lack_pushes_of(&own))
+        && take_tenancy(&head.state)
+            .and_then(|(_, rest)| postcard::take_from_bytes(rest).ok())
+            .is_some_and(|(own, _)| members.may_lack_pushes_of(&own))
 }
 
 /// An entry that the members hold if they have a checkpoint's pushes, and whether it was surely committed.

@@ -22,8 +22,13 @@ impl Node {
         if steward.tick(cx)
             && let Some(map) = catalog.settled_map()
         {
-            let changes =
-                steward.decide(&cx.env, &mut cx.out, map, catalog.former_nodes(), cx.memory.unfit_restore);
+            let changes = steward.decide(
+                &cx.env,
+                &mut cx.out,
+                map,
+                (catalog.former_nodes(), &catalog.machine().state().records),
+                cx.memory.unfit_restore,
+            );
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);
             }
@@ -118,7 +123,7 @@ impl Node {
         map: Claim,
         earlier_maps: &[Claim],
     ) {
-        if process == self.discovery.process {
+        if process == self.cx.process {
             for (shard, recorded) in shards.into_iter().filter(|(shard, _)| *shard != ShardId::CATALOG) {
                 self.with(shard, |replica, cx| {
                     replica.handle_descent(earlier_maps, map);

@@ -30,8 +30,6 @@ const ANNOUNCED_PARTS: u32 = 32;
 pub(super) struct Discovery {
     pub(super) seeds: Seeds,
     pub(super) lobby: Lobby,
-    /// Tells this run of the node from every other.
-    pub(super) process: u64,
     last_announcement: Option<Time>,
     announced_bytes: u64,
     announcements: u64,
@@ -52,10 +50,10 @@ impl Discovery {
         pledge: Option<Pledge>,
     ) -> Self {
         let process = cx.nonce();
+        cx.env.process = process;
         Self {
             seeds: Seeds::new(config.address.clone(), config.join.clone()),
             lobby: Lobby::new(cx, config.zone.clone(), process, has_checkpoints, pledge),
-            process,
             last_announcement: None,
             announced_bytes: 0,
             announcements: 0,
@@ -69,7 +67,7 @@ impl Discovery {
     pub(super) fn set_relief(&mut self, steps: u8) {
         match std::mem::replace(&mut self.relief, steps).cmp(&steps) {
             Ordering::Less => {
-                tracing::warn!(steps, "this node is slower than its equals, and is given less work")
+                tracing::warn!(steps, "this node is busier than its equals, and is given less work")
             }
             Ordering::Greater => tracing::info!(steps, "this node is given more work again"),
             Ordering::Equal => {}
@@ -177,8 +175,9 @@ impl Node {
             let newer = replica.members_to_announce(cx).filter(is_newer);
             groups.extend(newer.map(|members| (*shard, members.clone())));
         }
+        let has_news = !groups.is_empty() || self.replicas.values().any(|it| it.settled_child(cx).is_some());
         let period = cx.announce_period(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
-        if !is_eager && !has_grown && groups.is_empty() && !has_waited(period) {
+        if !is_eager && !has_grown && !has_news && !has_waited(period) {
             return false;
         }
         let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
@@ -232,17 +231,19 @@ impl Node {
 
     /// The part of an announcement that says how things are, and not what has happened since the last.
     fn condition(&self, grace: Duration) -> Announcement {
+        let is_cramped = self.replicas.values().any(|it| it.goes_without_checkpoints());
         let mut it = Announcement {
             zone: self.zone.clone(),
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
-            disk_free_bytes: self.disk_capacity.free_row_bytes,
+            disk_free_bytes: if is_cramped { Some(0) } else { self.disk_capacity.free_row_bytes },
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),
             silences: self.discovery.silences.clone(),
             found_replicas: self.found_replicas,
             is_seed: self.discovery.seeds.lead_to(&self.cx.address),
+            process: self.cx.process,
             ..Announcement::default()
         };
         for (shard, replica) in &self.replicas {
@@ -252,6 +253,9 @@ impl Node {
                 it.sizes.push((*shard, bytes + replica.machine().state_bytes()));
             } else {
                 it.used_bytes -= bytes;
+            }
+            if let Some((child, is_open)) = replica.settled_child(&self.cx) {
+                if is_open { &mut it.opened } else { &mut it.renounced }.push(child);
             }
             it.leading.extend(replica.is_leader().then_some(*shard));
             it.led.extend(replica.view(&self.cx).leader_hint().map(|_| *shard));

@@ -8,49 +8,21 @@
 
 use std::collections::VecDeque;
 
+use embedps_protocol::DiskSize;
 use embedps_protocol::disk::DiskRoom;
+use embedps_protocol::disk_need::{
+    DISK_SLACK_BYTES, LEAST_LOG_PER_ROW_BYTE, MIN_LOG_BOUND_BYTES, RowSizes, most_row_bytes,
+};
 use embedps_protocol::peer::DiskShortage;
 
 use crate::Limits;
 
-/// What the log leaves free on its disk besides the checkpoints' room, for writes that are under way.
-const DISK_SLACK_BYTES: u64 = 256 << 20;
-/// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
-const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
-const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
-/// About what that comes to, with the checkpoints and their drafts.
-const DISK_PER_ROW_BYTE: u64 = 4;
+/// With this many times the rows in the log, checkpoints add about a quarter to what the disk writes.
+const USUAL_LOG_PER_ROW_BYTE: u64 = 5;
+/// What a restart replays in a minute, at half the rate of a local NVMe disk.
+const MINUTE_OF_REPLAY_BYTES: u64 = 60 * 1_500_000_000;
 /// Within half as many ticks, the store has usually removed the files that the node no longer counts.
 const MAX_LOOKS: usize = 160;
-
-/// The rows of the replicas that keep a log.
-#[derive(Clone, Copy, Default)]
-pub(super) struct RowSizes {
-    pub(super) bytes: u64,
-    largest_bytes: u64,
-}
-
-impl RowSizes {
-    pub(super) fn add(&mut self, replica_bytes: u64) {
-        self.bytes += replica_bytes;
-        self.largest_bytes = self.largest_bytes.max(replica_bytes);
-    }
-
-    /// For the checkpoints that are written beside the finished ones.
-    fn draft_room_bytes(self) -> u64 {
-        self.least_draft_room_bytes().max(self.bytes / 2)
-    }
-
-    /// What an import or a restore leaves for the log and the writes under way.
-    fn loading_log_bytes(self) -> u64 {
-        self.bytes / 4 + DISK_SLACK_BYTES.min(self.bytes / 2)
-    }
-
-    /// Without this, nothing would ever free the log. The log's files take a little more than its bound.
-    fn least_draft_room_bytes(self) -> u64 {
-        self.largest_bytes + self.largest_bytes / 6
-    }
-}
 
 /// What a node's replicas take.
 #[derive(Default)]
@@ -84,26 +56,35 @@ pub(super) struct Capacity {
 impl Capacity {
     /// At each tick.
     pub(super) fn judge(&mut self, limits: &Limits, disk: DiskRoom, usage: &Usage) -> DiskShortage {
+        if disk.free_bytes != u64::MAX {
+            self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
+            self.looks.truncate(MAX_LOOKS);
+        }
         if !limits.log_grows_with_rows || disk.free_bytes == u64::MAX {
             self.free_row_bytes = (!limits.log_grows_with_rows).then_some(u64::MAX);
             return DiskShortage::default();
         }
-        self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
-        self.looks.truncate(MAX_LOOKS);
-        let median_bytes = *Vec::from(self.looks.clone()).select_nth_unstable(self.looks.len() / 2).1;
-        // One look does not err by so much, so a disk that has been enlarged counts at once.
-        let bytes = median_bytes.max(self.looks[0] / 2);
-        let lacks = |rows: RowSizes, log_bytes: u64| {
-            rows.bytes * LEAST_LOG_PER_ROW_BYTE > MIN_LOG_BOUND_BYTES
-                && bytes < rows.bytes + rows.draft_room_bytes() + log_bytes
-        };
-        let most_row_bytes = (bytes / DISK_PER_ROW_BYTE).max(MIN_LOG_BOUND_BYTES / LEAST_LOG_PER_ROW_BYTE);
-        self.free_row_bytes = Some(most_row_bytes.saturating_sub(usage.in_use.bytes));
+        let bytes = self.size(limits).bytes;
+        self.free_row_bytes = Some(most_row_bytes(bytes).saturating_sub(usage.in_use.bytes));
         DiskShortage {
-            for_pushes: lacks(usage.in_use, usage.in_use.bytes * LEAST_LOG_PER_ROW_BYTE),
-            for_loads: lacks(usage.all, usage.all.loading_log_bytes()),
+            for_pushes: usage.in_use.fill_for_pushes(bytes),
+            for_loads: usage.all.fill_for_loads(bytes),
         }
     }
+
+    pub(super) fn size(&self, limits: &Limits) -> DiskSize {
+        let bytes = self.looks.front().map_or(u64::MAX, |last_bytes| {
+            let median_bytes = *Vec::from(self.looks.clone()).select_nth_unstable(self.looks.len() / 2).1;
+            // One look does not err by so much, so a disk that has been enlarged counts at once.
+            median_bytes.max(last_bytes / 2)
+        });
+        DiskSize { bytes, limits_rows: limits.log_grows_with_rows }
+    }
+}
+
+/// The log that checkpoints aim at if there is room. More of it spares the disk their writes, and makes a restart longer.
+pub(super) fn wanted_log_bytes(row_bytes: u64) -> u64 {
+    MINUTE_OF_REPLAY_BYTES.clamp(row_bytes * LEAST_LOG_PER_ROW_BYTE, row_bytes * USUAL_LOG_PER_ROW_BYTE)
 }
 
 /// The limit, or less if the log would take the room of the checkpoints that free it.
@@ -122,6 +103,15 @@ pub(super) fn log_bound(limits: &Limits, disk: DiskRoom, usage: &Usage) -> u64 {
         .max(MIN_LOG_BOUND_BYTES);
     let limit_bytes = limits.log_bytes - disk.summary_bytes.min(limits.log_bytes / 2);
     on_disk_bytes.min(limit_bytes.max(least_bytes))
+}
+
+/// What the spools of cuts must leave free: the room of the next checkpoints, and enough for the log to grow until a spool
+/// has been deleted. `row_bytes` includes those in memory mode, which are written when the node stops.
+pub(super) fn kept_from_spools(disk: DiskRoom, usage: &Usage, row_bytes: u64) -> u64 {
+    let unsaved_bytes = row_bytes.saturating_sub(usage.checkpoint_bytes);
+    let checkpoint_bytes =
+        (unsaved_bytes + usage.all.least_draft_room_bytes()).saturating_sub(usage.draft_bytes);
+    checkpoint_bytes + DISK_SLACK_BYTES.min(disk.free_bytes.saturating_sub(checkpoint_bytes) / 2)
 }
 
 #[cfg(test)]
@@ -167,6 +157,11 @@ mod tests {
             assert_eq!(bound(true, 300, checkpoints, 0), (if checkpoints == 0 { 189 } else { 150 }, true));
             assert_eq!(bound(false, 300, checkpoints, 0), (60, false));
         }
+    }
+
+    #[test]
+    fn a_large_node_keeps_less_log_for_each_row_but_never_less_than_twice_the_rows() {
+        assert_eq!([1, 10, 30, 100].map(|rows| wanted_log_bytes(rows * GIB) / GIB), [5, 50, 83, 200]);
     }
 
     #[test]

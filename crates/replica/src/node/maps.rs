@@ -18,6 +18,7 @@ use crate::catalog::placement::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
 use crate::machine::may_hold_other_pushes;
+use crate::split::founding::children_of;
 
 /// Each is a whole copy in memory, for as long as the disk is full or hung.
 const MAX_UNSYNCED_MAPS: usize = 2;
@@ -34,6 +35,8 @@ pub(super) struct Maps {
     written_version: Option<u64>,
     /// See [`MapBasis::last_update`]. After a start or a whole map it is not known.
     last_update: Option<(Claim, Vec<ReplicaId>)>,
+    /// The first voters of children that this process has created.
+    founded: BTreeSet<ReplicaId>,
 }
 
 impl Node {
@@ -83,8 +86,13 @@ impl Node {
         let mut concerned = BTreeSet::new();
         if self.steward.is_some() {
             for change in deltas.iter().flat_map(|delta| &delta.changes) {
-                if let Change::Target(shard, _) = change {
-                    let members = newest.placement(*shard).into_iter().flat_map(|it| it.members.members());
+                let shards = match change {
+                    Change::Target(shard, _) => vec![*shard],
+                    Change::Split(change) => change.shards(),
+                    _ => continue,
+                };
+                for shard in shards {
+                    let members = newest.placement(shard).into_iter().flat_map(|it| it.members.members());
                     concerned.extend(members.map(|member| &member.node));
                 }
             }
@@ -157,7 +165,7 @@ impl Node {
 
     /// Only the very process that `init` found may do this. A later one could have lost what they promised.
     fn create_first_replicas(&mut self, map: &ClusterMap) {
-        if map.nodes.get(&self.cx.address).and_then(|info| info.founder) != Some(self.discovery.process) {
+        if map.nodes.get(&self.cx.address).and_then(|info| info.founder) != Some(self.cx.process) {
             return;
         }
         for (shard, placement) in map.placements() {
@@ -166,6 +174,41 @@ impl Node {
                     .insert(shard, Replica::founder(&mut self.cx, shard, me.id, placement.members.clone()));
                 self.touched.insert(shard);
             }
+        }
+    }
+
+    /// Creates this process's replicas of new children, and erases whatever it has of abandoned ones.
+    fn follow_splits(&mut self, map: &ClusterMap) {
+        for (shard, id, members, tenancy) in children_of(map, self.cx.process) {
+            let is_vacant = !self.replicas.contains_key(&shard) && !self.checkpoints.contains_key(&shard);
+            if self.maps.founded.insert(id) && is_vacant && !self.cx.stopping {
+                self.replicas.insert(shard, Replica::child(&mut self.cx, shard, id, members, tenancy));
+            }
+        }
+        self.erase_abandoned(map);
+    }
+
+    fn erase_abandoned(&mut self, map: &ClusterMap) {
+        for shard in (map.settings.shards..map.shards.len() as u32)
+            .map(ShardId)
+            .filter(|it| map.ranges.is_abandoned(*it))
+        {
+            self.with(shard, Replica::abandon);
+            if self.cx.given_up.has_record(shard) {
+                self.cx.given_up.clear_record(&mut self.cx.out, &mut self.cx.disk, shard);
+            }
+            if self.checkpoints.contains_key(&shard) {
+                self.delete_checkpoint(shard);
+            }
+        }
+    }
+
+    pub(super) fn tick_map(&mut self) {
+        self.cx.env.is_map_synced =
+            !self.maps.is_unwritten && self.maps.writes.iter().all(|it| self.cx.disk.is_synced(*it));
+        // The last process may have ended half way.
+        if let Some(map) = self.cx.map.clone().filter(|_| self.cx.ticks == 1) {
+            self.erase_abandoned(&map);
         }
     }
 
@@ -226,8 +269,9 @@ impl Node {
         if self.later_tables().is_none() {
             self.salvaged_tables = None;
         }
-        self.maps.is_unwritten = true;
+        (self.maps.is_unwritten, self.cx.env.is_map_synced) = (true, false);
         self.write_map();
+        self.follow_splits(&map);
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {
                 replica.hear_members(&mut self.cx, placement.members.clone(), Holder::Catalog);
@@ -259,7 +303,7 @@ impl Node {
         let relics = relics.filter(|(shard, head)| !is_in_doubt(**shard, head));
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
-        useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
+        useless.into_iter().for_each(|shard| self.give_up_checkpoint(shard));
     }
 }
 
@@ -280,6 +324,7 @@ pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use embedps_protocol::peer::Body;
     use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
 
     use super::*;
@@ -410,7 +455,10 @@ pub(super) mod tests {
         for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
             let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };
             let found = Found { checkpoints: [(ShardId(0), head.clone())].into(), ..Found::default() };
-            let node = node_with(found, map_with(placement));
+            let (members, last_update) = (placement.members.clone(), Position::default());
+            let dismissal = Body::Dismissed { members, last_update, is_sure: true, pushes: 0 };
+            let mut node = node_with(found, map_with(placement));
+            node.spares.clone().into_iter().for_each(|(shard, id)| node.hear_of_spare(shard, id, &dismissal));
             assert_eq!(node.report(Time::default()).relics.len(), relics, "the wrong checkpoint is kept");
         }
     }

@@ -13,7 +13,6 @@ use super::Node;
 use super::maps::counts_on;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
-use crate::given_up::Flaw;
 use crate::group::Replica;
 use crate::machine::describe_checkpoint;
 use crate::trust::Takeover;
@@ -42,14 +41,15 @@ impl Node {
         if !is_sound(&order, ours) {
             return refuse("there is no such cluster, shard or position");
         }
-        if order.map.level > self.cx.limits.levels.newest {
+        if order.level() > self.cx.limits.levels.newest {
             return refuse("its node runs a release that is too old for the cluster's level");
-        } else if !self.cx.enter_level(order.map.level) {
+        } else if !self.cx.enter_level(order.level()) {
             return Err(Decline::Behind);
         }
         self.adopt_map(order.map.clone());
         let Some(listed) = self.cx.placement(shard).map(|it| it.members.clone()) else {
-            return refuse("there is no such shard");
+            // A new catalog may just have taken it in.
+            return order.range.map_or_else(|| refuse("there is no such shard"), |_| Err(Decline::Behind));
         };
         let follows = |members: &Membership| history.replaces(members.history.id) && members.index < index;
         self.bury(shard);
@@ -129,6 +129,14 @@ impl Node {
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
+            let lacks_rows =
+                |range| replica.report(&self.cx).tenancy.is_some_and(|it| !it.has_rows_of(range));
+            if order.source == Source::Snapshot
+                && order.step != OrderStep::Begin
+                && order.range.is_some_and(lacks_rows)
+            {
+                return Ok(());
+            }
             let is_named =
                 matches!(order.source, Source::Replica(last) if replica.view(&self.cx).has_entry(last));
             return is_named.then_some(()).ok_or(CHANGED);
@@ -165,11 +173,7 @@ impl Node {
     /// The shard's checkpoint, unless nothing can be started from it.
     pub(super) fn relic(&self, shard: ShardId) -> Option<Relic> {
         let head = self.checkpoints.get(&shard)?;
-        let flaw = self.cx.given_up.flaw_of(shard, head);
-        match flaw {
-            Some(Flaw::Useless) => None,
-            _ => describe_checkpoint(shard, head, flaw.is_some()),
-        }
+        describe_checkpoint(shard, head, self.cx.given_up.is_damaged(shard, head))
     }
 
     fn call_the_roll(&mut self, order: &Order) -> Verdict {
@@ -251,12 +255,16 @@ impl Node {
     }
 }
 
-fn is_sound(Order { shard, replica, history, source, map, tables, .. }: &Order, ours: &ClusterMap) -> bool {
+fn is_sound(
+    Order { shard, replica, history, source, range, map, tables, .. }: &Order,
+    ours: &ClusterMap,
+) -> bool {
     (*shard, *source) != (ShardId::CATALOG, Source::Snapshot)
         && history.first_index < MAX_INDEX / 2
         && replica.0 != 0
         && history.id.0 != 0
         && history.replaced.len() <= History::MAX_REPLACED
-        && (map.cluster, map.seed, map.shards.len()) == (ours.cluster, ours.seed, ours.shards.len())
+        && (map.cluster, map.seed, map.settings.shards) == (ours.cluster, ours.seed, ours.settings.shards)
+        && range.is_none_or(|it| it.first <= it.last && *shard != ShardId::CATALOG)
         && map.tables.tables.iter().chain(tables).all(|table| table.spec.validate().is_ok())
 }

@@ -2,7 +2,8 @@
 //!
 //! The shards of a set have different leaders, which evens out the bytes. Where pushes are a few rows, messages
 //! cost more than bytes, so a client hands all of a set's pushes to one member. That member sends them on with
-//! those of all other clients, once a turn, and the answers come back the same way.
+//! those of all other clients, once a turn, and the answers come back the same way. It keeps each push, so
+//! the leader need not send it the bytes back (`link/kept.rs`).
 //!
 //! A client that cannot reach a leader at all opens its sessions and sends all its pushes this way.
 //!
@@ -14,6 +15,7 @@ use embedps_protocol::{Address, Decline, Epoch, Op, Response, ShardId};
 use super::Node;
 use crate::asker::{Asker, Route};
 use crate::push::Proposal;
+use crate::split::parent_of_connection;
 use crate::{ConnectionId, Screened};
 
 impl Node {
@@ -40,10 +42,17 @@ impl Node {
     }
 
     pub(super) fn relay(&mut self, asker: Asker, leader: &Address, op: Op) {
-        let (process, connection) = (self.discovery.process, asker.connection.0);
+        let (process, connection) = (self.cx.process, asker.connection.0);
         self.cx.send(
             leader,
-            Note::Relay(RelayedRequest { process, connection, id: asker.id, epoch: asker.epoch, op }),
+            Note::Relay(RelayedRequest {
+                process,
+                connection,
+                id: asker.id,
+                epoch: asker.epoch,
+                kept: None,
+                op,
+            }),
         );
     }
 
@@ -53,9 +62,11 @@ impl Node {
         request: RelayedRequest,
         screened: Option<Screened>,
     ) {
-        let RelayedRequest { process, connection, id, epoch, op } = request;
+        let RelayedRequest { process, connection, id, epoch, op, .. } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
-        let (Some(map), Some(_)) = (map, op.relayable_to()) else { return };
+        let Some(map) = map.filter(|_| op.relayable_to().is_some() || matches!(op, Op::Split { .. })) else {
+            return;
+        };
         if !self.cx.out.relays.contains_key(&process) {
             self.cx.out.relays.retain(|_, node| node != from);
             self.cx.out.relays.insert(process, from.clone());
@@ -69,7 +80,12 @@ impl Node {
 
     /// After a restart the same number names another client's connection, which must not get this answer.
     pub(super) fn handle_relayed(&mut self, process: u64, connection: u64, response: Response) {
-        if process == self.discovery.process {
+        if process != self.cx.process {
+            return;
+        }
+        if let Some(parent) = parent_of_connection(connection) {
+            self.with(parent, |replica, cx| replica.hear_child(cx, response));
+        } else {
             self.cx.cover("push answered through a relay");
             let asker = Asker {
                 connection: ConnectionId(connection),
@@ -95,7 +111,7 @@ mod tests {
             Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
         let start = |seed| Node::new(config.clone(), Default::default(), seed, Time::default());
         let (earlier, mut node) = (start(1), start(2));
-        for (process, responses) in [(earlier.discovery.process, 0), (node.discovery.process, 1)] {
+        for (process, responses) in [(earlier.cx.process, 0), (node.cx.process, 1)] {
             let result = Ok(Answer::Saved { claim: Default::default(), credit_bytes: 0 });
             node.handle_relayed(process, 0, Response::bare(7, result));
             let outputs = node.poll(Time::default());

@@ -99,19 +99,7 @@ impl Inquiries {
         if inquiry.is_dismissed {
             return None;
         }
-        for voter in &members.voters {
-            let note = Note::Replica {
-                shard,
-                from,
-                to: voter.id,
-                lives: Default::default(),
-                history: members.history.id,
-                committed: Some(proof),
-                last_update: None,
-                body: Body::Parting { last_update: proof, is_sure },
-            };
-            out.send(&voter.node, note);
-        }
+        ask_to_dismiss(out, shard, members, from, (proof, is_sure));
         Some(inquiry)
     }
 
@@ -128,6 +116,29 @@ impl Inquiries {
     /// Whether remains keep a copy out, and the members do not dismiss them.
     pub(super) fn are_unanswered(&self) -> bool {
         self.0.values().any(|it| !it.is_dismissed && it.refusals >= PATIENT_REFUSALS)
+    }
+}
+
+/// Asks each voter whether it holds the entry `proof`.
+pub(super) fn ask_to_dismiss(
+    out: &mut Outbox,
+    shard: ShardId,
+    members: &Membership,
+    from: ReplicaId,
+    (proof, is_sure): (Position, bool),
+) {
+    for voter in &members.voters {
+        let note = Note::Replica {
+            shard,
+            from,
+            to: voter.id,
+            lives: Default::default(),
+            history: members.history.id,
+            committed: Some(proof),
+            last_update: None,
+            body: Body::Parting { last_update: proof, is_sure },
+        };
+        out.send(&voter.node, note);
     }
 }
 

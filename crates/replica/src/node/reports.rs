@@ -52,7 +52,7 @@ impl Reports {
         let own = claims.into_iter().map(|claim| Loss { claim, holder: Holder::Node(cx.address.clone()) });
         let shown = self.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
         let maps = own.chain(shown).collect();
-        let note = Note::Report { process: discovery.process, shards, maps, basis };
+        let note = Note::Report { process: cx.process, shards, maps, basis };
         discovery.catalog_nodes(&map).for_each(|node| cx.send(node, note.clone()));
         self.last_sent = Some(cx.now);
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, CutStep, Decline, Op, Refusal, Request, ShardId, TURN_LEASE, Time,
+    Answer, Change, ClusterMap, Command, CutStep, Decline, Op, Refusal, Request, Settings, ShardId,
+    SplitChange, SplitStep, TURN_LEASE, Time,
 };
 
 use super::Node;
@@ -65,6 +66,7 @@ impl Node {
                 Some(Err(Decline::WrongCluster(map.cluster)))
             }
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
+            (_, Op::DiskSize) => Some(Ok(Answer::DiskSize(self.disk_capacity.size(&self.cx.limits)))),
             (_, Op::Init { cluster, nodes, settings }) => {
                 Some(self.discovery.init(&mut self.cx, cluster, nodes, settings))
             }
@@ -93,6 +95,10 @@ impl Node {
         op: Op,
         screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
+        // Nothing of a later level is relayed or logged.
+        if op.level() > self.cx.levels.active {
+            return self.ask_catalog(map, asker, |it| it.refuse_early(op.level()));
+        }
         if !matches!(op, Op::Push { .. })
             && let Some(leader) = op.relayable_to().and_then(|shard| self.next_stop(asker, shard))
         {
@@ -116,13 +122,15 @@ impl Node {
                 let is_here = self.read_from(shard, |replica, cx| replica.handle_pull(cx, pull));
                 return (!is_here).then_some(Err(Decline::NotHere));
             }
-            Op::Scan { shard, claims, from, cut } => {
-                let (tables_version, wanted) = (from.table.0, Wanted::Page(from, cut));
+            Op::Scan { shard, claims, from, then, cut } => {
+                let tables_version = then.iter().map(|id| id.0).fold(from.table.0, u64::max);
+                let wanted = Wanted::Pages { from, then, cut };
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
-            Op::Changes { shard, claims, query } => {
-                let (tables_version, wanted) = (query.table.0, Wanted::Changes(query));
+            Op::Changes { shard, claims, queries } => {
+                let tables_version = queries.iter().map(|query| query.table.0).fold(0, u64::max);
+                let wanted = Wanted::Changes(queries);
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
@@ -173,7 +181,7 @@ impl Node {
             Op::RaiseFloor(level) => {
                 return Some(self.cx.raise_floor(level).then_some(Answer::Done).ok_or(Decline::DiskTrouble));
             }
-            Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
+            Op::Inspect | Op::DiskSize | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, writer, claims, tables_version, batch } => {
                 self.submit_or_relay(
@@ -225,6 +233,22 @@ impl Node {
             Op::RaiseLevel { level, nodes } => {
                 return self.ask_catalog(map, asker, |it| it.raise_level(level, &nodes));
             }
+            Op::SetShards { shards } => return self.ask_catalog(map, asker, |it| it.set_shards(shards)),
+            Op::Split { shard: ShardId::CATALOG, step, .. } => match *step {
+                SplitStep::Renounce { child } => command(
+                    ShardId::CATALOG,
+                    Command::Catalog(vec![Change::Split(SplitChange::Abandon(child))]),
+                ),
+                _ => return refuse("the catalog has no rows".into()),
+            },
+            Op::Split { shard, step, payload } => match (&*step, asker.route) {
+                (SplitStep::Inherit(..), Route::Relay { .. })
+                | (SplitStep::Open { .. } | SplitStep::Cancel, _) => (shard, Proposal::Split(step, payload)),
+                (SplitStep::Renounce { child }, _) if child.0 < Settings::MAX_SHARDS => {
+                    (shard, Proposal::Split(step, payload))
+                }
+                _ => return refuse("only a shard's leader takes that step of a split".into()),
+            },
             Op::SetQuota { prefix, max_bytes } => {
                 command(ShardId::CATALOG, Command::AddTables(Change::Quota(prefix, max_bytes).into()))
             }

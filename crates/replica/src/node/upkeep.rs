@@ -6,28 +6,21 @@ use std::collections::BTreeSet;
 use embedps_protocol::ShardId;
 use embedps_protocol::disk::DiskRoom;
 use embedps_protocol::peer::Note;
+use embedps_table::{SpoolBounds, Spools};
 
 use super::Node;
-use super::log_bound::{Usage, log_bound};
+use super::log_bound::{Usage, kept_from_spools, log_bound, wanted_log_bytes};
 use crate::context::Context;
 use crate::grants::Need;
 use crate::group::Replica;
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
 
-/// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
-/// writes, and a restart reads at most this much.
-const LOG_PER_ROW_BYTE: u64 = 5;
-
 /// While the process is full, its queues get this part of their usual room.
 const FULL_QUEUE_DIVISOR: usize = 4;
 
-/// Snapshots may take this part of what the rows do.
-const ROW_BYTES_PER_CUT_BYTE: u64 = 6;
-/// Or this, if it is more. Training touches all of a small table at once.
-const MIN_CUT_BYTES: u64 = 64 << 20;
-/// A cut without old rows is only a list of tables, for which there is always a little room.
-const SPARE_BYTES_PER_IDLE_CUT_BYTE: u64 = 8;
+/// Old rows are written in runs of about this part of the node's rows. So a page of a cut reads from no more runs than this.
+const ROW_BYTES_PER_RUN_BYTE: u64 = 256;
 
 /// The log's room as the number of its entries last limited it, and where the log then ended.
 pub(super) struct SmallEntries {
@@ -50,6 +43,16 @@ impl Node {
         }
     }
 
+    pub(super) fn pace_copies(&mut self) {
+        let (cx, replicas) = (&mut self.cx, self.replicas.values());
+        let busy_share =
+            replicas.clone().any(|it| it.is_in_use(cx)).then(|| cx.delays.busy_share(&cx.limits));
+        if replicas.clone().any(|it| it.view(cx).has_backlog()) {
+            cx.transfers.sending.back_off();
+        }
+        cx.transfers.tick(&cx.env, &cx.memory, replicas.filter(|it| it.takes_pieces()).count(), busy_share);
+    }
+
     /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
     pub(super) fn memory_bytes(&self) -> u64 {
         let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);
@@ -58,13 +61,11 @@ impl Node {
 
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
     pub fn note_process_room(&mut self, free_bytes: u64) {
-        let is_full = self.cx.memory.note_process(free_bytes);
-        if self.cx.memory.is_process_tight(&self.cx.limits) {
-            self.cx.memory.cut_room.limit(0);
-        }
-        self.cx.memory.process_is_full = is_full;
+        let memory = &mut self.cx.memory;
+        memory.ledger.note_process(&self.cx.env.limits, free_bytes, memory.spools.memory_bytes());
+        let is_full = memory.ledger.is_full();
         // Pushes to existing rows go on, and whole queues of them would not fit into what is left.
-        let divisor = if is_full { FULL_QUEUE_DIVISOR } else { 1 };
+        let divisor = if free_bytes == 0 { FULL_QUEUE_DIVISOR } else { 1 };
         self.cx.env.queue_bytes = self.cx.limits.queue_bytes / divisor;
         self.cx.buffers.push_reserve.limit(self.cx.env.limits.reserve_bytes / divisor);
         // Many pushes can come before the next tick.
@@ -94,7 +95,8 @@ impl Node {
         let restores =
             replicas.values().filter(|_| staged_bytes > 0).filter_map(|it| it.machine().staged_restore());
         let key = restores.max().map(|(_, key)| key);
-        let is_at_limit = memory_bytes >= cx.limits.row_bytes || cx.memory.is_process_tight(&cx.limits);
+        let is_at_limit =
+            memory_bytes >= cx.limits.row_bytes || cx.memory.ledger.for_restores(&cx.limits) == 0;
         let could_make_room = |key| cx.map.as_ref().is_some_and(|map| map.tables.is_replaced_by(key));
         let is_crowded = allotment.is_awaited() || (is_at_limit && key.is_some_and(could_make_room));
         if cx.memory.judge_restore(key, is_crowded)
@@ -119,27 +121,18 @@ impl Node {
         self.replicas.values().map(Replica::row_bytes).sum()
     }
 
-    pub(super) fn cut_bytes(&self) -> u64 {
-        self.replicas.values().flat_map(|it| it.machine().cuts().sizes()).map(|(bytes, _)| bytes).sum()
+    /// The driver must give them a disk, and run their writer.
+    pub fn spools(&self) -> &Spools {
+        &self.cx.memory.spools
     }
 
-    /// Snapshots have what the rows' limit leaves, or on a fuller node a part of its slack. They give way to the rows, so
-    /// they never have a push refused.
-    fn keep_cuts_within(&mut self, row_bytes: u64, free_bytes: u64) {
-        let spare_bytes =
-            self.cx.limits.overdraft_bytes.min(self.cx.limits.row_bytes / ROW_BYTES_PER_CUT_BYTE);
-        let bound_bytes =
-            (row_bytes / ROW_BYTES_PER_CUT_BYTE).max(MIN_CUT_BYTES).min(free_bytes.max(spare_bytes));
-        let bound_bytes = bound_bytes.min(self.cx.memory.process_cut_bytes(&self.cx.limits));
-        self.cx.memory.cut_room.limit(bound_bytes);
-        while self.cut_bytes() > bound_bytes.max(spare_bytes / SPARE_BYTES_PER_IDLE_CUT_BYTE) {
-            let cuts = self
-                .replicas
-                .iter()
-                .flat_map(|(shard, it)| it.machine().cuts().sizes().map(|size| (size, *shard)));
-            let ((_, index), shard) = cuts.max().expect("some cut has these bytes");
-            self.replicas.get_mut(&shard).expect("it was just seen").end_cut_for_room(&mut self.cx, index);
-        }
+    fn limit_spools(&self, disk_room: DiskRoom, usage: &Usage) {
+        let (cx, row_bytes) = (&self.cx, self.row_bytes());
+        cx.memory.spools.limit(SpoolBounds {
+            run_bytes: cx.limits.spool_run_bytes.max(row_bytes / ROW_BYTES_PER_RUN_BYTE),
+            memory_bytes: cx.memory.ledger.for_cuts(&cx.limits),
+            spare_disk_bytes: kept_from_spools(disk_room, usage, row_bytes),
+        });
     }
 
     pub(super) fn log_bytes(&self) -> u64 {
@@ -169,7 +162,11 @@ impl Node {
             // A draft may hold a table that has since been dropped, for which no room is set aside.
             usage.checkpoint_bytes += replica.checkpoint_bytes() + draft_bytes.saturating_sub(bytes);
         }
-        let shortage = self.disk_capacity.judge(&self.cx.limits, self.disk_room, &usage);
+        // Spools give way, so what they take counts as free.
+        let free_bytes = self.disk_room.free_bytes.saturating_add(self.spools().disk_bytes());
+        let disk_room = DiskRoom { free_bytes, ..self.disk_room };
+        self.limit_spools(disk_room, &usage);
+        let shortage = self.disk_capacity.judge(&self.cx.limits, disk_room, &usage);
         let earlier = std::mem::replace(&mut self.cx.disk.shortage, shortage);
         match (earlier.for_pushes, shortage.for_pushes) {
             (false, true) => tracing::error!(
@@ -179,7 +176,7 @@ impl Node {
             (true, false) => tracing::info!("the disk has room for more rows again"),
             _ => {}
         }
-        log_bound(&self.cx.limits, self.disk_room, &usage)
+        log_bound(&self.cx.limits, disk_room, &usage)
     }
 
     /// See [`crate::grants::LogPace`].
@@ -246,7 +243,7 @@ impl Node {
         let memory_bytes = self.memory_bytes();
         let staged_bytes = self.replicas.values().map(|it| it.machine().rows().staged_bytes()).sum();
         let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
-            || self.cx.memory.process_is_full
+            || self.cx.memory.ledger.is_full()
             || self.replicas.values().any(|replica| replica.machine().lacks_room(&self.cx));
         if out_of_memory != self.cx.memory.out_of_memory {
             if out_of_memory {
@@ -259,17 +256,9 @@ impl Node {
             }
         }
         let span_bytes =
-            (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
+            wanted_log_bytes(row_bytes).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);
-        let reserved_bytes: u64 = self.replicas.values().map(|it| it.machine().rows().reserved_bytes()).sum();
-        self.keep_cuts_within(row_bytes, limits.row_bytes.saturating_sub(memory_bytes - reserved_bytes));
-        self.give_up_whole_caches(keep_log_bytes);
-        let cache_share = self.cx.limits.log_cache_bytes as f64 / self.cache_bytes().max(1) as f64;
-
-        for replica in self.replicas.values_mut() {
-            let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
-            replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
-        }
+        self.trim_caches(keep_log_bytes);
         self.count_large_entries();
         self.cx.memory.out_of_memory = out_of_memory;
         if !out_of_memory {
@@ -314,10 +303,26 @@ impl Node {
         cx.buffers.large_appends.held_bytes = backlogs.sum();
     }
 
+    fn trim_caches(&mut self, keep_log_bytes: u64) {
+        let (ledger, limits) = (&self.cx.memory.ledger, &self.cx.env.limits);
+        let [bound_bytes, change_bytes] =
+            [limits.log_cache_bytes, limits.change_bytes].map(|it| ledger.for_cache(limits, it));
+        self.cx.env.all_change_bytes = change_bytes;
+        self.give_up_whole_caches(bound_bytes, keep_log_bytes);
+        let cache_share = bound_bytes as f64 / self.cache_bytes().max(1) as f64;
+        let mut held_bytes = 0;
+        for replica in self.replicas.values_mut() {
+            let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
+            replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
+            held_bytes += replica.cache_bytes() as u64 + replica.machine().rows().change_bytes();
+        }
+        self.cx.memory.ledger.note_caches(&self.cx.env.limits, held_bytes);
+    }
+
     /// In memory mode, a replica that lacks one evicted entry copies its whole shard. So as few shards as possible
     /// give up their old entries. A follower's go sooner, since the leader has them too.
-    fn give_up_whole_caches(&mut self, keep_log_bytes: u64) {
-        let Some(mut excess_bytes) = self.cache_bytes().checked_sub(self.cx.limits.log_cache_bytes) else {
+    fn give_up_whole_caches(&mut self, bound_bytes: usize, keep_log_bytes: u64) {
+        let Some(mut excess_bytes) = self.cache_bytes().checked_sub(bound_bytes) else {
             return;
         };
         let mut replicas: Vec<_> = self.replicas.values_mut().filter(|it| !it.is_durable()).collect();
@@ -372,9 +377,9 @@ impl Node {
     fn start_checkpoints(&mut self, due_log_bytes: u64) {
         let cost_bytes = |replica: &Replica| replica.row_bytes().max(self.cx.limits.piece_bytes as u64);
         let mut room_bytes = 8 * self.cx.limits.piece_bytes as u64;
-        // Each holds two pieces at most.
+        // Each holds two pieces at most. Half of the room for pieces is left to urgent checkpoints.
         let held_bytes = |replica: &Replica| replica.row_bytes().min(2 * self.cx.limits.piece_bytes as u64);
-        let (mut free_bytes, mut due) = (self.cx.limits.checkpoint_bytes, Vec::new());
+        let (mut free_bytes, mut due) = (self.cx.limits.all_piece_bytes.div_ceil(2) as u64, Vec::new());
         for (shard, replica) in &self.replicas {
             if replica.checkpoints().is_under_way() {
                 free_bytes = free_bytes.saturating_sub(held_bytes(replica));

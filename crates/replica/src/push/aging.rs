@@ -5,12 +5,14 @@
 //! pauses, elections and wall clocks do: a row may expire late, but never early.
 //!
 //! Nor may a row expire because its shard takes no pushes. So **rows age only while pushes get through**. A second takes its turn
-//! behind the pushes that are in line, and behind the second before it. After an election, or once a push has been turned away,
-//! none is counted until some push enters the log, or every client has had time to come back.
+//! behind the pushes that are in line, and behind the second before it. While a client is awaited, a second counts only if some
+//! push has entered the log in it. A client that was turned away is awaited until that push is in the log, or it has had time to
+//! come back. After an election all are, since the new leader cannot know whom the last one turned away.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::Time;
+use embedps_protocol::{PushTag, Time};
 use embedps_table::Sweep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -20,6 +22,21 @@ const PART_ROWS: u64 = 4096;
 const MAX_PARTS: u64 = 32;
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
 const RETRY_PATIENCE: Duration = Duration::from_secs(12);
+/// Beyond so many, clients are awaited for all that time, whether or not they come back.
+const MAX_AWAITED: usize = 64;
+
+/// A client's push, or the opening of the session for its first.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub(crate) session_key: u64,
+    pub(crate) sequence: u64,
+}
+
+impl From<PushTag> for Attempt {
+    fn from(tag: PushTag) -> Self {
+        Self { session_key: tag.session.key, sequence: tag.sequence }
+    }
+}
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
 pub(crate) struct Aging {
@@ -28,7 +45,11 @@ pub(crate) struct Aging {
     second_ends: Time,
     /// Whether a push has entered the log in this second.
     has_taken_push: bool,
-    held_until: Time,
+    /// By its session's key, the last push of a client that was turned away, and until when it is awaited.
+    awaited: BTreeMap<u64, (u64, Time)>,
+    others_awaited_until: Time,
+    elected: Time,
+    has_ever_taken_push: bool,
 }
 
 impl Aging {
@@ -37,36 +58,58 @@ impl Aging {
             last: None,
             second_ends: now + SECOND,
             has_taken_push: false,
-            held_until: now + RETRY_PATIENCE,
+            awaited: BTreeMap::new(),
+            others_awaited_until: now,
+            elected: now,
+            has_ever_taken_push: false,
         }
     }
 
     /// A push was declined or only offered, so its client will send it again.
-    pub(crate) fn turned_away(&mut self, now: Time) {
-        self.held_until = now + RETRY_PATIENCE;
+    pub(crate) fn turned_away(&mut self, now: Time, Attempt { session_key, sequence }: Attempt) {
+        let (known, until) = (self.awaited.remove(&session_key), now + RETRY_PATIENCE);
+        if self.awaited.len() < MAX_AWAITED {
+            self.awaited.insert(session_key, (known.map_or(sequence, |(last, _)| last.max(sequence)), until));
+        } else {
+            self.others_awaited_until = until;
+        }
     }
 
     /// A push has entered the log, to be saved or refused. Either keeps its rows.
-    pub(crate) fn logged(&mut self) {
-        (self.has_taken_push, self.held_until) = (true, Time::default());
+    pub(crate) fn logged(&mut self, Attempt { session_key, sequence }: Attempt) {
+        (self.has_taken_push, self.has_ever_taken_push) = (true, true);
+        if self.awaited.get(&session_key).is_some_and(|(last, _)| *last <= sequence) {
+            self.awaited.remove(&session_key);
+        }
+    }
+
+    fn awaits_client(&self, now: Time, has_unseen_session: impl FnOnce() -> bool) -> bool {
+        !self.awaited.is_empty()
+            || now < self.others_awaited_until
+            || (now < self.elected + RETRY_PATIENCE && (!self.has_ever_taken_push || has_unseen_session()))
     }
 
     /// The sweep that is due, if any. `age_s` is as applied, and `in_line` is since when the oldest request has waited for the log.
+    /// `has_unseen_session` says whether some session has had no push since the election.
     /// `rows` says how many a second must look at, unless no table's rows may expire now.
     pub(crate) fn poll(
         &mut self,
         now: Time,
         age_s: u32,
         in_line: Option<Time>,
+        has_unseen_session: impl FnOnce() -> bool,
         rows: impl FnOnce() -> Option<u64>,
     ) -> Option<Sweep> {
         if let Some(next) = self.last.and_then(Sweep::next_part) {
             return Some(*self.last.insert(next));
         }
-        let is_held = now < self.held_until && !self.has_taken_push;
         let is_next = self.last.is_none_or(|last| last.age_s <= age_s)
             && in_line.is_none_or(|it| it >= self.second_ends);
-        if now < self.second_ends || is_held || !is_next {
+        if now < self.second_ends || !is_next {
+            return None;
+        }
+        self.awaited.retain(|_, (_, until)| now < *until);
+        if !self.has_taken_push && self.awaits_client(now, has_unseen_session) {
             return None;
         }
         (self.second_ends, self.has_taken_push) = (now + SECOND, false);
@@ -85,12 +128,16 @@ mod tests {
 
     fn ages(aging: &mut Aging, ms: u64, in_line_ms: Option<u64>) -> bool {
         let applied_s = aging.last.map_or(0, |last| last.age_s);
-        aging.poll(at(ms), applied_s, in_line_ms.map(at), || Some(0)).is_some()
+        aging.poll(at(ms), applied_s, in_line_ms.map(at), || false, || Some(0)).is_some()
+    }
+
+    fn push(session_key: u64, sequence: u64) -> Attempt {
+        Attempt { session_key, sequence }
     }
 
     fn taking_pushes() -> Aging {
         let mut aging = Aging::after_election(at(0));
-        aging.logged();
+        aging.logged(push(1, 0));
         aging
     }
 
@@ -105,8 +152,8 @@ mod tests {
     fn a_second_is_counted_once_the_one_before_is_applied() {
         let aging = &mut taking_pushes();
         assert!(ages(aging, 1000, None));
-        assert_eq!(aging.poll(at(9000), 0, None, || Some(0)), None, "sweeps pile up in the log");
-        assert_eq!(aging.poll(at(9000), 1, None, || Some(0)).map(|sweep| sweep.age_s), Some(2));
+        assert_eq!(aging.poll(at(9000), 0, None, || false, || Some(0)), None, "sweeps pile up in the log");
+        assert_eq!(aging.poll(at(9000), 1, None, || false, || Some(0)).map(|sweep| sweep.age_s), Some(2));
     }
 
     #[test]
@@ -119,9 +166,30 @@ mod tests {
     #[test]
     fn a_push_that_is_turned_away_stops_the_age_unless_others_get_through() {
         let aging = &mut taking_pushes();
-        aging.turned_away(at(900));
+        aging.turned_away(at(900), push(2, 0));
         assert!(ages(aging, 1000, None), "a busy shard does not age");
         assert!(!ages(aging, 12_899, None), "rows age while pushes are turned away");
         assert!(ages(aging, 12_900, None), "a client that has died is awaited for ever");
+    }
+
+    #[test]
+    fn a_client_is_awaited_until_the_very_push_that_was_turned_away_is_in_the_log() {
+        let aging = &mut taking_pushes();
+        aging.turned_away(at(900), push(2, 7));
+        for (ms, other) in [(1000, push(1, 9)), (4000, push(2, 6))] {
+            aging.logged(other);
+            assert!(ages(aging, ms, None) && !ages(aging, ms + 2000, None));
+        }
+        aging.logged(push(2, 7));
+        assert!(ages(aging, 7000, None) && ages(aging, 8000, None));
+    }
+
+    #[test]
+    fn a_client_is_awaited_though_too_many_others_are() {
+        let (aging, others) = (&mut taking_pushes(), 0..MAX_AWAITED as u64);
+        (0..=others.end).for_each(|key| aging.turned_away(at(900), push(key, 0)));
+        assert_eq!(aging.awaited.len(), MAX_AWAITED);
+        others.for_each(|key| aging.logged(push(key, 0)));
+        assert!(ages(aging, 1000, None) && !ages(aging, 12_899, None) && ages(aging, 12_900, None));
     }
 }

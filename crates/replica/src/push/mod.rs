@@ -12,7 +12,7 @@ pub(crate) mod sessions;
 mod unanswered;
 pub(crate) mod writers;
 
-pub(crate) use self::aging::Aging;
+pub(crate) use self::aging::{Aging, Attempt};
 pub(crate) use self::bundles::Bundles;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

@@ -1,8 +1,12 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, WriterOp, WriterTag};
+use embedps_protocol::codec::encoded_bytes;
+use embedps_protocol::{
+    Change, Claims, Command, CutStep, PushTag, RestoreStep, SplitChange, SplitStep, WriterOp, WriterTag,
+};
 
+use super::Attempt;
 use super::screening::Screened;
 use crate::asker::REQUEST_COST_BYTES;
 use crate::grants::Pusher;
@@ -18,6 +22,7 @@ pub(crate) enum Proposal {
         screened: Option<Screened>,
     },
     Command(Command),
+    Split(Box<SplitStep>, Bytes),
 }
 
 impl Proposal {
@@ -25,7 +30,7 @@ impl Proposal {
         match self {
             Self::Push { tag: PushTag { session, .. }, .. }
             | Self::Command(Command::CloseSession(session)) => Some(*session),
-            Self::Command(_) => None,
+            Self::Command(_) | Self::Split(..) => None,
         }
     }
 
@@ -33,9 +38,19 @@ impl Proposal {
         if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
     }
 
-    /// Whether a push waits as long as this does: itself, or the first of a session.
-    pub(crate) fn holds_up_a_push(&self) -> bool {
-        matches!(self, Self::Push { .. } | Self::Command(Command::OpenSession { .. }))
+    /// The push that waits as long as this does: itself, or the first of a session.
+    pub(crate) fn attempt(&self) -> Option<Attempt> {
+        match *self {
+            Self::Command(Command::OpenSession { key, .. }) => {
+                Some(Attempt { session_key: key, sequence: 0 })
+            }
+            _ => self.tag().map(Attempt::from),
+        }
+    }
+
+    /// A cut keeps the range with which it was taken.
+    pub(crate) fn suits_any_epoch(&self) -> bool {
+        matches!(self, Self::Split(..) | Self::Command(Command::Cut(CutStep::Advance { .. })))
     }
 
     pub(crate) fn cost_bytes(&self) -> usize {
@@ -45,21 +60,25 @@ impl Proposal {
                     writer.as_ref().map_or(0, |writer| writer.bytes()) + size_of_val(&**claims) + batch.len()
                 }
                 Self::Command(command) => command.extra_bytes(),
+                Self::Split(step, payload) => encoded_bytes(step) + payload.len(),
             }
     }
 
     /// Whether its answer says that something is saved, which takes a majority of the full count of replicas. The
-    /// others only read, or say where replicas may be built, without which a group could not regrow.
+    /// others only read, or say where replicas may be built, without which a group could not be recovered and regrow.
     pub(crate) fn saves(&self) -> bool {
         match self {
-            Self::Command(Command::Catalog(changes)) => {
-                !changes.iter().all(|change| matches!(change, Change::Node(..) | Change::Repairs { .. }))
-            }
+            Self::Command(Command::Catalog(changes)) => !changes.iter().all(|change| {
+                matches!(
+                    change,
+                    Change::Node(..) | Change::Repairs { .. } | Change::Split(SplitChange::Abandon(_))
+                )
+            }),
             Self::Command(Command::Writers { op, .. }) => {
                 !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. })
             }
             Self::Command(Command::Digest(_) | Command::Cut(_) | Command::CloseSession(_)) => false,
-            Self::Push { .. } | Self::Command(_) => true,
+            Self::Push { .. } | Self::Command(_) | Self::Split(..) => true,
         }
     }
 

@@ -9,13 +9,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
 use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{Batch, ClusterMap, Op, Refusal, ShardId, routing_hash};
+use embedps_protocol::{Batch, ClusterMap, HashRange, Op, Refusal, routing_hash};
 use embedps_table::{Table, TableSet, batch, most_crowding};
+
+/// Those that a shard owns: the cluster's seed, and a range of their hashes.
+type Ids = (u64, Option<HashRange>);
 
 /// Proof that one batch is harmless to one shard, by one map.
 pub struct Screened {
     map: Arc<ClusterMap>,
-    shard: ShardId,
+    ids: Ids,
     batch: Bytes,
     crowding: u64,
 }
@@ -24,9 +27,10 @@ impl Screened {
     /// `None` unless this is a push, and a harmless one. `row_bytes` is the node's [`crate::Limits::row_bytes`].
     pub fn new(op: &Op, map: Arc<ClusterMap>, row_bytes: u64) -> Option<Self> {
         let Op::Push { shard, batch, .. } = op else { return None };
-        check(batch, *shard, &map, &map.tables, None).ok()?;
+        let ids = (map.seed, map.ranges.of(*shard));
+        check(batch, ids, &map.tables, None).ok()?;
         let crowding = most_crowding(batch, &map.tables, map.seed, row_bytes);
-        Some(Self { map, shard: *shard, batch: batch.clone(), crowding })
+        Some(Self { map, ids, batch: batch.clone(), crowding })
     }
 
     /// The same for each request that the frame relays.
@@ -46,9 +50,8 @@ impl Screened {
         (is_same && batch::sections(batch).flatten().all(knew)).then_some(self.crowding)
     }
 
-    fn covers(&self, batch: &[u8], shard: ShardId, map: &ClusterMap) -> bool {
-        let sharding = |map: &ClusterMap| (map.seed, map.ranges.of(shard));
-        std::ptr::eq(batch, &*self.batch) && shard == self.shard && sharding(map) == sharding(&self.map)
+    fn covers(&self, batch: &[u8], ids: Ids) -> bool {
+        std::ptr::eq(batch, &*self.batch) && ids == self.ids
     }
 
     /// After a rollback of the catalog, an ID may stand for another table.
@@ -58,11 +61,10 @@ impl Screened {
     }
 }
 
-/// `tables` are those that the batch would be applied to. Of the map, only its division into shards counts.
+/// `tables` are those that the batch would be applied to.
 pub(crate) fn check(
     batch: &[u8],
-    shard: ShardId,
-    map: &ClusterMap,
+    ids: Ids,
     tables: &TableSet,
     screened: Option<&Screened>,
 ) -> Result<(), Refusal> {
@@ -76,7 +78,7 @@ pub(crate) fn check(
     if batch.len() > MAX_PAYLOAD_BYTES {
         return invalid(format!("{} bytes are too many for one push to one shard; split it", batch.len()));
     }
-    let screened = screened.filter(|screened| screened.covers(batch, shard, map));
+    let screened = screened.filter(|screened| screened.covers(batch, ids));
     let (mut find, mut knew) = (tables.finder(), screened.map(Screened::knew));
     for section in batch::sections(batch) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -108,7 +110,7 @@ pub(crate) fn check(
             ));
         }
     }
-    if screened.is_some() { Ok(()) } else { check_ids(batch, shard, map) }
+    if screened.is_some() { Ok(()) } else { check_ids(batch, ids) }
 }
 
 /// A numbered push moves its writer's position even in a table that it has no rows for.
@@ -121,19 +123,18 @@ pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refus
 }
 
 /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
-fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refusal> {
+fn check_ids(batch: &[u8], (seed, range): Ids) -> Result<(), Refusal> {
     let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
-    let range = map.ranges.of(shard);
-    let is_ours = |id: &u64| range.is_some_and(|it| it.contains(routing_hash(map.seed, *id)));
+    let is_ours = |id: &u64| range.is_some_and(|it| it.contains(routing_hash(seed, *id)));
     match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
-        Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to shard {shard}"))),
+        Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to this shard"))),
         None => Ok(()),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings};
+    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings, ShardId};
     use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec, Wire};
 
     use super::*;
@@ -145,7 +146,6 @@ mod tests {
         let spec = TableSpec { wire, ..TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
         let placement = Placement { members: Default::default(), target: Vec::new() };
         Arc::new(ClusterMap {
-            seed,
             tables: TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] },
             ..ClusterMap::new(
                 ClusterId(1),
@@ -158,6 +158,7 @@ mod tests {
                 vec![placement.clone(); 2],
                 placement,
             )
+            .with_seed(seed)
         })
     }
 
@@ -188,8 +189,8 @@ mod tests {
         let screened = screen(&sound, &known);
         assert!(screened.is_some());
         let passes = |batch: &Bytes, shard, map: &ClusterMap, tables: &TableSet| {
-            let verdict = check(batch, shard, map, tables, screened.as_ref());
-            assert_eq!(verdict, check(batch, shard, map, tables, None));
+            let verdict = check(batch, (map.seed, map.ranges.of(shard)), tables, screened.as_ref());
+            assert_eq!(verdict, check(batch, (map.seed, map.ranges.of(shard)), tables, None));
             verdict.is_ok()
         };
 
@@ -210,7 +211,7 @@ mod tests {
         let passes = |factor: f32| {
             let header = batch::scheduled_header(TableId(1), 1, 1);
             let batch = [&header[..], &id.to_le_bytes(), &[0; 4], &factor.to_le_bytes()].concat();
-            check(&batch, OURS, &map, &map.tables, None).is_ok()
+            check(&batch, (map.seed, map.ranges.of(OURS)), &map.tables, None).is_ok()
         };
         assert_eq!([0.0, 0.5, f32::MAX].map(passes), [true; 3]);
         assert_eq!([-0.5, f32::NAN, f32::INFINITY].map(passes), [false; 3]);
@@ -225,7 +226,7 @@ mod tests {
         let passes = |batch: &Bytes, is_chosen| {
             let mut tables = map.tables.clone();
             tables.tables[0].rate = Rate { lr: 0.0, is_chosen };
-            check(batch, OURS, &map, &tables, screen(batch, &map).as_ref()).is_ok()
+            check(batch, (map.seed, map.ranges.of(OURS)), &tables, screen(batch, &map).as_ref()).is_ok()
         };
         assert!(!passes(&scheduled, false) && passes(&scheduled, true) && passes(&plain, false));
     }
@@ -237,6 +238,9 @@ mod tests {
         let adam = Optimizer::Adam { lr: 1.0, beta1: 0.9, beta2: 0.9, eps: 1.0 };
         map.tables.tables[0].spec = TableSpec::new(0x5555_5556, adam, Init::Zeros, 0);
         let assignment = [&batch::Action::Assign.header(TableId(1), 3, 1)[..], &[0; 20]].concat();
-        assert!(matches!(check(&assignment, OURS, &map, &map.tables, None), Err(Refusal::Invalid(_))));
+        assert!(matches!(
+            check(&assignment, (map.seed, map.ranges.of(OURS)), &map.tables, None),
+            Err(Refusal::Invalid(_))
+        ));
     }
 }

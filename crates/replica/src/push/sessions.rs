@@ -135,6 +135,10 @@ impl Sessions {
         (self.open[at].id.key == id.key).then_some(at)
     }
 
+    pub(crate) fn has_one_unused_since(&self, index: u64) -> bool {
+        self.open.iter().any(|session| session.used < index)
+    }
+
     /// `None` if the session is not open.
     pub(crate) fn next_sequence(&self, id: SessionId) -> Option<u64> {
         self.find(id).map(|at| self.open[at].next)

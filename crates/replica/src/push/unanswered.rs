@@ -14,6 +14,8 @@ pub(crate) struct Pending {
     pub(crate) saves: bool,
     /// Whether its answer tells of writers' positions.
     pub(crate) shows: bool,
+    /// Whether its answer says that [every voter has it](crate::view::View::do_all_voters_hold).
+    pub(crate) needs_all: bool,
     pub(crate) cost_bytes: usize,
     pub(crate) admitted: Time,
     pub(crate) _loan: Loan,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Refusal, Time, codec};
+use embedps_protocol::{Op, Refusal, Time, codec};
 use embedps_table::{ChangeQuery, TableSet};
 
 use crate::Limits;
@@ -12,7 +12,8 @@ use crate::Limits;
 const ABSENCE: Duration = Duration::from_secs(3600);
 /// A page is at most so many times a piece of a copy, which is sent with no pause between one and the next.
 const PIECES_PER_PAGE: usize = 4;
-const MAX_CHECKED_BYTES: usize = 128 << 10;
+/// What a page takes without its rows.
+const BARE_PAGE_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct ChangeReaders {
@@ -37,20 +38,26 @@ impl ChangeReaders {
     }
 }
 
-/// What the page for this query may take, besides the IDs to check.
-pub(crate) fn page_bytes(query: &ChangeQuery, limits: &Limits) -> u32 {
-    (query.max_bytes as usize).min(PIECES_PER_PAGE * limits.piece_bytes).min(limits.pull_bytes / 2) as u32
+/// What the pages of one answer may take, besides the IDs to check.
+pub(crate) fn answer_bytes(limits: &Limits) -> usize {
+    (PIECES_PER_PAGE * limits.piece_bytes).min(limits.pull_bytes / 2)
 }
 
 /// The most bytes of the answer.
-pub(super) fn measure(query: &ChangeQuery, tables: &TableSet, limits: &Limits) -> Result<usize, Refusal> {
-    let table = tables.get(query.table).ok_or(Refusal::TableDropped(query.table))?;
-    if query.to_check.len() > MAX_CHECKED_BYTES || codec::left_out(&query.to_check).is_some() {
-        return Err(Refusal::TooLarge { max_bytes: MAX_CHECKED_BYTES as u64 });
+pub(super) fn measure(queries: &[ChangeQuery], tables: &TableSet, limits: &Limits) -> Result<usize, Refusal> {
+    let (mut wanted_bytes, mut over_bytes, mut checked_bytes) = (0, 0, 0);
+    for query in queries {
+        let table = tables.get(query.table).ok_or(Refusal::TableDropped(query.table))?;
+        checked_bytes += query.to_check.len();
+        if checked_bytes > Op::MAX_CHECKED_BYTES || codec::left_out(&query.to_check).is_some() {
+            return Err(Refusal::TooLarge { max_bytes: Op::MAX_CHECKED_BYTES as u64 });
+        }
+        // Even the smallest page has a changed row and one of a scan.
+        let least_bytes = 2 * (size_of::<u64>() + table.spec.dim as usize * size_of::<f32>());
+        wanted_bytes += least_bytes.max(query.max_bytes as usize);
+        over_bytes = least_bytes.max(over_bytes);
     }
-    // Even the smallest page has a changed row and one of a scan.
-    let least_bytes = 2 * (size_of::<u64>() + table.spec.dim as usize * size_of::<f32>());
-    Ok(least_bytes.max(page_bytes(query, limits) as usize) + query.to_check.len())
+    Ok(wanted_bytes.min(answer_bytes(limits) + over_bytes) + checked_bytes + queries.len() * BARE_PAGE_BYTES)
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Answer, Claims, Refusal, Time, codec};
+use embedps_protocol::{Answer, Claims, Op, Refusal, Time, codec};
 use embedps_table::{ChangeQuery, Cursor, TableId, TableSet, batch, crowd_bytes};
 
 use super::changes;
@@ -27,9 +27,13 @@ pub(crate) struct Pull {
 
 pub(crate) enum Wanted {
     Keys(Bytes),
-    /// The next rows of a table, for an export, or at a cut for a snapshot.
-    Page(Cursor, Option<u64>),
-    Changes(Box<ChangeQuery>),
+    /// The next rows of some tables, for an export, or at a cut for a snapshot.
+    Pages {
+        from: Cursor,
+        then: Vec<TableId>,
+        cut: Option<u64>,
+    },
+    Changes(Vec<ChangeQuery>),
 }
 
 impl Pull {
@@ -37,8 +41,8 @@ impl Pull {
     pub(crate) fn cost_bytes(&self) -> usize {
         let key_bytes = match &self.wanted {
             Wanted::Keys(keys) => keys.len(),
-            Wanted::Page(..) => 0,
-            Wanted::Changes(query) => size_of::<ChangeQuery>() + query.to_check.len(),
+            Wanted::Pages { then, .. } => size_of_val(&**then),
+            Wanted::Changes(queries) => queries.iter().map(|it| size_of_val(it) + it.to_check.len()).sum(),
         };
         REQUEST_COST_BYTES + size_of_val(&*self.claims) + key_bytes
     }
@@ -51,15 +55,28 @@ impl Pull {
         limits: &Limits,
         largest_crowd: u64,
     ) -> Result<(usize, usize), Refusal> {
-        let page = |table: TableId, bytes: usize| {
-            let spec = &tables.get(table).ok_or(Refusal::TableDropped(table))?.spec;
-            let crowd_bytes = crowd_bytes(largest_crowd, spec, limits.row_bytes);
+        // Only the last page of an answer can go past its bound.
+        let pages = |ids: Vec<TableId>, bytes: usize| {
+            if ids.len() > Op::MAX_READ_TABLES {
+                return Err(Refusal::Invalid(format!(
+                    "a request reads at most {} tables",
+                    Op::MAX_READ_TABLES
+                )));
+            }
+            let crowd_bytes = ids.into_iter().try_fold(0, |most_bytes, id| {
+                let spec = &tables.get(id).ok_or(Refusal::TableDropped(id))?.spec;
+                Ok(crowd_bytes(largest_crowd, spec, limits.row_bytes).max(most_bytes))
+            })?;
             Ok((0, bytes.saturating_add(crowd_bytes.saturating_sub(USUAL_CROWD_BYTES) as usize)))
         };
         match &self.wanted {
             Wanted::Keys(keys) => measure_keys(keys, tables, limits.pull_bytes),
-            Wanted::Page(from, _) => page(from.table, limits.piece_bytes),
-            Wanted::Changes(query) => page(query.table, changes::measure(query, tables, limits)?),
+            Wanted::Pages { from, then, .. } => {
+                pages([&[from.table], &then[..]].concat(), limits.piece_bytes)
+            }
+            Wanted::Changes(queries) => {
+                pages(queries.iter().map(|it| it.table).collect(), changes::measure(queries, tables, limits)?)
+            }
         }
     }
 }
@@ -221,7 +238,7 @@ mod tests {
             arrived: Time::default(),
             claims: Claims::default(),
             tables_version: 1,
-            wanted: Wanted::Page(Cursor { table: id, hash: 0 }, None),
+            wanted: Wanted::Pages { from: Cursor { table: id, hash: 0 }, then: Vec::new(), cut: None },
         };
         let mib = |crowd| pull.measure(&tables, &limits, crowd).unwrap().1 >> 20;
         assert_eq!([0, FULL_CROWD / 100, FULL_CROWD].map(mib), [1, 1, 64], "a crowd is not counted");

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Decline, Epoch, LeaderHint, MapUpdate, Position, ReplicaId, ShardId, Time};
+use embedps_protocol::{
+    Answer, Decline, Epoch, HashRange, LeaderHint, MapUpdate, Position, ReplicaId, ShardId, Time,
+};
 
 use super::barriers::{Barrier, Barriers, Have};
 use super::changes::{self, ChangeReaders};
@@ -27,6 +29,9 @@ pub(crate) struct Reads {
     barriers: Barriers,
     change_readers: ChangeReaders,
     pulled_rows: u64,
+    /// The epoch before the shard ceded, and the end of the lease that it had then. No majority knew of that entry when the
+    /// lease began, so the child had acknowledged nothing. Until then the rows here are fresh for that epoch too.
+    grace: Option<(Epoch, Time)>,
 }
 
 impl Reads {
@@ -63,6 +68,28 @@ impl Reads {
 
     pub(crate) fn forget_proofs(&mut self) {
         self.proofs.clear();
+        self.end_grace();
+    }
+
+    /// Call it as the entry is applied that ends this range.
+    pub(crate) fn begin_grace(&mut self, range: Option<HashRange>) {
+        self.grace = range.map(|_| Epoch::of(range)).zip(self.proofs.lease_end());
+    }
+
+    /// Before any ceded row is freed.
+    pub(crate) fn end_grace(&mut self) {
+        self.grace = None;
+    }
+
+    fn check_epoch(&self, view: &View, pull: &Pull) -> Result<(), Decline> {
+        let has_grace =
+            self.grace.is_some_and(|(epoch, end)| pull.asker.epoch == epoch && pull.arrived <= end);
+        match pull.wanted {
+            Wanted::Keys(_) if has_grace => Ok(()),
+            // A cut keeps the range with which it was taken.
+            Wanted::Pages { cut: Some(_), .. } => Ok(()),
+            _ => view.check_epoch(pull.asker),
+        }
     }
 
     pub(crate) fn note_arrival(&mut self, time: Time) {
@@ -105,7 +132,7 @@ impl Reads {
             applied: view.claim_at(state.lineage.last()),
             tables: state.tables.clone(),
             leader: leader(),
-            map_version: env.map_version(),
+            map_version: view.map_version_of_rows(),
             queue_bytes: env.limits.pull_bytes.min(env.queue_bound(env.limits.pending_pull_bytes) / 4),
         })
     }
@@ -128,10 +155,13 @@ impl Reads {
         reserve: &Reserve,
         pull: Pull,
     ) -> Option<Reply> {
-        if let Err(decline) = view.check_epoch(pull.asker) {
+        let in_epoch = self.check_epoch(view, &pull);
+        let is_opening = in_epoch.is_err() && view.is_ready_for(pull.asker);
+        if let (Err(decline), false) = (in_epoch, is_opening) {
             return Some(decline_pull(out, pull.asker, decline));
         }
-        let caught_up = pull.claims.iter().all(|signed| view.holds(&signed.claim))
+        let caught_up = !is_opening
+            && pull.claims.iter().all(|signed| view.holds(&signed.claim))
             && view.machine.state().tables.version >= pull.tables_version;
         if !self.is_fresh(view, pull.arrived) || (!caught_up && !is_worth_waiting(view, &pull)) {
             return Some(decline_pull(out, pull.asker, Decline::Behind));
@@ -151,7 +181,7 @@ impl Reads {
             Ok(size) => size,
             Err(refusal) => return Some((pull.asker, Ok(Answer::Refused(refusal)))),
         };
-        if let Wanted::Page(from, Some(index)) = pull.wanted
+        if let Wanted::Pages { from, cut: Some(index), .. } = pull.wanted
             && let Err(fate) = view.machine.cuts().check(index, from)
         {
             return Some((pull.asker, Err(Decline::NoCut(fate))));
@@ -164,15 +194,15 @@ impl Reads {
         self.pulls.begin_gathering(ticket, pull.asker, room);
         let job = match pull.wanted {
             Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
-            Wanted::Page(from, frozen_at) => {
-                RowJob::Scan { ticket, from, frozen_at, max_bytes: view.env.limits.piece_bytes }
+            Wanted::Pages { from, then, cut: frozen_at } => {
+                RowJob::Scan { ticket, from, then, frozen_at, max_bytes: view.env.limits.piece_bytes }
             }
-            Wanted::Changes(mut query) => {
+            Wanted::Changes(queries) => {
                 let limit_bytes = self.change_readers.handle_query(view.env.now, view.env.change_bytes());
                 out.rows(view.shard(), RowJob::LimitChanges(limit_bytes));
-                query.max_bytes = changes::page_bytes(&query, &view.env.limits);
+                let max_bytes = changes::answer_bytes(&view.env.limits);
                 let claim = view.sign_applied();
-                RowJob::Changes { ticket, claim, query }
+                RowJob::Changes { ticket, claim, queries, max_bytes }
             }
         };
         out.rows(view.shard(), job);

@@ -87,7 +87,7 @@ fn a_permit_covers_no_pull_that_the_replica_would_hold_or_decline() {
         hedge: false,
         keys: Bytes::new(),
     };
-    let request = Request { cluster: None, id: 0, relay: false, epoch: scene.halve_range(), op };
+    let request = Request { cluster: None, id: 0, relay: false, epoch: scene.halve_range().epoch, op };
     assert!(permit.check(now, &request, 0).is_none(), "it is for another range");
 }
 
@@ -142,4 +142,25 @@ fn a_barrier_needs_a_proof_from_after_its_arrival() {
     assert!(pass(&mut scene, &mut reads).is_none());
     answer(&mut scene, &mut reads);
     assert!(matches!(pass(&mut scene, &mut reads), Some((_, Ok(Answer::Saved { .. })))));
+}
+
+#[test]
+fn the_old_range_is_served_under_the_lease_from_before_the_split_and_no_later_one() {
+    let (mut scene, mut reads) = fresh();
+    let (range, declined) = (scene.view().range(), Decline::WrongEpoch(scene.halve_range()));
+    reads.begin_grace(range);
+    assert_eq!(pull(&mut scene, &mut reads, 1), None);
+    scene.wait(MAX_STALENESS);
+    let (view, _, links) = scene.parts();
+    reads.renew_proof(&view, links);
+    answer(&mut scene, &mut reads);
+    assert_eq!(pull(&mut scene, &mut reads, 1), Some(declined));
+}
+
+#[test]
+fn nobody_is_told_of_a_split_before_a_majority_know_of_it() {
+    let (mut scene, mut reads) = fresh();
+    scene.halve_range();
+    [2, 3].into_iter().for_each(|id| scene.hear(id).knows = 1);
+    assert_eq!(pull(&mut scene, &mut reads, 1), Some(Decline::Behind));
 }

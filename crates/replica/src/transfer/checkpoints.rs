@@ -12,9 +12,10 @@ use embedps_protocol::Time;
 use embedps_table::{Cursor, Piece, TableId};
 
 use crate::disk::{CheckpointHead, Ticket};
+use crate::reserve::Loan;
 
 /// Pieces that may wait for the disk at once.
-const MAX_PIECES_IN_FLIGHT: usize = 2;
+pub(super) const MAX_PIECES_IN_FLIGHT: usize = 2;
 
 pub(crate) struct Checkpoints {
     draft: Option<Draft>,
@@ -45,6 +46,8 @@ struct Draft {
     listing: Option<Ticket>,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
+    /// For its pieces, while any is being cut or written.
+    room: Option<Loan>,
     finishing: bool,
     /// Whether it waits for the node's credit. One that a replica needs before it can serve does not.
     paced: bool,
@@ -116,9 +119,13 @@ impl Checkpoints {
         self.draft.as_ref().map(|draft| draft.head.position.index)
     }
 
-    /// Whether one is being written that began at this index, and waits for no credit.
+    /// Whether one is being written that waits for no credit.
+    pub(crate) fn is_hurrying(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| !draft.paced)
+    }
+
     pub(crate) fn is_hurrying_from(&self, index: u64) -> bool {
-        self.draft.as_ref().is_some_and(|draft| draft.head.position.index == index && !draft.paced)
+        self.is_hurrying() && self.draft_index() == Some(index)
     }
 
     pub(crate) fn cut_bytes(&self) -> u64 {
@@ -139,6 +146,7 @@ impl Checkpoints {
             listing: None,
             cutting: None,
             writing: Vec::new(),
+            room: None,
             finishing: false,
             paced,
         });
@@ -168,11 +176,16 @@ impl Checkpoints {
         &mut self,
         has_credit: bool,
         synced: Option<u64>,
+        room: impl FnOnce() -> Option<Loan>,
         ticket: impl FnOnce() -> Ticket,
     ) -> Option<CheckpointStep> {
         let draft = self.draft.as_mut().filter(|draft| draft.cutting.is_none())?;
+        draft.room.take_if(|_| draft.writing.is_empty());
         if draft.next != Cursor::END {
             let may_cut = draft.writing.len() < MAX_PIECES_IN_FLIGHT && (!draft.paced || has_credit);
+            if may_cut && draft.room.is_none() {
+                draft.room = Some(room()?);
+            }
             return may_cut
                 .then(|| CheckpointStep::Cut { ticket: *draft.cutting.insert(ticket()), from: draft.next });
         }
@@ -269,20 +282,30 @@ mod tests {
             is_committed: true,
         };
         let mut checkpoints = Checkpoints::new(0, Time::default());
+        let reserve = crate::reserve::Reserve::new(1);
+        let room = || reserve.cover(1, 0);
         checkpoints.begin(Time::default(), head, true);
-        assert_eq!(checkpoints.poll(false, Some(5), || Ticket(1)), None, "it runs ahead of its pace");
-        assert!(checkpoints.poll(true, Some(5), || Ticket(1)).is_some() && checkpoints.is_cutting(Ticket(1)));
+        assert_eq!(checkpoints.poll(false, Some(5), room, || Ticket(1)), None, "it runs ahead of its pace");
+        assert!(
+            checkpoints.poll(true, Some(5), room, || Ticket(1)).is_some()
+                && checkpoints.is_cutting(Ticket(1))
+        );
 
         let piece = Piece::empty(Cursor::START, Cursor::END, 8);
         checkpoints.add(Ticket(2), &piece);
+        assert!(room().is_none(), "a piece that waits for the disk takes no room");
         assert!(!checkpoints.handle_written(Ticket(2)));
-        assert_eq!(checkpoints.poll(true, Some(7), || Ticket(3)), None, "its rows are ahead of the log");
-        assert_eq!(checkpoints.poll(true, None, || Ticket(3)), None);
         assert_eq!(
-            checkpoints.poll(true, Some(8), || Ticket(3)),
+            checkpoints.poll(true, Some(7), room, || Ticket(3)),
+            None,
+            "its rows are ahead of the log"
+        );
+        assert_eq!(checkpoints.poll(true, None, room, || Ticket(3)), None);
+        assert_eq!(
+            checkpoints.poll(true, Some(8), room, || Ticket(3)),
             Some(CheckpointStep::Finish { ticket: Ticket(3) })
         );
-        assert_eq!(checkpoints.covered(), 0);
+        assert!(checkpoints.covered() == 0 && room().is_some());
         assert!(checkpoints.handle_written(Ticket(3)) && checkpoints.covered() == 5);
     }
 }

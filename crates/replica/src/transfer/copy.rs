@@ -1,20 +1,23 @@
 //! Copying the shard from another replica while pushes keep arriving.
 //!
-//! The copier asks any whole replica, again and again, for the committed entries after its own and for the
+//! The copier asks any whole replica for parcels, each with the committed entries after the last one's and the
 //! next piece of rows. A piece is stamped with the source's applied index, which no entry sent so far is
 //! beyond. So the copier applies each entry at once, to the rows it has and whose stamp is older, and keeps
-//! no backlog: the rows it lacks will arrive with that entry in them. The source keeps nothing between
-//! requests, so when it fails another carries on from the same place.
+//! no backlog: the rows it lacks will arrive with that entry in them.
+//!
+//! Several parcels may be under way. Each says where it starts, and is taken only by a copy that has got exactly so far. So it
+//! does not matter which source has sent it, or how often, and when one source fails another carries on from the same place.
 //!
 //! All this is outside Raft. A copier confirms no entry and casts no vote until it is whole and, on disk,
 //! has a checkpoint of its own.
 
 use std::time::Duration;
 
-use embedps_protocol::{ReplicaId, Time};
+use embedps_protocol::peer::{Parcel, Reached};
+use embedps_protocol::{Position, ReplicaId, Time};
 use embedps_table::Cursor;
 
-use super::Intake;
+use super::{Intake, MAX_PARCELS_UNDER_WAY};
 use crate::Limits;
 use crate::disk::Meta;
 
@@ -31,7 +34,13 @@ pub(crate) struct Copy {
     /// From the first parcel on.
     intake: Option<Intake>,
     source: Option<ReplicaId>,
+    /// From the first request on.
+    nonce: Option<u64>,
+    /// The number of the last request.
+    requests: u64,
     request: Option<Request>,
+    /// Those that have overtaken the parcel before them.
+    early: Vec<Parcel>,
     /// How long the last parcel took to come.
     parcel_time: Duration,
     /// How many of its source's entries the last parcel left to fetch, and whether that was no fewer than before.
@@ -47,10 +56,9 @@ pub(crate) struct Copy {
     whole: bool,
 }
 
-/// It keeps its nonce when it is repeated. On a slow link every answer may be late, and none would ever count.
+/// It keeps its number when it is repeated. On a slow link every answer may be late, and none would ever count.
 #[derive(Clone, Copy)]
 struct Request {
-    nonce: u64,
     first_sent: Time,
     last_sent: Time,
     /// How often it has been late though its source was alive.
@@ -108,17 +116,38 @@ impl Copy {
         self.request.is_none_or(is_late) && now >= self.next_request_at
     }
 
-    /// The rows to ask for, which are [`Cursor::END`] for entries alone. `None` if nothing is worth asking for yet.
-    pub(crate) fn wanted_rows(&self, now: Time, limits: &Limits, may_grow: bool) -> Option<Cursor> {
+    /// Given the end of its log.
+    pub(crate) fn reached(&self, meta: &Meta, last: Position) -> Reached {
         match &self.intake {
-            None => may_grow.then_some(Cursor::START),
-            Some(intake) if intake.wants_piece() && may_grow => Some(intake.next()),
-            Some(_) if self.level && now < self.next_request_at + limits.tick => None,
-            Some(_) => Some(Cursor::END),
+            Some(intake) => Reached { committed: last, has_begun: true, rows: intake.next() },
+            None => Reached { committed: meta.origin.position(), has_begun: false, rows: Cursor::START },
         }
     }
 
-    /// Whom to ask, and with which nonce. A request that was not answered goes to the next source.
+    /// How much of the rows to ask for, which is 0 for entries alone. `None` if nothing is worth asking for yet.
+    pub(crate) fn wanted_row_bytes(
+        &self,
+        now: Time,
+        limits: &Limits,
+        window_bytes: usize,
+        may_grow: bool,
+    ) -> Option<usize> {
+        match self.intake().map(|intake| intake.room_bytes(window_bytes)) {
+            None => may_grow.then_some(1),
+            Some(bytes @ 1..) if may_grow => Some(bytes),
+            Some(_) if self.level && now < self.next_request_at + limits.tick => None,
+            Some(_) => Some(0),
+        }
+    }
+
+    /// Has the next repeat pass over these voters, unless there are no others.
+    pub(crate) fn skip_sources(&mut self, meta: &Meta, is_useless: impl Fn(ReplicaId) -> bool) {
+        for _ in meta.members.voters.iter().filter(|voter| voter.id != meta.id) {
+            self.source = next_source(meta, self.source).filter(|id| is_useless(*id)).or(self.source);
+        }
+    }
+
+    /// Whom to ask, and with which nonce and number. A request that was not answered goes to the next source.
     pub(crate) fn ask(
         &mut self,
         now: Time,
@@ -126,24 +155,49 @@ impl Copy {
         first_choice: Option<ReplicaId>,
         is_source_alive: bool,
         new_nonce: impl FnOnce() -> u64,
-    ) -> Option<(ReplicaId, u64)> {
+    ) -> Option<(ReplicaId, u64, u64)> {
         if self.request.is_some() {
             self.source = next_source(meta, self.source);
         }
         self.source = self.source.filter(|id| meta.members.is_voter(*id)).or(first_choice);
         let source = self.source?;
-        let (nonce, first_sent) =
-            self.request.map_or_else(|| (new_nonce(), now), |it| (it.nonce, it.first_sent));
+        self.requests += u64::from(self.request.is_none());
+        let first_sent = self.request.map_or(now, |it| it.first_sent);
         let doublings = self.request.map_or(0, |it| it.doublings + u32::from(is_source_alive));
-        self.request = Some(Request { nonce, first_sent, last_sent: now, doublings });
-        Some((source, nonce))
+        self.request = Some(Request { first_sent, last_sent: now, doublings });
+        Some((source, *self.nonce.get_or_insert_with(new_nonce), self.requests))
     }
 
-    pub(crate) fn awaits(&self, nonce: u64) -> bool {
-        self.request.is_some_and(|request| request.nonce == nonce)
+    pub(crate) fn has_nonce(&self, nonce: u64) -> bool {
+        self.nonce == Some(nonce)
     }
 
-    /// The awaited parcel has come. `leader` is the group's, if that is heard from.
+    pub(crate) fn awaits(&self, number: u64) -> bool {
+        self.request.is_some() && number == self.requests
+    }
+
+    /// Keeps a parcel until it is [taken](Self::take_parcel), or the window's worth that came after it pushes it out.
+    pub(crate) fn keep_parcel(&mut self, limits: &Limits, parcel: Parcel) {
+        self.early.retain(|kept| kept.from != parcel.from);
+        while self.early.len() >= MAX_PARCELS_UNDER_WAY
+            || self.early.iter().map(Parcel::cost_bytes).sum::<usize>() > limits.transfer_window_bytes()
+        {
+            self.early.remove(0);
+        }
+        self.early.push(parcel);
+    }
+
+    /// The parcel that goes on from there, if it has come.
+    pub(crate) fn take_parcel(&mut self, reached: Reached) -> Option<Parcel> {
+        self.early.retain(|Parcel { from, .. }| {
+            from.has_begun >= reached.has_begun
+                && from.committed.index >= reached.committed.index
+                && from.rows >= reached.rows
+        });
+        Some(self.early.remove(self.early.iter().position(|parcel| parcel.from == reached)?))
+    }
+
+    /// A parcel has been taken. `leader` is the group's, if that is heard from.
     pub(crate) fn handle_parcel(
         &mut self,
         now: Time,
@@ -152,10 +206,12 @@ impl Copy {
         from: ReplicaId,
         leader: Option<ReplicaId>,
     ) {
-        let request = self.request.take().expect("a parcel was awaited");
-        (self.next_request_at, self.parcel_time) = (now, now - request.first_sent);
+        self.next_request_at = now;
         self.refusers.clear();
-        self.leave_slow_source(limits, meta, from, leader);
+        if let Some(request) = self.request.take() {
+            self.parcel_time = now - request.first_sent;
+            self.leave_slow_source(limits, meta, from, leader);
+        }
     }
 
     /// How many of its source's entries the parcel has left to fetch.

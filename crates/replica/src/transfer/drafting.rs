@@ -3,8 +3,8 @@
 use embedps_protocol::{NodeState, ShardId};
 use embedps_table::Piece;
 
-use super::checkpoints::CheckpointStep;
-use super::{Checkpoints, Transfers};
+use super::checkpoints::{CheckpointStep, MAX_PIECES_IN_FLIGHT};
+use super::{Checkpoints, MAX_PIECE_SCALE, Transfers, room_for_piece};
 use crate::RowJob;
 use crate::context::Outbox;
 use crate::disk::{CheckpointHead, CheckpointOp, Origin, Ticket};
@@ -88,9 +88,11 @@ impl Checkpoints {
 
     pub(crate) fn advance(&mut self, view: &View, out: &mut Outbox, transfers: &mut Transfers) {
         let synced = view.is_meta_synced().then_some(view.log().synced);
-        match self.poll(transfers.checkpoint_credit_bytes > 0, synced, || out.ticket()) {
+        let scale = if self.is_hurrying() { view.env.threads_per_shard().min(MAX_PIECE_SCALE) } else { 1 };
+        let max_bytes = view.env.limits.piece_bytes * scale;
+        let room = || room_for_piece(&transfers.checkpoint_room, view, MAX_PIECES_IN_FLIGHT * max_bytes);
+        match self.poll(transfers.checkpoint_credit_bytes > 0, synced, room, || out.ticket()) {
             Some(CheckpointStep::Cut { ticket, from }) => {
-                let max_bytes = view.env.limits.piece_bytes;
                 out.rows(
                     view.shard(),
                     RowJob::Cut { ticket, from, stamp: view.machine.applied(), max_bytes },
@@ -193,7 +195,8 @@ mod tests {
     fn only_a_paced_checkpoint_waits_for_credit() {
         let mut scene = Scene::new();
         let (view, out, _) = scene.parts();
-        let (mut checkpoints, mut transfers) = (Checkpoints::new(0, view.env.now), Transfers::default());
+        let (mut checkpoints, mut transfers) =
+            (Checkpoints::new(0, view.env.now), Transfers::new(&view.env.limits));
         checkpoints.begin_paced(&view, out, &mut transfers);
         assert!(matches!(out.outputs[..], [Output::Checkpoint(_, CheckpointOp::Begin(_))]));
         checkpoints.hurry(&view, out, &mut transfers);

@@ -1,24 +1,19 @@
-//! What a [copier](struct@Copy) asks for, and what its [source](Source) answers.
+//! What a [copier](struct@Copy) asks for.
 
-use embedps_protocol::peer::{Body, Headway, Parcel, Start};
-use embedps_protocol::{Member, ReplicaId, Time};
+use embedps_protocol::peer::{Body, Fetch, Headway};
+use embedps_protocol::{Member, ReplicaId};
 use embedps_table::Cursor;
 
-use super::{Copy, Fetch, Source};
-use crate::RowJob;
-use crate::context::{Env, Outbox};
+use super::{Copy, Transfers};
+use crate::context::Outbox;
 use crate::disk::CheckpointHead;
 use crate::given_up::GivenUp;
+use crate::link::Links;
 use crate::machine::describe_checkpoint;
-use crate::view::{Standing, View};
+use crate::view::{Peer, Standing, View};
 
-/// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
-/// could outlast its patience, and be sent again and again.
-const SMALL_PARCELS_PER_PARCEL: usize = 16;
-/// A copy starts over if the entries that it lacks outweigh the rows this many times, and would take the present
-/// load this many election timeouts to write. So a copier that keeps up never does.
-const STALE_ROW_WEIGHTS: usize = 2;
-const STALE_TIMEOUTS: usize = 100;
+/// A request allows the rows that the throttle lets through in so many ticks.
+const GRANTED_TICKS: u32 = 2;
 
 impl Copy {
     /// The next request and its receiver, if one is due. Unless the copy `may_grow`, it asks for entries alone.
@@ -26,6 +21,7 @@ impl Copy {
         &mut self,
         view: &View,
         out: &mut Outbox,
+        (transfers, links): (&Transfers, &Links),
         may_grow: bool,
         last_leader: Option<ReplicaId>,
         nonce: impl FnOnce() -> u64,
@@ -36,89 +32,35 @@ impl Copy {
         if view.is_backlogged() || !self.is_request_due(env.now, &env.limits, is_alive) {
             return None;
         }
-        let (rows_from, begun) = (self.wanted_rows(env.now, &env.limits, may_grow)?, self.has_begun());
-        let committed = if begun { view.log().last() } else { view.meta.origin.position() };
+        let paced_bytes = transfers.receiving.bytes_per_s(env.limits.copy_bytes_per_s)
+            * (env.limits.tick * GRANTED_TICKS).as_secs_f64();
+        // Entries come first. If pieces kept the rows from them, they would outgrow the backlog, and then the source's cache.
+        let unapplied_bytes = view.log().cached_bytes_after(view.machine.applied());
+        let may_grow = may_grow && unapplied_bytes <= env.limits.transfer_window_bytes();
+        let row_bytes = self.wanted_row_bytes(env.now, &env.limits, transfers.window_bytes, may_grow)?;
+        let [window_bytes, row_bytes] = [transfers.window_bytes, row_bytes.min(paced_bytes.ceil() as usize)]
+            .map(|bytes| bytes.try_into().unwrap_or(u32::MAX));
         if self.has_request() {
             out.cover("copy changes its source");
+            // It would pass for a source behind a slow link, and be waited for ever longer.
+            let is_stale = |round| {
+                env.limits.tick.mul_f64(links.rounds.ticks_since(round) as f64)
+                    > env.limits.parcel_timeout / 2
+            };
+            let is_deaf = |peer: &Peer| {
+                peer.heard_within(env.election_timeout(), env.now)
+                    && links.echoed_by(&peer.node).is_none_or(is_stale)
+            };
+            self.skip_sources(view.meta, |id| view.peers.get(id).is_some_and(is_deaf));
         }
         let lively = |id| view.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
         let voters = view.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != view.meta.id);
         // The leader has the most to do, so a follower is asked first.
         let first_choice = voters.max_by_key(|id| (lively(*id), Some(*id) != last_leader));
-        let (source, nonce) = self.ask(env.now, view.meta, first_choice, is_alive, nonce)?;
-        Some((source, Body::Fetch { nonce, committed, begun, rows_from }))
+        let (source, nonce, number) = self.ask(env.now, view.meta, first_choice, is_alive, nonce)?;
+        let reached = self.reached(view.meta, view.log().last());
+        Some((source, Body::Fetch(Fetch { nonce, number, reached, window_bytes, row_bytes })))
     }
-}
-
-impl Source {
-    /// `progressed` is when the copier last got further.
-    pub(crate) fn take_in(&mut self, env: &Env, copier: ReplicaId, fetch: Fetch, progressed: Option<Time>) {
-        let mut max_bytes = env.limits.replication_bytes;
-        if progressed.is_none_or(|at| env.now - at > env.election_timeout()) {
-            max_bytes = (max_bytes / SMALL_PARCELS_PER_PARCEL).max(env.limits.piece_bytes).min(max_bytes);
-        }
-        self.hold(copier, fetch, max_bytes);
-    }
-
-    /// The answer to a request that has waited, unless that waits on, or for a piece to be cut. A replica that is not
-    /// [ready](crate::stage::Stage::is_ready) refuses, and one that `is_in_use` for pulls lets those go first.
-    pub(crate) fn serve(
-        &mut self,
-        view: &View,
-        out: &mut Outbox,
-        copier: ReplicaId,
-        (fetch, max_bytes): (Fetch, usize),
-        is_ready: bool,
-        is_in_use: bool,
-    ) -> Option<Body> {
-        let (env, log, applied) = (view.env, view.log(), view.machine.applied());
-        if self.gives_way(env.now, &env.limits, copier, &fetch, is_in_use) {
-            out.cover("copy gives way to pulls");
-            self.hold(copier, fetch, max_bytes);
-            return None;
-        }
-        let after = if fetch.begun { fetch.committed.index } else { applied };
-        if !is_ready
-            || after < log.base().index
-            || (fetch.begun && after <= applied && !log.holds(fetch.committed))
-            || is_cheaper_to_start_over(view, after)
-        {
-            return Some(Body::Parcel { nonce: fetch.nonce, parcel: None });
-        }
-        let entries: Vec<_> = log.run(after.saturating_add(1), applied, max_bytes).cloned().collect();
-        if applied < fetch.committed.index || (entries.is_empty() && after < applied) {
-            if view
-                .peers
-                .get(copier)
-                .is_some_and(|peer| peer.heard_within(env.limits.parcel_timeout, env.now))
-            {
-                self.hold(copier, fetch, max_bytes);
-            }
-            return None;
-        }
-        let start = (!fetch.begun).then(|| Start {
-            position: view.machine.applied_position(log),
-            state: view.machine.state().encode(),
-        });
-        // A copier that is behind gets entries alone, or it would fall further behind with each piece.
-        let level = after + entries.len() as u64 == applied;
-        let parcel = Parcel { start, entries, piece: None, applied };
-        if fetch.rows_from == Cursor::END || !level {
-            return Some(Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
-        }
-        let ticket = out.ticket();
-        let max_bytes = self.size_piece(env.now, &env.limits, copier, env.threads_per_shard());
-        self.begin_cut(ticket, copier, fetch.nonce, parcel);
-        out.rows(view.shard(), RowJob::Cut { ticket, from: fetch.rows_from, stamp: applied, max_bytes });
-        None
-    }
-}
-
-fn is_cheaper_to_start_over(view: &View, after: u64) -> bool {
-    let bytes_since = |index| view.log().cached_bytes_between(index, view.machine.applied());
-    let recent_bytes = bytes_since(view.machine.applied_earlier().unwrap_or(0));
-    let row_bytes = (view.machine.rows().bytes() as usize).max(view.env.limits.piece_bytes);
-    bytes_since(after) > (row_bytes * STALE_ROW_WEIGHTS).max(recent_bytes * STALE_TIMEOUTS)
 }
 
 /// Whether this copy must not yet end, as its checkpoint would take the place of a better one.
@@ -133,36 +75,11 @@ pub(crate) fn spares(view: &View, given_up: &GivenUp, on_disk: Option<&Checkpoin
             || peer.is_some_and(|it| !it.absent && it.headway > Headway::Rows(Cursor::END))
     };
     let is_better = |head: &CheckpointHead| {
-        given_up.flaw_of(view.shard(), head).is_none()
+        !given_up.is_damaged(view.shard(), head)
             && describe_checkpoint(view.shard(), head, false).is_some_and(|relic| {
                 relic.history.id != members.history.id && relic.updates > view.machine.state().updates
             })
     };
     members.voters.len() + members.learners.iter().filter(has_rows).count() < view.env.majority()
         && (given_up.has_failed_read(view.shard()) || on_disk.is_some_and(is_better))
-}
-
-#[cfg(test)]
-mod tests {
-    use embedps_protocol::Position;
-
-    use super::*;
-    use crate::Output;
-    use crate::testing::{Scene, position};
-
-    #[test]
-    fn a_source_cuts_a_piece_only_if_it_is_ready_and_has_the_copiers_last_entry() {
-        let mut scene = Scene::new();
-        let (view, out, _) = scene.parts();
-        let foreign = Position { term: 2, ..position(1) };
-        let is_refused =
-            [(false, position(1)), (true, foreign), (true, position(1))].map(|(is_ready, committed)| {
-                let fetch = Fetch { nonce: 1, committed, begun: true, rows_from: Cursor::START };
-                let answer =
-                    Source::default().serve(&view, out, ReplicaId(2), (fetch, 1000), is_ready, false);
-                matches!(answer, Some(Body::Parcel { parcel: None, .. }))
-            });
-        assert_eq!(is_refused, [true, true, false]);
-        assert!(matches!(out.outputs[..], [Output::Rows(_, RowJob::Cut { .. })]));
-    }
 }

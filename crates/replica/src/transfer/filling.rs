@@ -65,10 +65,13 @@ impl Filling {
         let is_taken = match fill.content {
             // The shard of a full cluster takes its node past the limit for pushes.
             _ if memory.free_bytes(&env.limits) == 0 => Err(Refusal::OutOfMemory),
-            FillContent::Rows(batch) => {
-                screening::check(&batch, machine.shard(), &map, &machine.state().tables, None)
-                    .map(|()| machine.fill_rows(env, out, memory, batch))
-            }
+            FillContent::Rows(batch) => screening::check(
+                &batch,
+                (map.seed, machine.tenancy(env).and_then(|it| it.range())),
+                &machine.state().tables,
+                None,
+            )
+            .map(|()| machine.fill_rows(env, out, memory, batch)),
             FillContent::Writers(writers) => machine.fill_writers(writers, session_bytes).map(|()| true),
             FillContent::End => Ok(true),
         };

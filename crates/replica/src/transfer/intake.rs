@@ -6,14 +6,15 @@ use embedps_table::{Cursor, Piece};
 
 use crate::disk::Ticket;
 
-/// Pieces that may wait for the rows at once.
+/// Pieces that may wait for the rows at once, however small the window is.
 const MAX_PIECES_IN_FLIGHT: usize = 2;
 
 pub(crate) struct Intake {
     next: Cursor,
     /// The rows are exact again once the log has been applied up to here.
     newest_stamp: u64,
-    installing: VecDeque<Ticket>,
+    /// Each with its size.
+    installing: VecDeque<(Ticket, usize)>,
 }
 
 impl Intake {
@@ -21,8 +22,11 @@ impl Intake {
         Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new() }
     }
 
-    pub(crate) fn wants_piece(&self) -> bool {
-        self.next != Cursor::END && self.installing.len() < MAX_PIECES_IN_FLIGHT
+    /// What the rows leave of the window for further pieces. It is at least 1 if they take another.
+    pub(crate) fn room_bytes(&self, window_bytes: usize) -> usize {
+        let free_bytes = window_bytes.saturating_sub(self.installing.iter().map(|(_, bytes)| bytes).sum());
+        let least_bytes = usize::from(self.installing.len() < MAX_PIECES_IN_FLIGHT);
+        if self.next == Cursor::END { 0 } else { free_bytes.max(least_bytes) }
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -39,11 +43,11 @@ impl Intake {
 
     pub(crate) fn install(&mut self, ticket: Ticket, piece: &Piece) {
         (self.next, self.newest_stamp) = (piece.to, self.newest_stamp.max(piece.stamp));
-        self.installing.push_back(ticket);
+        self.installing.push_back((ticket, size_of::<Piece>() + piece.rows.len()));
     }
 
     /// Returns whether that piece was still awaited.
     pub(crate) fn handle_installed(&mut self, ticket: Ticket) -> bool {
-        self.installing.pop_front_if(|ours| *ours == ticket).is_some()
+        self.installing.pop_front_if(|(ours, _)| *ours == ticket).is_some()
     }
 }

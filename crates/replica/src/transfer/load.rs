@@ -1,20 +1,28 @@
-//! Reading a checkpoint back from the disk, one piece at a time.
+//! Reading a checkpoint back from the disk, some pieces ahead of the rows.
+
+use std::collections::VecDeque;
 
 use embedps_protocol::ShardId;
+use embedps_table::{Cursor, Piece};
 
-use super::Intake;
-use crate::context::Outbox;
+use super::{Intake, Transfers};
+use crate::context::{Env, Outbox};
 use crate::disk::{CheckpointOp, Ticket};
+
+/// Enough to keep all of the store's readers busy.
+const MAX_READS: usize = 12;
 
 pub(crate) struct Load {
     intake: Intake,
+    /// Of the first piece in `reading`.
     next_number: u64,
-    reading: Option<Ticket>,
+    reading: VecDeque<Ticket>,
+    largest_piece_bytes: usize,
 }
 
 impl Load {
     pub(crate) fn new(index: u64) -> Self {
-        Self { intake: Intake::new(index), next_number: 0, reading: None }
+        Self { intake: Intake::new(index), next_number: 0, reading: VecDeque::new(), largest_piece_bytes: 0 }
     }
 
     pub(crate) fn intake(&self) -> &Intake {
@@ -25,21 +33,32 @@ impl Load {
         &mut self.intake
     }
 
-    pub(crate) fn wants_piece(&self) -> bool {
-        self.intake.wants_piece() && self.reading.is_none()
+    /// A piece's size is known only once it has been read, and so is whether it is the last.
+    pub(crate) fn wants_piece(&self, env: &Env, transfers: &Transfers) -> bool {
+        let piece_bytes = self.largest_piece_bytes.max(env.limits.piece_bytes);
+        self.reading.len() < MAX_READS.min(self.next_number as usize).max(1)
+            && self.reading.len() * piece_bytes < self.intake.room_bytes(transfers.window_bytes)
     }
 
-    /// Returns the number of the piece.
-    pub(crate) fn read_next(&mut self, out: &mut Outbox, shard: ShardId) -> u64 {
-        let ticket = *self.reading.insert(out.ticket());
-        out.checkpoint(shard, CheckpointOp::Read { ticket, number: self.next_number });
-        self.next_number
+    pub(crate) fn read_next(&mut self, out: &mut Outbox, shard: ShardId) {
+        let (ticket, number) = (out.ticket(), self.next_number + self.reading.len() as u64);
+        self.reading.push_back(ticket);
+        out.checkpoint(shard, CheckpointOp::Read { ticket, number });
     }
 
-    /// Returns whether that was the read that it waits for.
-    pub(crate) fn finish_reading(&mut self, ticket: Ticket) -> bool {
-        let is_ours = self.reading.take_if(|ours| *ours == ticket).is_some();
-        self.next_number += u64::from(is_ours);
-        is_ours
+    /// Returns the number of the piece, if it waits for that read.
+    pub(crate) fn finish_reading(
+        &mut self,
+        transfers: &mut Transfers,
+        ticket: Ticket,
+        piece: Option<&Piece>,
+    ) -> Option<u64> {
+        self.reading.pop_front_if(|ours| *ours == ticket)?;
+        match piece.filter(|piece| piece.to != Cursor::END) {
+            Some(piece) => self.largest_piece_bytes = self.largest_piece_bytes.max(piece.rows.len()),
+            None => transfers.unwanted_reads.extend(self.reading.drain(..)),
+        }
+        self.next_number += 1;
+        Some(self.next_number - 1)
     }
 }

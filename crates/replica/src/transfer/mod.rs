@@ -12,11 +12,13 @@ mod load;
 mod pace;
 mod source;
 mod speed;
+#[cfg(test)]
+mod tests;
+mod throttle;
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use embedps_protocol::Time;
-use embedps_table::Piece;
+use embedps_protocol::ShardId;
 
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::copy::Copy;
@@ -24,25 +26,67 @@ pub(crate) use self::fetching::spares;
 pub(crate) use self::filling::Filling;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::load::Load;
-pub(crate) use self::source::{Fetch, Source};
+pub(crate) use self::source::{Means, Source};
 pub(crate) use self::speed::CheckpointSpeed;
+pub(crate) use self::throttle::Throttle;
+use crate::Limits;
 use crate::context::Env;
+use crate::disk::Ticket;
+use crate::memory::Memory;
+use crate::reserve::{Loan, Reserve};
+use crate::view::View;
+
+/// Each table takes a parcel, however small it is.
+const MAX_PARCELS_UNDER_WAY: usize = 64;
+/// A shard with several threads hurries with pieces of up to this many times the usual size. Pulls wait while one is cut.
+const MAX_PIECE_SCALE: usize = 4;
+/// Narrow rows take up to this many times their piece once they are installed.
+const MEMORY_PER_PIECE_BYTE: u64 = 4;
 
 /// The pace at which all of a node's checkpoints and copies go.
-#[derive(Default)]
 pub(crate) struct Transfers {
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     pub(crate) checkpoint_speed: CheckpointSpeed,
-    /// When the node may next ask for a piece of a copy.
-    pub(crate) next_piece_at: Time,
+    pub(crate) sending: Throttle,
+    pub(crate) receiving: Throttle,
+    /// What may be under way to each replica that copies or loads, besides one piece.
+    pub(crate) window_bytes: usize,
+    /// Pieces that were read ahead, beyond the end of a checkpoint or a damaged piece. How those reads end says nothing.
+    pub(crate) unwanted_reads: BTreeSet<Ticket>,
+    /// For the pieces that have been cut, and have yet to be written.
+    pub(crate) checkpoint_room: Reserve,
+    /// Likewise for those that copiers have yet to confirm. It is apart, so that no other node can hold up a checkpoint.
+    pub(crate) parcel_room: Reserve,
+}
+
+/// Room for a piece of up to so many bytes, unless the node's other replicas have taken it. The catalog has no rows.
+fn room_for_piece(reserve: &Reserve, view: &View, max_bytes: usize) -> Option<Loan> {
+    let rows = view.machine.rows();
+    let bytes = (rows.bytes().saturating_add(rows.unmeasured_bytes()) as usize).clamp(1, max_bytes);
+    reserve.cover(if view.shard() == ShardId::CATALOG { 0 } else { bytes }, 0)
 }
 
 impl Transfers {
-    pub(crate) fn count_copied(&mut self, env: &Env, piece: &Piece) {
-        let pace = Duration::from_secs_f64(piece.rows.len() as f64 / env.limits.copy_bytes_per_s as f64);
-        // Time left unused carries over for one tick, since a throttled copier only wakes that often.
-        let slack = Time::default() + (env.now - Time::default()).saturating_sub(env.limits.tick);
-        self.next_piece_at = self.next_piece_at.max(slack) + pace;
+    pub(crate) fn new(limits: &Limits) -> Self {
+        Self {
+            checkpoint_credit_bytes: 0,
+            checkpoint_speed: CheckpointSpeed::default(),
+            sending: Throttle::default(),
+            receiving: Throttle::default(),
+            window_bytes: 0,
+            unwanted_reads: BTreeSet::new(),
+            checkpoint_room: Reserve::new(limits.all_piece_bytes),
+            parcel_room: Reserve::new(limits.all_piece_bytes),
+        }
+    }
+
+    /// So many replicas wait for pieces. See [`Throttle::tick`] for `busy_share`.
+    pub(crate) fn tick(&mut self, env: &Env, memory: &Memory, replicas: usize, busy_share: Option<f64>) {
+        let bytes = env.limits.transfer_window_bytes();
+        let has_room = memory.has_room(&env.limits, bytes as u64 * MEMORY_PER_PIECE_BYTE);
+        self.window_bytes = bytes.checked_div(replicas).filter(|_| has_room).unwrap_or(0);
+        self.sending.tick(env, busy_share);
+        self.receiving.tick(env, busy_share);
     }
 }

@@ -1,12 +1,17 @@
-//! Makes a copy give way to pulls where the network or a node is too slow for both.
+//! How much of a copy a source keeps under way, so that it fills a fast or long link and gives way to pulls on a slow one.
 //!
-//! Rows wait behind a piece in the queues of a slow link, and several copies often leave one node. So a source times
-//! its pieces, from when it cuts one until the copier asks again. If whole pieces keep being slow while clients
-//! pull, it turns *gentle* for a while: it cuts small pieces, and rests after each in proportion to its delay.
-//! On a fast network, or with no clients, it never does.
+//! A source times each parcel, from when it begins it until the copier confirms it. A *probe* has hardly any rows, so the least
+//! time since the last is that of the way itself, and the rest was spent in queues. The window opens while that rest is short.
+//!
+//! Rows wait behind even one piece in the queues of a slow link, and several copies often leave one node. If whole pieces keep
+//! being slow while clients pull, the source turns *gentle* for a while: it cuts small pieces, one at a time, and rests after each
+//! in proportion to its delay. On a fast network, or with no clients, it never does.
 
-use embedps_protocol::{ReplicaId, Time};
+use std::time::Duration;
 
+use embedps_protocol::Time;
+
+use super::MAX_PIECE_SCALE;
 use crate::Limits;
 
 /// A whole piece is slow if it takes this share of a tick, which by default is under 80 MiB a second.
@@ -16,94 +21,159 @@ const SLOW_PIECES_IN_A_ROW: u32 = 3;
 /// After this long, one whole piece tests the way again.
 const GENTLE_TICKS: u32 = 40;
 const SMALL_PIECES_PER_PIECE: u32 = 4;
-/// Pulls wait while a piece is cut, which at this many times the usual size takes a few milliseconds.
-const MAX_SCALE: usize = 8;
+const PROBES_PER_PIECE: usize = 64;
+/// The way may have become longer, which would keep the window closed for good. So it is timed again after this long.
+const PROBE_TICKS: u32 = 40;
 /// Of the time by which a small piece was slow.
 const REST_FACTOR: u32 = 2;
 /// Keeps a copy going however slow its pieces are.
 const MAX_REST_TICKS: u32 = 2;
 
 #[derive(Default)]
-pub(crate) struct CopyPace {
-    under_way: Option<UnderWay>,
+pub(super) struct CopyPace {
+    least_time: Option<Duration>,
+    next_probe_at: Time,
+    confirmed_at: Time,
+    window_bytes: usize,
     slow_pieces: u32,
     gentle_until: Time,
     resting_until: Time,
 }
 
-struct UnderWay {
-    copier: ReplicaId,
-    began: Time,
-    is_small: bool,
-    /// How many times the usual size it has, unless it is small.
-    scale: u32,
+/// A parcel that is under way.
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    pub(super) began: Time,
+    pub(super) size: PieceSize,
+    pub(super) bytes: usize,
+    /// Those of its piece.
+    pub(super) row_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum PieceSize {
+    None,
+    Probe,
+    Small,
+    /// So many times the usual size.
+    Whole(u32),
+}
+
+impl Sent {
+    pub(super) fn without_piece(began: Time) -> Self {
+        Self { began, size: PieceSize::None, bytes: 0, row_bytes: 0 }
+    }
 }
 
 impl CopyPace {
-    /// Returns how many bytes it may have. A piece waits behind the shard's pushes at both ends, and a shard with more
-    /// `threads` has more of those under way, so its pieces are larger.
-    pub(crate) fn begin_piece(
-        &mut self,
+    /// Returns how many bytes it may have. A piece waits behind the shard's pushes, and a shard with more `threads` has more of
+    /// those under way, so its pieces are larger. It `is_alone` if nothing else is under way.
+    pub(super) fn begin_piece(
+        &self,
         now: Time,
         limits: &Limits,
-        copier: ReplicaId,
         threads: usize,
-    ) -> usize {
-        let is_small = now < self.gentle_until;
-        let scale = threads.min(MAX_SCALE);
-        self.under_way = Some(UnderWay { copier, began: now, is_small, scale: scale as u32 });
-        if is_small {
-            limits.piece_bytes.div_ceil(SMALL_PIECES_PER_PIECE as usize)
+        is_alone: bool,
+    ) -> (usize, Sent) {
+        let scale = threads.min(MAX_PIECE_SCALE);
+        let (max_bytes, size) = if is_alone && now >= self.next_probe_at {
+            (limits.piece_bytes.div_ceil(PROBES_PER_PIECE), PieceSize::Probe)
+        } else if now < self.gentle_until {
+            (limits.piece_bytes.div_ceil(SMALL_PIECES_PER_PIECE as usize), PieceSize::Small)
         } else {
-            limits.piece_bytes * scale
-        }
+            (limits.piece_bytes * scale, PieceSize::Whole(scale as u32))
+        };
+        (max_bytes, Sent { size, ..Sent::without_piece(now) })
     }
 
-    pub(crate) fn fetched(&mut self, now: Time, limits: &Limits, copier: ReplicaId, in_use: bool) {
-        let piece = self.under_way.take_if(|piece| piece.copier == copier);
-        let Some(UnderWay { began, is_small, scale, .. }) = piece else { return };
-        let (took, slow) = (now - began, limits.tick / SLOW_PIECES_PER_TICK);
-        if is_small {
-            let delay = took.saturating_sub(slow / SMALL_PIECES_PER_PIECE);
-            self.resting_until = now + (delay * REST_FACTOR).min(limits.tick * MAX_REST_TICKS);
+    pub(super) fn confirm(&mut self, now: Time, limits: &Limits, sent: Sent, is_in_use: bool) {
+        let (took, slow) = (now - sent.began, limits.tick / SLOW_PIECES_PER_TICK);
+        if matches!(sent.size, PieceSize::Probe) {
+            (self.least_time, self.next_probe_at) = (None, now + limits.tick * PROBE_TICKS);
+        }
+        let queued = took - *self.least_time.insert(self.least_time.map_or(took, |least| least.min(took)));
+        self.window_bytes = if queued <= limits.tick {
+            (self.window_bytes + sent.bytes).min(limits.transfer_window_bytes())
         } else {
-            self.slow_pieces =
-                if in_use && took > slow * scale { self.slow_pieces.saturating_add(1) } else { 0 };
-            if self.slow_pieces >= SLOW_PIECES_IN_A_ROW {
-                self.gentle_until = now + limits.tick * GENTLE_TICKS;
+            self.window_bytes.saturating_sub(sent.bytes / 2)
+        };
+        // Without its wait behind the parcel before it.
+        let own = queued.min(now - std::mem::replace(&mut self.confirmed_at, now));
+        match sent.size {
+            PieceSize::None | PieceSize::Probe => {}
+            PieceSize::Small => {
+                let delay = own.saturating_sub(slow / SMALL_PIECES_PER_PIECE);
+                self.resting_until = now + (delay * REST_FACTOR).min(limits.tick * MAX_REST_TICKS);
+            }
+            PieceSize::Whole(scale) => {
+                self.slow_pieces =
+                    if is_in_use && own > slow * scale { self.slow_pieces.saturating_add(1) } else { 0 };
+                if self.slow_pieces >= SLOW_PIECES_IN_A_ROW {
+                    self.gentle_until = now + limits.tick * GENTLE_TICKS;
+                }
             }
         }
+        if now < self.gentle_until {
+            self.close_window();
+        }
     }
 
-    pub(crate) fn is_resting(&self, now: Time) -> bool {
+    /// A further parcel may leave while less than this is under way.
+    pub(super) fn window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    pub(super) fn close_window(&mut self) {
+        self.window_bytes = 0;
+    }
+
+    pub(super) fn is_resting(&self, now: Time) -> bool {
         now < self.resting_until
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::collections::VecDeque;
 
     use super::*;
 
-    /// The share of ten seconds in which a link of this speed carries pieces.
-    fn share_of_link(bytes_per_s: f64, in_use: bool) -> f64 {
-        let (mut pace, limits, copier) = (CopyPace::default(), Limits::default(), ReplicaId(1));
-        let (mut now, mut busy) = (Time::default(), Duration::ZERO);
-        while now - Time::default() < Duration::from_secs(10) {
-            let took =
-                Duration::from_secs_f64(pace.begin_piece(now, &limits, copier, 1) as f64 / bytes_per_s);
-            (now, busy) = (now + took, busy + took);
-            pace.fetched(now, &limits, copier, in_use);
-            now = now.max(pace.resting_until);
+    /// The share of ten seconds in which such a link carries pieces, and the longest queue before it in milliseconds.
+    fn use_of_link(bytes_per_s: f64, round_trip_ms: u64, in_use: bool) -> (f64, u128) {
+        let (mut pace, limits, start) = (CopyPace::default(), Limits::default(), Time::default());
+        let (mut now, mut free_at, mut busy, mut longest) = (start, start, Duration::ZERO, Duration::ZERO);
+        let mut under_way = VecDeque::<(Time, Sent)>::new();
+        while now - start < Duration::from_secs(10) {
+            while under_way.iter().map(|(_, it)| it.bytes).sum::<usize>() < pace.window_bytes().max(1) {
+                now = now.max(pace.resting_until);
+                let (bytes, sent) = pace.begin_piece(now, &limits, 1, under_way.is_empty());
+                let took = Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+                (free_at, busy) = (free_at.max(now) + took, busy + took);
+                longest = longest.max(free_at - now);
+                under_way.push_back((free_at + Duration::from_millis(round_trip_ms), Sent { bytes, ..sent }));
+            }
+            let (at, sent) = under_way.pop_front().unwrap();
+            now = now.max(at);
+            pace.confirm(now, &limits, sent, in_use);
         }
-        busy.div_duration_f64(now - Time::default())
+        (busy.div_duration_f64(free_at - start), longest.as_millis())
     }
 
     #[test]
     fn a_copy_gives_way_only_on_a_slow_link_that_clients_use_and_never_stops() {
-        assert_eq!((share_of_link(200e6, true), share_of_link(20e6, false)), (1.0, 1.0));
-        assert!((0.3..0.5).contains(&share_of_link(20e6, true)));
-        assert!(share_of_link(1e6, true) > 0.8);
+        assert_eq!((use_of_link(200e6, 0, true).0, use_of_link(20e6, 0, false).0), (1.0, 1.0));
+        assert!((0.3..0.5).contains(&use_of_link(20e6, 0, true).0));
+        assert!(use_of_link(1e6, 0, true).0 > 0.8);
+    }
+
+    #[test]
+    fn a_copy_fills_a_long_link_and_keeps_its_queue_short() {
+        for (bytes_per_s, round_trip_ms) in [(125e6, 1), (125e6, 80), (1e9, 20)] {
+            let (share, queue_ms) = use_of_link(bytes_per_s, round_trip_ms, true);
+            assert!(
+                share > 0.7 && queue_ms < 100,
+                "{share} of the link, {queue_ms} ms, at {round_trip_ms} ms"
+            );
+        }
     }
 }

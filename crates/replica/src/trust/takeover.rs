@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, ReplicaId, ShardId, Source};
+use embedps_protocol::{
+    ClusterMap, FoundShards, HashRange, Member, Membership, Order, Position, ReplicaId, ShardId, Source,
+    Splitting, Tenancy,
+};
 use embedps_table::Table;
 
 use crate::machine::State;
@@ -45,6 +48,12 @@ impl Takeover {
                 placement.members.clone_from(&known.members);
             }
         }
+        if let Some(FoundShards { ranges, placements }) = &self.order.found
+            && map.shards.len() + placements.len() == ranges.tenures().len()
+        {
+            (map.ranges, map.splitting) = (ranges.clone(), Splitting::default());
+            map.shards.extend_from_slice(placements);
+        }
         // The plan knew nothing of what a later map has done to its tables.
         let is_overtaken = |table: &Table| match newest.tables.get(table.id) {
             Some(later) => later.version > table.version,
@@ -58,6 +67,19 @@ impl Takeover {
             }
         }
         map
+    }
+
+    /// What the shard is to own. A cession of which the order does not know stands, unless its child has been abandoned.
+    pub(crate) fn range(&self, own: Option<Tenancy>) -> Option<HashRange> {
+        let ordered = self.order.range?;
+        match own {
+            Some(Tenancy::Owns { range, ceded: Some((heir, _)), .. })
+                if range.first == ordered.first && !self.order.map.ranges.is_abandoned(heir) =>
+            {
+                Some(HashRange { last: range.last.min(ordered.last), ..range })
+            }
+            _ => Some(ordered),
+        }
     }
 
     /// The identity that the replica is to take.
@@ -136,6 +158,8 @@ mod tests {
             replica: ReplicaId(1),
             history: History::default(),
             source: Source::Nothing,
+            range: None,
+            found: None,
             map: map.into(),
             tables,
             voters: Vec::new(),

@@ -8,17 +8,15 @@ mod claims;
 mod others;
 mod peers;
 mod stragglers;
+mod tenancy;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use embedps_protocol::{
-    Address, Decline, Epoch, HashRange, LeaderHint, Membership, Position, ReplicaId, ShardId,
-};
+use embedps_protocol::{Address, LeaderHint, Membership, Position, ReplicaId, ShardId, Verdict};
 
 pub(crate) use self::peers::{Peer, Peers, Standing};
-use crate::asker::Asker;
 use crate::consensus::{Engine, Log, Role, is_sound};
 use crate::context::{Disk, Env};
 use crate::disk::Meta;
@@ -43,19 +41,17 @@ impl<'a> View<'a> {
         self.machine.shard()
     }
 
-    /// The range that the shard owns.
-    pub(crate) fn range(&self) -> Option<HashRange> {
-        self.env.map.as_ref()?.ranges.of(self.shard())
-    }
-
-    /// Declines a request that was made for another range. It could name rows that are not here, or miss some that are.
-    pub(crate) fn check_epoch(&self, asker: Asker) -> Result<(), Decline> {
-        let epoch = Epoch::of(self.range());
-        if asker.epoch == epoch { Ok(()) } else { Err(Decline::WrongEpoch(epoch)) }
-    }
-
     pub(crate) fn log(&self) -> &'a Log {
         self.engine.log()
+    }
+
+    /// What rows are sent with: that of the node's map, or of the later one from which the leader had the applied tables.
+    /// So a reader who goes by a table's name can tell whether the shard knows of a later change.
+    pub(crate) fn map_version_of_rows(&self) -> u64 {
+        let (Some(map), state) = (&self.env.map, self.machine.state()) else { return 0 };
+        let is_later =
+            |claim: &_| state.tables.version > map.tables.version && map.judge(claim) == Verdict::Ahead;
+        state.tables_claim.filter(is_later).map_or(map.version, |claim| claim.position.index)
     }
 
     /// As of the applied entry. Those in `meta` may be newer.

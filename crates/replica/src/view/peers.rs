@@ -35,6 +35,7 @@ pub(crate) struct Peer {
     pub(crate) room: Room,
     pub(crate) log_rate: Option<LogRate>,
     pub(crate) disk_shortage: DiskShortage,
+    pub(crate) owes_checkpoint: bool,
     /// When a push last waited in vain for its word on room.
     pub(crate) ignored_want: Option<Time>,
     /// Of entries, as it last said.
@@ -136,6 +137,7 @@ impl Peer {
         (self.prospects, self.room) = (status.prospects, status.room);
         self.backlog_bytes = Some(status.backlog_bytes as usize);
         (self.log_rate, self.disk_shortage) = (status.log_rate, status.disk_shortage);
+        self.owes_checkpoint = status.owes_checkpoint;
         if status.trusted {
             self.note_progress(committed.index, now);
         }
@@ -170,6 +172,7 @@ impl Peers {
             prospects: Prospects::default(),
             room: Room::default(),
             log_rate: None,
+            owes_checkpoint: false,
             disk_shortage: DiskShortage::default(),
             ignored_want: None,
             backlog_bytes: None,

@@ -50,8 +50,10 @@ impl Peers {
             let lag_entries = is_behind.then(|| machine.applied().saturating_sub(peer.progress));
             let is_urgent = behind_ticks >= BEHIND_TICKS && is_moving(env, peer);
             let own = peer.straggler.tick(env.now, congestion, (peer.progress, lag_entries), is_urgent);
-            need.is_urgent |= own.is_urgent;
-            need.is_hopeful |= own.is_hopeful;
+            // One that has no time to spare is not starved by this node's link.
+            let could_do_more = !voters.is_saturated(member.id);
+            need.is_urgent |= own.is_urgent && could_do_more;
+            need.is_hopeful |= own.is_hopeful && could_do_more;
             // Nearby, a little less room than this node's is enough.
             let distance = voters.extra_distance(member.id);
             let is_near = distance <= env.limits.turn / 2;

@@ -36,3 +36,13 @@ fn an_entry_in_the_log_is_not_lacking_but_is_held_only_once_applied() {
     scene.apply_next();
     assert!(scene.view().holds(&claim));
 }
+
+#[test]
+fn rows_name_the_map_that_their_tables_are_from_if_the_node_lacks_it() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.view().map_version_of_rows(), 1);
+    let claim = embedps_protocol::Claim { position: position(9), ..scene.map_mut().claim() };
+    let changes = embedps_table::TableChanges { version: 2, defined: Vec::new(), dropped: Vec::new() };
+    scene.apply(Command::TablesOf(claim.into(), changes), Default::default());
+    assert_eq!(scene.view().map_version_of_rows(), 9);
+}

@@ -51,7 +51,11 @@ fn alter(table: &Table, aspects: Aspects, model: TableSpec) -> TableCall {
 
 impl World {
     pub(super) fn step_alterations(&mut self, worker: &mut Worker) {
-        if self.dice.chance(0.1) {
+        // A new layout makes a child's fill begin again, so no split could end under several a second.
+        if self.dice.chance(0.1)
+            && (self.splits.is_growing || !self.plan.splits)
+            && self.now < self.alterations_end
+        {
             let which = self.dice.pick(&[ORACLE, MODEL, MODEL]);
             let call = self.draw_alteration(worker.table(which), which == ORACLE);
             worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT);
@@ -69,7 +73,7 @@ impl World {
             wire: !is_harmless && dice.chance(0.5),
         };
         let max_rows =
-            u64::from(self.plan.settings.shards) * dice.pick(if is_harmless { &[40, 60] } else { &[3, 40] });
+            u64::from(self.plan.most_shards()) * dice.pick(if is_harmless { &[40, 60] } else { &[3, 40] });
         let capacity = Capacity { max_rows, evict: dice.pick(&["lru", "lfu"]).parse().expect("both exist") };
         let admission = Admission {
             pushes: dice.pick(&[2, 3]),

@@ -2,11 +2,13 @@
 //!
 //! Each worker has a tiny table with a capacity, which only it pushes to, one push at a time. So few rows are evicted one by one,
 //! and after each push the table must hold just what an exact LRU cache in each shard would. No push may be refused for memory.
+//!
+//! A split also evicts, at a moment that no worker knows. The read after it need only show that no row has outlasted a more recent one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use embedps_client::{CallId, Gradients, Keys, Outcome, Output, PullPlan, PushPlan, Skip, TableCall};
-use embedps_protocol::{HashRange, Refusal, ShardId, WorkerMap};
+use embedps_protocol::{Refusal, Routing, ShardId};
 use embedps_table::{Capacity, Eviction, Init, Optimizer, Portion, Table, TableSpec};
 
 use super::{TABLE_TIMEOUT, Worker};
@@ -21,7 +23,11 @@ pub(super) struct Cache {
     generation: u32,
     table: Option<Table>,
     /// The IDs, least recent first, and how many pushes each row holds.
-    model: BTreeMap<ShardId, VecDeque<(u64, f32)>>,
+    model: Vec<(u64, f32)>,
+    /// The saved pushes that the model lacks.
+    unread: Vec<Vec<u64>>,
+    /// The splits that had been decided when the last good read began, if the worker knew of them all.
+    cessions: Option<usize>,
     stage: Stage,
     /// The stage's, once it is made.
     call: Option<CallId>,
@@ -32,7 +38,8 @@ enum Stage {
     #[default]
     Choose,
     Push(BTreeMap<ShardId, u64>),
-    Read(Option<PullPlan>),
+    /// With the splits so far, if the worker knows of them all.
+    Read(Option<PullPlan>, Option<usize>),
 }
 
 impl Cache {
@@ -45,13 +52,32 @@ impl Cache {
     }
 
     /// Returns whether that evicts a row.
-    fn apply(&mut self, map: &WorkerMap, shard: ShardId, id: u64) -> bool {
-        let HashRange { first, last } = map.ranges.of(shard).expect("the shard has the ID");
-        let max_rows = Portion { first, last }.of(map.shards.len() as u64 * ROWS_PER_SHARD);
-        let rows = self.model.entry(shard).or_default();
-        let old = rows.iter().position(|(held, _)| *held == id).and_then(|at| rows.remove(at));
-        rows.push_back((id, old.map_or(1.0, |(_, pushes)| pushes + 1.0)));
-        rows.len() as u64 > max_rows && rows.pop_front().is_some()
+    fn apply(&mut self, map: &Routing, max_rows: u64, id: u64) -> bool {
+        let old = self.model.extract_if(.., |(held, _)| *held == id).next();
+        self.model.push((id, old.map_or(1.0, |(_, pushes)| pushes + 1.0)));
+        let range = map.ranges.of(map.shard_of(id)).expect("the shard has the ID");
+        let places =
+            Vec::from_iter((0..self.model.len()).filter(|at| range.contains(map.hash_of(self.model[*at].0))));
+        let is_over = places.len() as u64 > Portion::from(range).of(max_rows);
+        is_over.then(|| self.model.remove(places[0])).is_some()
+    }
+
+    /// Takes over what a read has `seen` after one push, and any number of the splits that have led to `map`.
+    fn follow_split(&mut self, map: &Routing, pushed: &[u64], seen: &BTreeMap<u64, f32>) {
+        let before = BTreeMap::from_iter(self.model.iter().copied());
+        for (id, pushes) in seen {
+            let old = before.get(id).copied().unwrap_or(0.0);
+            let fits = if pushed.contains(id) { [1.0, old + 1.0].contains(pushes) } else { *pushes == old };
+            assert!(fits, "a split changes a row: {seen:?}, after {before:?} and {pushed:?}");
+        }
+        self.model.retain(|(id, _)| !pushed.contains(id));
+        for shard in map.shard_ids() {
+            let own = self.model.iter().filter(|(id, _)| map.shard_of(*id) == shard);
+            let is_in_order = own.is_sorted_by_key(|(id, _)| seen.contains_key(id));
+            assert!(is_in_order, "a split evicts the wrong rows: {seen:?}, of {:?}", self.model);
+        }
+        let ids = self.model.iter().map(|(id, _)| id).chain(pushed);
+        self.model = ids.filter_map(|id| Some((*id, *seen.get(id)?))).collect();
     }
 }
 
@@ -59,7 +85,8 @@ impl World {
     pub(super) fn step_cache(&mut self, worker: &mut Worker) {
         let (now, Worker { core, cache, number, .. }) = (worker.clock.read(self.now), worker);
         let (Some(map), None) = (core.map().cloned(), cache.call) else { return };
-        let shards = map.shards.len() as u64;
+        // With splits, one shard must still evict them one by one, and the narrowest must have room for one.
+        let shards = if self.plan.splits { 3 } else { map.shards.len() as u64 };
         let Some(table) = &cache.table else {
             let capacity = Some(Capacity { max_rows: shards * ROWS_PER_SHARD, evict: Eviction::Lru });
             let spec =
@@ -68,7 +95,9 @@ impl World {
             cache.call = Some(core.table(now, create, TABLE_TIMEOUT));
             return;
         };
-        if let Stage::Read(plan) = &mut cache.stage {
+        if let Stage::Read(plan, cessions) = &mut cache.stage {
+            let known = map.shard_ids().count() - self.plan.settings.shards as usize;
+            *cessions = Some(known).filter(|known| *known == self.referee.tenancies.cessions());
             let pull =
                 PullPlan::new(&map, &[Keys { table, ids: &Vec::from_iter(0..shards * IDS_PER_SHARD) }]);
             cache.call = Some(core.pull(
@@ -93,14 +122,12 @@ impl World {
         let map = core.map().expect("a step waits for the map");
         cache.call = None;
         match (std::mem::take(&mut cache.stage), output) {
-            (_, Output::Tables(_, Ok(mut tables))) => cache.table = tables.pop(),
+            (_, Output::Tables(_, Ok(mut tables))) => {
+                (cache.table, cache.cessions) = (tables.pop(), Some(self.referee.tenancies.cessions()))
+            }
             (Stage::Push(ids), Output::Pushed(_, report)) if report.is_saved() => {
-                for (shard, id) in ids {
-                    if cache.apply(map, shard, id) {
-                        self.count("worker: row evicted");
-                    }
-                }
-                cache.stage = Stage::Read(None);
+                cache.unread.push(ids.into_values().collect());
+                cache.stage = Stage::Read(None, None);
             }
             (_, Output::Pushed(_, report)) => {
                 let is_full =
@@ -108,15 +135,46 @@ impl World {
                 assert!(!is_full, "a table with a capacity has a push refused for memory");
                 *cache = Cache { generation: cache.generation + 1, ..Cache::default() };
             }
-            (Stage::Read(Some(plan)), Output::Pulled(_, Ok(pulled))) => {
+            (Stage::Read(Some(plan), cessions), Output::Pulled(_, Ok(pulled))) => {
                 let rows = plan.assemble(pulled);
                 if rows.outages().is_empty() {
                     let seen = BTreeMap::from_iter((0..).zip(rows.to_vec(0)).filter(|(_, it)| *it != 0.0));
-                    let expected = BTreeMap::from_iter(cache.model.values().flatten().copied());
-                    assert!(seen == expected, "the wrong rows were evicted: {seen:?}, not {expected:?}");
+                    self.judge_read(cache, map, cessions, &seen);
                 }
             }
             _ => {}
         }
+    }
+
+    fn judge_read(
+        &mut self,
+        cache: &mut Cache,
+        map: &Routing,
+        cessions: Option<usize>,
+        seen: &BTreeMap<u64, f32>,
+    ) {
+        let (before, unread) =
+            (std::mem::replace(&mut cache.cessions, cessions), std::mem::take(&mut cache.unread));
+        if [before, cessions] != [Some(self.referee.tenancies.cessions()); 2] {
+            let mut finest = Routing { ranges: self.ranges(), ..*map };
+            while let Some(next) =
+                finest.ranges.clone().pending().find_map(|(child, ..)| finest.ranges.with_opened(child))
+            {
+                finest.ranges = next;
+            }
+            match &unread[..] {
+                [pushed] => cache.follow_split(&finest, pushed, seen),
+                _ => *cache = Cache { generation: cache.generation + 1, ..Cache::default() },
+            }
+            return self.count("worker: evictions seen across a split");
+        }
+        let max_rows = cache.table.as_ref().and_then(|it| it.spec.capacity).expect("it has one").max_rows;
+        for id in unread.concat() {
+            if cache.apply(map, max_rows, id) {
+                self.count("worker: row evicted");
+            }
+        }
+        let expected = BTreeMap::from_iter(cache.model.iter().copied());
+        assert!(*seen == expected, "the wrong rows were evicted: {seen:?}, not {:?}", cache.model);
     }
 }

@@ -11,13 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_client::{CallId, Core, Error, Output, TableCall};
-use embedps_protocol::{Address, Response, ShardId};
+use embedps_protocol::{Address, Response, ShardId, routing_hash};
 use embedps_table::Table;
 use tracing::{info, trace};
 
 use self::alterations::Dial;
 use self::evictions::Cache;
-pub(crate) use self::steps::{ORACLE, Signatures, TABLES};
+pub(crate) use self::steps::{ORACLE, Signatures, TABLES, outcome_of};
 use self::steps::{OpenPull, SCRATCH};
 pub(crate) use self::trials::MORTAL;
 use self::trials::Trials;
@@ -47,14 +47,15 @@ pub(crate) struct Worker {
     seeds: Vec<Address>,
     clock: Clock,
     wakes_at: Option<Duration>,
+    asleep_until: Duration,
     /// The nodes for which [`WorkerEvent::Unconfirmed`] is on the agenda.
     unconfirmed: BTreeSet<usize>,
     tables: [Option<Table>; 3],
     /// The open call for a table, and which.
     opening: Option<(CallId, usize)>,
     pulls: BTreeMap<CallId, OpenPull>,
-    /// For each shard with oracle rows in the push, its number in the ledger.
-    pushes: BTreeMap<CallId, BTreeMap<ShardId, usize>>,
+    /// For each lane in the push, one of its IDs and its number in the ledger.
+    pushes: BTreeMap<CallId, Vec<(u64, usize)>>,
     pushes_made: u64,
     trials: Trials,
     dial: Dial,
@@ -73,7 +74,7 @@ impl Worker {
 
     /// The shards that the ledger's push waits for, if it is this worker's. Unless it is saved, it ends only with all its parts.
     pub(crate) fn awaited(&self, push: usize) -> impl Iterator<Item = ShardId> {
-        let calls = self.pushes.iter().filter(move |(_, parts)| parts.values().any(|it| *it == push));
+        let calls = self.pushes.iter().filter(move |(_, parts)| parts.iter().any(|(_, it)| *it == push));
         calls.flat_map(|(call, _)| self.core.unanswered(*call)).map(|outage| outage.shard)
     }
 
@@ -106,6 +107,7 @@ impl World {
             seeds: self.contacts(),
             clock,
             wakes_at: None,
+            asleep_until: Duration::ZERO,
             unconfirmed: BTreeSet::new(),
             tables: Default::default(),
             opening: None,
@@ -140,6 +142,15 @@ impl World {
         assert!(is_answered, "a lone push gets no answer\n{}", self.picture());
     }
 
+    /// Freezes the training process. Its inputs pile up, and its clock runs on.
+    pub fn put_worker_to_sleep(&mut self, number: usize, span: Duration) {
+        if let Some(worker) = &mut self.workers[number] {
+            info!("w{number} SLEEPS for {span:?}");
+            worker.asleep_until = worker.asleep_until.max(self.now + span);
+            self.count("fault: worker sleeps");
+        }
+    }
+
     /// Has the training process close its client and end.
     pub fn close_worker(&mut self, number: usize) {
         self.run_worker(number, WorkerEvent::Close);
@@ -152,7 +163,8 @@ impl World {
                 let listed = worker.core.map().into_iter().flat_map(|map| map.nodes.keys());
                 listed.chain(&worker.seeds).all(|node| self.machines[self.numbers[node]].destroyed)
             });
-            if is_stranded {
+            if let Some(worker) = self.workers[number].as_mut().filter(|_| is_stranded) {
+                worker.asleep_until = self.now;
                 self.run_worker(number, WorkerEvent::End);
             }
         }
@@ -172,6 +184,9 @@ impl World {
     }
 
     pub(crate) fn run_worker(&mut self, number: usize, event: WorkerEvent) {
+        if let Some(sleeper) = self.workers[number].as_ref().filter(|it| self.now < it.asleep_until) {
+            return self.agenda.add(sleeper.asleep_until, Event::Worker(number, event));
+        }
         let Some(mut worker) = self.workers[number].take() else { return };
         crate::trace::enter(self.now, Host::Worker(number));
         let now = worker.clock.read(self.now);
@@ -187,7 +202,7 @@ impl World {
                     worker.core.handle_disconnect(now, &self.machines[node].address, "timed out");
                 }
             }
-            WorkerEvent::Wake => drop(worker.wakes_at.take_if(|due| *due == self.now)),
+            WorkerEvent::Wake => drop(worker.wakes_at.take_if(|due| *due <= self.now)),
             WorkerEvent::Step if !worker.resting => {
                 self.step(&mut worker);
                 let usual = self.dice.latency(self.plan.workload.step);
@@ -238,9 +253,11 @@ impl World {
                 Output::Pulled(call, result) => {
                     self.record_pull(worker, call, result);
                 }
-                Output::Saved { call, shard } => {
+                Output::Saved { call, shard, range } => {
                     trace!(%shard, "{call:?} is saved");
-                    if let Some(push) = worker.pushes.get(&call).and_then(|parts| parts.get(&shard)) {
+                    let seed = self.ledger.seed;
+                    let parts = worker.pushes.get(&call).into_iter().flatten();
+                    for (_, push) in parts.filter(|(id, _)| range.contains(routing_hash(seed, *id))) {
                         self.ledger.settle(self.now, *push, embedps_checker::Outcome::Saved);
                         read_back |= self.dice.chance(0.1);
                     }
@@ -250,8 +267,12 @@ impl World {
                 }
                 Output::Pushed(call, report) => self.record_push(worker, call, &report),
                 Output::Lost(shard) => {
+                    // A catalog that has gone back may have lost a child.
+                    let has_lost_child = self.plan.splits
+                        && self.referee.is_rolled_back
+                        && self.was_recovered(ShardId::CATALOG);
                     assert!(
-                        self.recovered.contains(&shard),
+                        self.was_recovered(shard) || has_lost_child,
                         "a worker is warned for no reason: shard {shard}"
                     );
                     worker.warned.insert(shard);

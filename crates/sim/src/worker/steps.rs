@@ -11,8 +11,8 @@ use embedps_checker::oracle;
 use embedps_client::{
     CallId, Error, Gradients, Keys, Outcome, PullPlan, Pulled, PushPlan, PushReport, Skip, TableCall,
 };
-use embedps_protocol::{Refusal, ShardId};
-use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec};
+use embedps_protocol::Refusal;
+use embedps_table::{Init, Optimizer, Rate, StateStorage, TableId, TableSpec};
 use tracing::trace;
 
 use super::{TABLE_TIMEOUT, Worker};
@@ -24,6 +24,12 @@ pub(crate) const ORACLE: usize = 0;
 pub(super) const MODEL: usize = 1;
 pub(super) const SCRATCH: usize = 2;
 const COUNTING: TableSpec = TableSpec::new(2, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+/// Its `eps` swamps the root of any sum, so it counts as exactly, while replicas must agree on how its state is rounded.
+const COUNTING_WITH_STATE: TableSpec = TableSpec {
+    optimizer: Optimizer::Adagrad { lr: (1u128 << 80) as f32, eps: (1u128 << 80) as f32, decay: 0.99 },
+    state: StateStorage::Bfloat16,
+    ..COUNTING
+};
 pub(crate) const TABLES: [(&str, TableSpec); 3] = [
     ("oracle", TableSpec { dim: ORACLE_DIM as u32, ..COUNTING }),
     (
@@ -48,7 +54,8 @@ const AMPLE_SESSIONS: u32 = 1000;
 pub(super) struct OpenPull {
     plan: PullPlan,
     began: Duration,
-    oracle_rows: Vec<(ShardId, u64)>,
+    /// Each with its lane.
+    oracle_rows: Vec<(usize, u64)>,
     scratch: Option<TableId>,
 }
 
@@ -62,7 +69,11 @@ impl World {
         if let (Some(which), None) = (lacking, worker.opening) {
             let (name, spec) = TABLES[which];
             let (wire, storage) = (self.plan.workload.model_wire, self.plan.workload.model_storage);
-            let spec = if which == MODEL { TableSpec { wire, storage, ..spec } } else { spec };
+            let spec = match which {
+                MODEL => TableSpec { wire, storage, ..spec },
+                SCRATCH if self.plan.workload.scratch_has_state => COUNTING_WITH_STATE,
+                _ => spec,
+            };
             let call = TableCall::Create(name.into(), spec);
             worker.opening =
                 Some((worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT), which));
@@ -89,23 +100,22 @@ impl World {
         }
     }
 
-    /// Half the calls keep to one shard, so that they go on while another is out.
-    fn pick_oracle_rows(&mut self) -> Vec<(ShardId, u64)> {
-        let shards = self.plan.settings.shards as usize;
-        let only = self.dice.chance(0.5).then(|| ShardId(self.dice.below(shards) as u32));
-        let rows = self.ledger.rows().filter(|(shard, _)| only.is_none_or(|only| only == *shard));
-        let mut rows: Vec<_> =
-            rows.flat_map(|(shard, rows)| rows.iter().map(move |id| (shard, *id))).collect();
+    /// Half the calls keep to one lane, so that they go on while another shard is out.
+    fn pick_oracle_rows(&mut self) -> Vec<(usize, u64)> {
+        let only = self.dice.chance(0.5).then(|| self.dice.below(self.ledger.lanes().len()));
+        let lanes = self.ledger.lanes().filter(|lane| only.is_none_or(|only| only == *lane));
+        let mut rows =
+            Vec::from_iter(lanes.flat_map(|lane| self.ledger.rows(lane).iter().map(move |id| (lane, *id))));
         let kept = self.dice.pick(&rows);
         rows.retain(|row| *row == kept || self.dice.chance(0.7));
         rows
     }
 
     /// With repeats, and only on shards that the oracle rows touch.
-    fn pick_ids(&mut self, worker: &Worker, beside: &[(ShardId, u64)], below: u64, most: u64) -> Vec<u64> {
+    fn pick_ids(&mut self, worker: &Worker, beside: &[(usize, u64)], below: u64, most: u64) -> Vec<u64> {
         let map = worker.core.map().expect("a step waits for the map");
         let ids = (0..self.dice.scale(1..=most)).map(|_| self.dice.between(0..=below - 1));
-        ids.filter(|id| beside.iter().any(|(shard, _)| *shard == map.shard_of(*id))).collect()
+        ids.filter(|id| beside.iter().any(|(_, row)| map.shard_of(*row) == map.shard_of(*id))).collect()
     }
 
     pub(super) fn pull(&mut self, worker: &mut Worker) {
@@ -115,7 +125,7 @@ impl World {
         let oracle_rows = self.pick_oracle_rows();
         let oracle_ids: Vec<_> = oracle_rows.iter().map(|(_, id)| *id).collect();
         let mut model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 8);
-        if self.plan.workload.hot_shard && oracle_rows.iter().any(|(shard, _)| shard.0 == 0) {
+        if self.plan.workload.hot_shard && oracle_rows.iter().any(|(lane, _)| *lane == 0) {
             let map = worker.core.map().expect("a step waits for the map");
             model_ids.extend((0..).filter(|id| map.shard_of(*id).0 == 0).take(HOT_ROWS));
         }
@@ -150,8 +160,8 @@ impl World {
         let all = pull.oracle_rows.iter().zip(available.iter().copied());
         let served = all.clone().zip(values.chunks(ORACLE_DIM)).filter(|((_, available), _)| *available);
         self.ledger.pulled(span, worker.number, served.map(|(((_, id), _), values)| (*id, values)));
-        for (shard, served) in all.map(|((shard, _), served)| (*shard, served)).collect::<BTreeSet<_>>() {
-            self.ledger.read(span.0, shard, served);
+        for (lane, served) in all.map(|((lane, _), served)| (*lane, served)).collect::<BTreeSet<_>>() {
+            self.ledger.read(span.0, lane, served);
             self.count(if served { "worker: pull served" } else { "worker: pull failed" });
         }
         for (row, available) in
@@ -182,7 +192,9 @@ impl World {
         let mut model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 48);
         if (worker.number as usize) < self.plan.workload.heavy_workers {
             let map = worker.core.map().expect("a step waits for the map");
-            model_ids.extend((0..).filter(|id| map.shard_of(*id) == oracle_rows[0].0).take(HEAVY_ROWS));
+            model_ids.extend(
+                (0..).filter(|id| map.shard_of(*id) == map.shard_of(oracle_rows[0].1)).take(HEAVY_ROWS),
+            );
         }
         let model_values = 0..model_ids.len() * TABLES[MODEL].1.dim as usize;
         let model_values: Vec<_> =
@@ -202,10 +214,10 @@ impl World {
         }));
         let scratch = scratch.map(|table| table.id);
 
-        let mut parts = BTreeMap::new();
+        let mut parts = Vec::new();
         for rows in oracle_rows.chunk_by(|a, b| a.0 == b.0) {
-            let (shard, ids) = (rows[0].0, rows.iter().map(|(_, id)| *id).collect());
-            parts.insert(shard, self.ledger.sent(self.now, worker.number, shard, ids, weight));
+            let (lane, ids) = (rows[0].0, rows.iter().map(|(_, id)| *id).collect());
+            parts.push((rows[0].1, self.ledger.sent(self.now, worker.number, lane, ids, weight)));
         }
         let skip = self.dice.pick(&[Skip::Nothing, Skip::Nothing, Skip::Unavailable, Skip::Full]);
         let plan = PushPlan::new(worker.core.map().expect("a step waits for the map"), &gradients);
@@ -213,17 +225,20 @@ impl World {
             match plan.and_then(|it| worker.core.push(worker.clock.read(self.now), &it, skip)) {
                 Ok((call, left_out)) => {
                     trace!("{call:?} pushes weight {weight} to {oracle_ids:?}; left out: {left_out:?}");
-                    let unsent = left_out.iter().filter_map(|outage| parts.remove(&outage.shard)).collect();
+                    let map = worker.core.map().expect("a step waits for the map");
+                    let is_left_out =
+                        |(id, _): &(u64, _)| left_out.iter().any(|it| it.shard == map.shard_of(*id));
+                    let (unsent, parts) = parts.into_iter().partition(is_left_out);
                     worker.pushes.insert(call, parts);
                     unsent
                 }
-                Err(Error::Unavailable(_)) => parts.into_values().collect(),
+                Err(Error::Unavailable(_)) => parts,
                 Err(error) => {
                     self.excuse(worker, scratch, &error);
-                    parts.into_values().collect()
+                    parts
                 }
             };
-        for push in unsent {
+        for (_, push) in unsent {
             self.count("worker: push not sent");
             self.ledger.settle(self.now, push, embedps_checker::Outcome::Refused);
         }
@@ -231,46 +246,53 @@ impl World {
 
     pub(super) fn record_push(&mut self, worker: &mut Worker, call: CallId, report: &PushReport) {
         trace!("{call:?} ends: {report:?}");
-        let mut parts = worker.pushes.remove(&call).expect("a push ends once");
+        let parts = worker.pushes.remove(&call).expect("a push ends once");
         for (shard, outcome) in &report.shards {
-            let (name, is_excused, outcome) = match outcome {
-                Outcome::Saved { .. } => ("worker: push saved", true, embedps_checker::Outcome::Saved),
-                Outcome::Refused(refusal) => {
-                    let (name, is_excused) = match refusal {
-                        Refusal::TableDropped(id) => {
-                            worker.tables[SCRATCH].take_if(|table| table.id == *id);
-                            let is_kept = worker.tables.iter().flatten().any(|table| table.id == *id);
-                            ("worker: push to a dropped table", !is_kept)
-                        }
-                        Refusal::OutOfMemory => {
-                            let was_limited = self.coverage.contains_key("fault: new memory limit");
-                            ("worker: push refused for memory", was_limited)
-                        }
-                        Refusal::OutOfDisk => ("worker: push refused for the disk", false),
-                        Refusal::Halted => ("worker: push to a halted shard", self.has_rolled_back),
-                        Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
-                            ("worker: push given up", worker.closed)
-                        }
-                        Refusal::Fenced
-                        | Refusal::LacksBatch { .. }
-                        | Refusal::TooManyWriters
-                        | Refusal::UnknownPosition => ("worker: push refused as a writer's", false),
-                    };
-                    (name, is_excused, embedps_checker::Outcome::Refused)
-                }
+            let (name, is_excused) = match outcome {
+                Outcome::Saved { .. } => ("worker: push saved", true),
+                Outcome::Refused(refusal) => match refusal {
+                    Refusal::TableDropped(id) => {
+                        worker.tables[SCRATCH].take_if(|table| table.id == *id);
+                        let is_kept = worker.tables.iter().flatten().any(|table| table.id == *id);
+                        ("worker: push to a dropped table", !is_kept)
+                    }
+                    Refusal::OutOfMemory => {
+                        let was_limited = self.coverage.contains_key("fault: new memory limit");
+                        ("worker: push refused for memory", was_limited)
+                    }
+                    Refusal::OutOfDisk => ("worker: push refused for the disk", false),
+                    Refusal::Halted => ("worker: push to a halted shard", self.has_rolled_back),
+                    Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
+                        ("worker: push given up", worker.closed)
+                    }
+                    Refusal::Fenced
+                    | Refusal::LacksBatch { .. }
+                    | Refusal::TooManyWriters
+                    | Refusal::UnknownPosition => ("worker: push refused as a writer's", false),
+                },
                 Outcome::InDoubt => {
                     let may_end = self.plan.limits.sessions < AMPLE_SESSIONS
-                        || self.recovered.contains(shard)
+                        || self.was_recovered(*shard)
                         || self.has_rolled_back;
-                    ("worker: push in doubt", may_end || worker.closed, embedps_checker::Outcome::InDoubt)
+                    ("worker: push in doubt", may_end || worker.closed)
                 }
             };
             assert!(is_excused, "a push fails for no reason: {report:?}");
             self.count(name);
-            let push = parts.remove(shard).expect("a push reports only the shards that it was sent to");
-            self.ledger.settle(self.now, push, outcome);
         }
-        assert!(parts.is_empty(), "a push ends with no word on some shards: {parts:?}");
+        // Only a split makes parts without rows.
+        let fits = self.plan.splits || report.shards.len() == parts.len();
+        assert!(fits, "a push reports other shards than it was sent to: {report:?}");
+        for (id, push) in parts {
+            let outcome = outcome_of(report, id);
+            // After `recover` has undone a split, a half that was saved shares the other's doubt. It is still held to be saved.
+            let may_be_merged = self.plan.splits
+                && !self.recovered.is_empty()
+                && outcome == embedps_checker::Outcome::InDoubt;
+            if !(may_be_merged && self.ledger.is_saved(push)) {
+                self.ledger.settle(self.now, push, outcome);
+            }
+        }
     }
 
     /// A call may fail as a whole only if the worker has closed, or if it named a table that was dropped.
@@ -283,6 +305,16 @@ impl World {
             }
             _ => panic!("a call fails for no reason: {error}"),
         }
+    }
+}
+
+/// In the checker's terms.
+pub(crate) fn outcome_of(report: &PushReport, id: u64) -> embedps_checker::Outcome {
+    match report.outcome_of(id) {
+        Some(Outcome::Saved { .. }) => embedps_checker::Outcome::Saved,
+        Some(Outcome::Refused(_)) => embedps_checker::Outcome::Refused,
+        Some(Outcome::InDoubt) => embedps_checker::Outcome::InDoubt,
+        None => panic!("a push ends with no word on some shards: ID {id}, {report:?}"),
     }
 }
 

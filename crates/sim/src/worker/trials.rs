@@ -123,9 +123,10 @@ impl Trials {
     }
 
     pub(super) fn answered(&mut self, now: Duration, call: CallId, report: &PushReport) {
-        let mut changes = self.open.iter_mut().flat_map(|trial| &mut trial.changes);
-        let change = changes.find(|change| change.call == call).expect("a push has a sender");
-        change.outcome = Some((report.shards[0].1.clone(), now));
+        let mut changes =
+            self.open.iter_mut().flat_map(|trial| std::iter::repeat(trial.id).zip(&mut trial.changes));
+        let (id, change) = changes.find(|(_, change)| change.call == call).expect("a push has a sender");
+        change.outcome = Some((report.outcome_of(id).expect("it was sent").clone(), now));
     }
 
     pub(super) fn open_pushes(&self) -> usize {
@@ -193,7 +194,7 @@ impl World {
             return;
         };
         let rows = plan.assemble(pulled);
-        if !rows.available(0)[0] || self.recovered.contains(&map.shard_of(trial.id)) {
+        if !rows.available(0)[0] || self.was_recovered(map.shard_of(trial.id)) {
             return;
         }
         let (value, possible) = (rows.to_vec(0)[0], trial.possible_values(self.now));

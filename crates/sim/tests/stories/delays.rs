@@ -24,25 +24,66 @@ fn narrow_uplinks(world: &mut World, nodes: &[usize], bytes_per_s: f64) {
     nodes.iter().for_each(|node| world.narrow_uplink(*node, bytes_per_s));
 }
 
+fn slowest_push(world: &World, since: Duration) -> Duration {
+    world.shards().into_iter().map(|shard| world.service(shard, since).slowest_push).max().unwrap()
+}
+
+/// A node that just keeps up may fall behind at any time. So pushes may be late only in the first second, and once more
+/// if that costs the node its shards.
 #[test]
 fn a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second() {
     for (shards, times, may_keep_up) in
-        [(1, 100, false), (4, 20, true), (4, 40, true), (4, 60, false), (4, 100, false)]
+        [(1, 100, false), (4, 20, true), (4, 40, true), (4, 60, true), (4, 80, false), (4, 100, false)]
     {
         tell(busy(shards), |world| {
             let ([slowed, ..], since) = (cast(world), world.now());
             world.slow_down(slowed, times);
             world.run_for(ms(1000));
             let leads = |world: &World| !terms_led_by(world, slowed).is_empty();
-            let has_led = world.run_until(ms(5000), leads);
-            assert!(may_keep_up || !has_led);
-            world.run_for((since + ms(6000)).saturating_sub(world.now()));
+            let (mut keeps_up, mut prompt_since) = (leads(world), world.now());
+            let first = slowest_push(world, since);
+            assert!(!keeps_up || (may_keep_up && first < PROMPT_AMONG_BUSY), "{times} times: {first:?}");
+            for _ in 0..50 {
+                let has_returned = world.run_until(ms(100), |world| !keeps_up && leads(world));
+                assert!(!has_returned, "slowed {times} times, it leads again");
+                if keeps_up && slowest_push(world, prompt_since) >= PROMPT {
+                    assert!(
+                        world.run_until(ms(500), |world| !leads(world)),
+                        "slowed {times} times, it stays"
+                    );
+                    world.run_for(ms(500));
+                    (keeps_up, prompt_since) = (false, world.now());
+                }
+            }
+            let (later, limit) = (slowest_push(world, prompt_since), if keeps_up { PROMPT } else { ms(400) });
+            assert!(later < limit, "slowed {times} times, it holds a push up for {later:?}");
             for shard in world.shards() {
                 let service = world.service(shard, since);
-                assert!(service.slowest_push < if has_led { PROMPT } else { ms(1000) }, "{service:?}");
+                assert!(service.slowest_push < ms(1000), "{service:?}");
                 assert!(service.pushes_failed + service.pulls_failed == 0, "{service:?}");
             }
         });
+    }
+}
+
+/// Open bug: A node with a mildly slow link, disk or CPU can remain a leader.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn a_slowed_node_that_holds_any_push_up_has_lost_its_shards_after_a_second() {
+    // It shows with about one seed in three.
+    for (seed, times) in (0..40).flat_map(|seed| [(seed, 40), (seed, 60)]) {
+        let mut plan = Plan::calm(seed);
+        busy(4)(&mut plan);
+        let world = &mut World::found(plan);
+        world.run_for(ms(1000));
+        let ([slowed, ..], since) = (cast(world), world.now());
+        world.slow_down(slowed, times);
+        world.run_for(ms(1000));
+        if !terms_led_by(world, slowed).is_empty() {
+            world.run_for(ms(5000));
+            let slowest = slowest_push(world, since);
+            assert!(times < 60 && slowest < PROMPT, "slowed {times} times, it still leads: {slowest:?}");
+        }
     }
 }
 

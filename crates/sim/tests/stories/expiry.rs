@@ -6,6 +6,7 @@ use embedps_protocol::{Answer, Claims, Decline, Op, PushTag, Refusal, SessionId,
 use embedps_sim::{DiskHealth, Host, World};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
+use crate::snapshots::insist;
 use crate::{SHARD, cast, tell};
 
 const SPEC: TableSpec =
@@ -365,15 +366,46 @@ fn a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came(
     tell(|_| (), |world| decline_a_push_for_a_coming_table(world, |_| ()));
 }
 
+fn elect(world: &mut World) {
+    let leader = cast(world)[0];
+    world.crash(leader);
+    world.start(leader);
+    world.run_for(Duration::from_secs(2));
+}
+
 #[test]
 fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined_before_its_table_came() {
-    let elect = |world: &mut World| {
-        let leader = cast(world)[0];
-        world.crash(leader);
-        world.start(leader);
-        world.run_for(Duration::from_secs(2));
-    };
     tell(|_| (), |world| decline_a_push_for_a_coming_table(world, elect));
+}
+
+/// A third client opens a session, and saves one push.
+fn push_once(world: &mut World) {
+    let Answer::Session(session) = insist(world, SHARD, &Op::OpenSession { shard: SHARD, key: 3 }) else {
+        panic!()
+    };
+    let push = Op::Push {
+        shard: SHARD,
+        tag: PushTag { session, sequence: 0, answered_below: 0 },
+        writer: None,
+        claims: Default::default(),
+        tables_version: 0,
+        batch: Default::default(),
+    };
+    assert!(matches!(insist(world, SHARD, &push), Answer::Saved { .. }));
+}
+
+#[test]
+fn a_row_outlives_the_pause_of_a_declined_client_though_another_pushes_once() {
+    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, push_once));
+}
+
+#[test]
+fn a_row_outlives_the_pause_of_a_declined_client_though_another_pushes_once_to_the_next_leader() {
+    let meanwhile = |world: &mut World| {
+        elect(world);
+        push_once(world);
+    };
+    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, meanwhile));
 }
 
 #[test]

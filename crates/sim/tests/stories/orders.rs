@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan, Restart};
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
+use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, Refusal, ShardId, Source};
 use embedps_sim::{Host, Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
 
@@ -37,6 +37,25 @@ fn a_forced_order_that_nobody_repeats_changes_nothing() {
                 };
                 assert!((0..3).all(is_as_it_was), "an order that nobody stands behind is carried out");
             });
+        },
+    );
+}
+
+/// `recover` looks at the node again before its last step, but the disk may go just after that.
+#[test]
+fn a_node_that_lacks_the_source_of_its_order_refuses_it_even_if_it_is_forced() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (node, mut restart) = forced(world, SHARD);
+            let Source::Replica(last) = &mut restart.source else { panic!("no replica is chosen") };
+            last.index += 1_000_000;
+            let answer = world.ask(node, restart.op(77, world.map().unwrap()));
+            let is_refused = |why: &Refusal| why.to_string().contains("no longer has");
+            assert!(
+                matches!(&answer, Some(Ok(Answer::Refused(why))) if is_refused(why)),
+                "it goes on with less: {answer:?}"
+            );
         },
     );
 }
@@ -119,7 +138,7 @@ fn add_rows_in_session(world: &mut World, table: &Table, count: u32, key: u64) {
 fn assert_has_the_row(world: &mut World, node: usize, table: &Table) {
     world.settle();
     let from = Cursor { table: table.id, hash: 0 };
-    let scan = Op::Scan { shard: SHARD, claims: [].into(), from, cut: None };
+    let scan = Op::Scan { shard: SHARD, claims: [].into(), from, then: Vec::new(), cut: None };
     let Some(Ok(Answer::Rows(page))) = world.ask(node, scan) else { panic!("n{node} does not serve") };
     assert_eq!(batch::Page::parse(&page).unwrap().rows.ids.len(), 1, "a saved row is lost");
 }

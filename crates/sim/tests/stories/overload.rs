@@ -119,8 +119,8 @@ fn a_log_that_is_full_most_of_the_time_starves_no_worker() {
 }
 
 /// Beside a full log whose checkpoints are so slow that each worker gets a push saved every few seconds.
-fn assert_new_pushes_are_saved_within_40_s(max_unacknowledged: usize) {
-    let mut plan = Plan::calm(0);
+fn assert_new_pushes_are_saved_within_40_s(max_unacknowledged: usize, seed: u64) {
+    let mut plan = Plan::calm(seed);
     crowd_with_inbox(INBOXES_BYTES[1])(&mut plan);
     short_log(&mut plan);
     (plan.workload.step, plan.workload.model_rows, plan.limits.piece_bytes) = (ms(500), 5000, 1 << 10);
@@ -141,12 +141,15 @@ fn assert_new_pushes_are_saved_within_40_s(max_unacknowledged: usize) {
 #[test]
 #[should_panic(expected = "a push has waited for")]
 fn a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed() {
-    assert_new_pushes_are_saved_within_40_s(16);
+    // It shows with about three seeds in four.
+    for seed in 0..12 {
+        assert_new_pushes_are_saved_within_40_s(16, seed);
+    }
 }
 
 #[test]
 fn a_worker_that_keeps_few_pushes_under_way_waits_less_for_a_full_log() {
-    assert_new_pushes_are_saved_within_40_s(2);
+    assert_new_pushes_are_saved_within_40_s(2, 0);
 }
 
 /// Each opening ends another's session, and one that waits in line looks the least used.

@@ -189,6 +189,10 @@ fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
     go_past_a_replica_without_room(|world| {
         let cut = world.isolate(&[2]);
         world.limits_for_next_starts().reigns = REIGNS;
+        // Both must take the limit, whichever of them is elected from here on.
+        (0..2).for_each(|node| world.crash(node));
+        (0..2).for_each(|node| world.start(node));
+        assert!(world.run_until(ms(10_000), |world| world.leader(SHARD).is_some()));
         outlive_the_lineage(world);
         world.mend(cut);
     });

@@ -262,11 +262,8 @@ fn two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro() {
     });
 }
 
-/// The sound node stands first. But the other follower has a few more entries, and so may not vote for it.
-///
-/// Open bug: Two nodes with narrow uplinks can pass a shard between them, though the third is sound.
+/// The sound node stands first. But the other follower often has a few more entries, and then may not vote for it.
 #[test]
-#[should_panic(expected = "the lead passes from one choked node to the other")]
 fn a_choked_leader_is_followed_by_the_only_sound_node() {
     tell(three_busy_shards, |world| {
         world.run_for(ms(4000));

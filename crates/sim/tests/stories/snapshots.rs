@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, CutStep, Decline, MAX_STALENESS, Op, Phase, Refusal, RestoreStep, ShardId, SignedClaim,
+    Answer, CutFate, CutStep, Decline, MAX_STALENESS, Op, Phase, Refusal, RestoreStep, ShardId, SignedClaim,
 };
-use embedps_sim::{Plan, World};
+use embedps_sim::{DiskHealth, Plan, World};
 use embedps_table::{Cursor, Init, Optimizer, TableId, TableSpec};
 use embedps_table::{Rate, batch::Page};
 
@@ -28,7 +28,8 @@ fn read(world: &mut World, node: usize, table: TableId, claim: SignedClaim) -> O
     let (mut rows, mut next_hash, mut tries) = (Vec::new(), Some(0), 0);
     while let Some(hash) = next_hash {
         let (from, cut) = (Cursor { table, hash }, Some(claim.claim.position.index));
-        match world.ask(node, Op::Scan { shard: SHARD, claims: [claim].into(), from, cut }) {
+        match world.ask(node, Op::Scan { shard: SHARD, claims: [claim].into(), from, then: Vec::new(), cut })
+        {
             Some(Ok(Answer::Rows(bytes))) => {
                 let page = Page::parse(&bytes).expect("a cut is served wrongly");
                 let values = page.rows.values.chunks(page.rows.dim as usize).map(|row| row.concat().into());
@@ -90,6 +91,62 @@ fn a_cut_is_the_same_on_every_replica_that_serves_it() {
             }
         }
     });
+}
+
+#[test]
+fn a_hung_or_full_disk_loses_a_cut_on_its_own_replica_and_no_spool_outlives_its_cut() {
+    for (health, fate) in [(DiskHealth::Hung, CutFate::SlowDisk), (DiskHealth::Cramped, CutFate::FullDisk)] {
+        let stage = |plan: &mut Plan| {
+            (plan.settings.shards, plan.settings.durability) = (1, embedps_protocol::Durability::Memory);
+            (plan.limits.overdraft_bytes, plan.workload.model_rows) = (16_000, 2000);
+        };
+        tell(stage, |world| {
+            world.run_for(Duration::from_secs(10));
+            let tables: Vec<_> = world.map().unwrap().tables.tables.iter().map(|table| table.id).collect();
+            let take = Op::Cut { shard: SHARD, step: CutStep::Take { key: 7, tables: tables.clone() } };
+            let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
+            let nodes @ [leader, victim, other] = cast(world);
+            assert!(world.run_until(Duration::from_secs(10), |world| world.spooled_bytes(victim) > 0));
+            world.set_disk(victim, health);
+            world.run_for(Duration::from_secs(10));
+            world.set_disk(victim, DiskHealth::Sound);
+
+            let writers = Op::CutWriters { shard: SHARD, key: 7, index: claim.claim.position.index, skip: 0 };
+            let declines = nodes.map(|node| world.ask(node, writers.clone()).unwrap().err());
+            assert_eq!(declines, [None, Some(Decline::NoCut(fate)), None]);
+            for table in tables {
+                let [rows, others] = [leader, other].map(|node| read(world, node, table, claim));
+                assert!(rows.is_some() && rows == others, "a cut is lost, or served wrongly");
+            }
+            assert_eq!(nodes.map(|node| world.spooled_bytes(node) > 0), [true, false, true]);
+            let are_gone = |world: &World| nodes.iter().all(|node| world.spooled_bytes(*node) == 0);
+            assert!(world.run_until(Duration::from_secs(120), are_gone), "an abandoned cut keeps its spool");
+        });
+    }
+}
+
+#[test]
+fn the_lease_of_a_cut_stands_still_while_its_shard_has_no_leader() {
+    tell(
+        |_| {},
+        |world| {
+            let (map, lease) = (world.map().unwrap(), world.map().unwrap().settings.lease());
+            let table = map.tables.tables[0].id;
+            let take = Op::Cut { shard: SHARD, step: CutStep::Take { key: 7, tables: vec![table] } };
+            let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
+            let [leader, survivor, other] = cast(world);
+            let rows = read(world, survivor, table, claim).expect("it has taken the cut");
+            [leader, other].into_iter().for_each(|node| world.crash(node));
+            world.run_for(lease * 2);
+            [leader, other].into_iter().for_each(|node| world.start(node));
+            assert!(
+                read(world, survivor, table, claim) == Some(rows),
+                "a cut that nobody could renew is given up"
+            );
+            world.run_for(lease * 2);
+            assert!(read(world, survivor, table, claim).is_none(), "an abandoned cut is kept");
+        },
+    );
 }
 
 #[test]
@@ -162,7 +219,10 @@ fn no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore()
             world.run_for(MAX_STALENESS);
             for node in cast(world) {
                 let from = Cursor { table: old.id, hash: 0 };
-                let answer = world.ask(node, Op::Scan { shard: SHARD, claims: [].into(), from, cut: None });
+                let answer = world.ask(
+                    node,
+                    Op::Scan { shard: SHARD, claims: [].into(), from, then: Vec::new(), cut: None },
+                );
                 assert_eq!(answer, Some(Ok(Answer::Refused(Refusal::TableDropped(old.id)))));
             }
         },

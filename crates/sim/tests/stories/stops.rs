@@ -265,7 +265,7 @@ fn in_memory_all_stop_while_a_learner_writes_its_checkpoint() {
 fn checkpoints_that_must_take_turns_all_come_and_a_stop_misses_none() {
     let stage = |plan: &mut Plan| {
         in_memory(plan);
-        (plan.settings.shards, plan.limits.checkpoint_bytes) = (12, 1);
+        (plan.settings.shards, plan.limits.all_piece_bytes) = (12, 1);
         (plan.limits.piece_bytes, plan.limits.checkpoint_period) = (1 << 20, ms(2000));
     };
     tell(stage, |world| {

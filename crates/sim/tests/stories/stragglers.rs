@@ -67,6 +67,19 @@ fn a_congested_leader_soon_stops_waiting_for_a_follower_that_does_not_gain() {
 }
 
 #[test]
+fn a_congested_leader_does_not_wait_for_a_follower_that_has_no_cpu_to_spare() {
+    tell(busy_with_a_fixed_leader, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
+        world.slow_down(slow, 150);
+        world.run_for(ms(15_000));
+        assert!(!world.coverage().contains_key(WAITS));
+        assert!(!world.replica(slow, SHARD).unwrap().fresh, "the story needs a straggler");
+    });
+}
+
+#[test]
 fn a_leader_that_is_not_congested_waits_for_no_follower() {
     tell(busy, |world| {
         let [leader, _, slow] = cast(world);

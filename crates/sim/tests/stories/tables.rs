@@ -32,7 +32,8 @@ fn await_tables(world: &mut World, shard: ShardId) {
 
 fn has_table(world: &mut World, shard: ShardId, table: &Table) -> bool {
     let from = Cursor { table: table.id, hash: 0 };
-    let answer = insist(world, shard, &Op::Scan { shard, claims: [].into(), from, cut: None });
+    let answer =
+        insist(world, shard, &Op::Scan { shard, claims: [].into(), from, then: Vec::new(), cut: None });
     !matches!(answer, Answer::Refused(_))
 }
 

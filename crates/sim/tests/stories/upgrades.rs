@@ -1,13 +1,23 @@
 //! Nodes are replaced by another release under load, and go back. After `finalize` they cannot, whatever crashes on the way.
 
-use embedps_protocol::{Answer, Durability, Level, Levels, Op, ShardId};
+use embedps_protocol::{Answer, Durability, Level, Levels, Op, RestoreStep, ShardId};
 use embedps_sim::{DiskHealth, Plan, World, ms};
+use embedps_table::{Alteration, Aspects, Init, Optimizer, Rate, StateStorage, TableEdit, TableSpec};
 
-use crate::{assert_no_errors, tell};
+use crate::assert_no_errors;
 
 const OLD: Levels = Levels::new(1, 1);
 const NEW: Levels = Levels::new(1, 2);
 const NEXT: Levels = Levels::new(2, 3);
+
+/// The old release founds the cluster.
+fn tell(stage: impl Fn(&mut Plan), story: impl Fn(&mut World)) {
+    let stage = |plan: &mut Plan| {
+        plan.limits.levels = OLD;
+        stage(plan);
+    };
+    crate::tell(stage, story);
+}
 
 fn roll(world: &mut World, release: Levels) {
     for node in world.running() {
@@ -47,6 +57,43 @@ fn two_upgrades_and_a_rollback_fail_no_call() {
             },
         );
     }
+}
+
+#[test]
+fn no_request_brings_bfloat16_state_into_a_log_until_the_upgrade_is_finalized() {
+    let adagrad = Optimizer::Adagrad { lr: 0.1, eps: 1e-8, decay: 1.0 };
+    let spec = TableSpec { state: StateStorage::Bfloat16, ..TableSpec::new(3, adagrad, Init::Zeros, 0) };
+    let refusals = |world: &mut World| {
+        let tables = world.map().unwrap().tables.clone();
+        let (first, staged) = (&tables.tables[0], vec![("restored".into(), spec, Rate::chosen(0.1))]);
+        let edit = TableEdit::Alter(Alteration { aspects: Aspects::NONE, model: spec }.into());
+        [
+            Op::Restore(RestoreStep::Begin { key: 1, tables_version: tables.version, tables: staged }),
+            Op::CreateTable { name: "new".into(), spec: spec.into() },
+            Op::EditTable { id: first.id, version: first.version, edit },
+        ]
+        .map(|op| {
+            let mut answer = None;
+            world.eventually(|world| {
+                answer =
+                    world.leader(ShardId::CATALOG).and_then(|leader| world.ask(leader, op.clone())?.ok());
+                answer.as_ref().map(drop).ok_or("no answer".into())
+            });
+            matches!(answer, Some(Answer::Refused(why)) if why.to_string().contains("upgrade finalize"))
+        })
+    };
+    tell(
+        |_| (),
+        |world| {
+            roll(world, NEW);
+            assert_eq!(refusals(world), [true; 3]);
+            assert!(world.finalize());
+            assert_eq!(refusals(world), [false; 3]);
+            world.eventually(|world| {
+                world.map().unwrap().tables.named("new").map(drop).ok_or("no table".into())
+            });
+        },
+    );
 }
 
 #[test]

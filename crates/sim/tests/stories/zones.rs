@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embedps_protocol::{Durability, NodeState, Settings};
+use embedps_protocol::{Durability, NodeState, Settings, ShardId};
 use embedps_sim::{Plan, World, ms};
 
 use crate::{assert_no_errors, tell};
@@ -43,6 +43,28 @@ fn a_zone_that_returns_node_by_node_after_many_grace_periods_is_not_copied() {
             world.settle();
         });
         assert_eq!((copies(world), sets(world)), (0, before));
+    });
+}
+
+/// As in a large cluster, whose nodes announce themselves rarely.
+#[test]
+fn a_zone_is_waited_for_though_its_nodes_count_as_down_only_when_their_grace_ends() {
+    let rare_announcements = |plan: &mut Plan| {
+        three_zones(plan);
+        plan.limits.announce = ms(GRACE_MS / 4);
+    };
+    tell(rare_announcements, |world| {
+        // A new leader of the catalog would count all silences from its own start.
+        let away = (world.leader(ShardId::CATALOG).unwrap() + 1) % 3;
+        world.power_off(away);
+        world.run_for(ms(GRACE_MS / 4));
+        zone(away).skip(1).for_each(|node| world.power_off(node));
+        world.run_for(ms(4 * GRACE_MS));
+        let map = world.map().unwrap();
+        assert_eq!(map.nodes.values().filter(|it| it.state == NodeState::Active).count(), NODES);
+        zone(away).for_each(|node| world.start(node));
+        world.settle();
+        assert_eq!(copies(world), 0);
     });
 }
 

@@ -12,11 +12,14 @@ use embedps_protocol::{Entry, ShardId};
 use super::format::Location;
 use crate::files::{Buffer, Disk, Result, Window};
 use crate::outbox::Outbox;
+use crate::readers::{READERS, Readers};
 
 /// Other shards' entries lie between those of one shard. Up to this much, reading them too beats a second read.
 const GAP_BYTES: u64 = 128 << 10;
 /// The most that one read takes along.
 const READ_AHEAD_BYTES: u64 = 2 << 20;
+/// Less is not worth another thread.
+const MIN_PART_BYTES: u64 = 1 << 20;
 
 /// A read whose entries have been looked up. Holding the paths keeps their files from being recycled.
 pub(crate) struct Read {
@@ -26,16 +29,21 @@ pub(crate) struct Read {
 }
 
 /// Serves reads until their channel is closed or the disk fails.
-pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) -> Result<()> {
+pub(crate) fn serve_reads(
+    disk: &Disk,
+    readers: &Readers,
+    reads: &Receiver<Read>,
+    outbox: &Outbox,
+) -> Result<()> {
     for Read { shard, ticket, entries } in reads.iter().take_while(|_| !outbox.has_failed()) {
         if let Some(gate) = &disk.read_gate {
             gate.await_room(entries.iter().map(|(_, at)| at.body.max_decoded_bytes() as u64).sum());
         }
-        let entries = match read(disk, entries) {
+        let entries = match read_in_parts(disk, readers, entries) {
             Err(error) if error.is_missing() => Err(Damaged),
             Err(error) if error.is_loss() => {
                 tracing::error!(%shard, "{error}");
-                outbox.send(DiskEvent::ReadFailed(shard));
+                outbox.send(DiskEvent::ReadFailed(shard, ticket));
                 Err(Damaged)
             }
             result => result?.ok_or(Damaged),
@@ -46,6 +54,24 @@ pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) 
         outbox.send(DiskEvent::Entries { shard, ticket, entries });
     }
     Ok(())
+}
+
+fn read_in_parts(
+    disk: &Disk,
+    readers: &Readers,
+    wanted: Vec<(Arc<Path>, Location)>,
+) -> Result<Option<Vec<Entry>>> {
+    let bytes: u64 = wanted.iter().map(|(_, at)| at.body.bytes()).sum();
+    let parts = READERS.min((bytes / MIN_PART_BYTES) as usize);
+    if parts < 2 || wanted.len() < 2 {
+        return read(disk, wanted);
+    }
+    let parts = Vec::from_iter(wanted.chunks(wanted.len().div_ceil(parts)).map(|part| {
+        let (disk, part) = (disk.clone(), part.to_vec());
+        readers.begin(move || read(&disk, part))
+    }));
+    let parts: Option<Vec<_>> = parts.into_iter().map(|part| part.wait()).collect::<Result<_>>()?;
+    Ok(parts.map(|parts| parts.into_iter().flatten().collect()))
 }
 
 pub(super) fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Option<Vec<Entry>>> {

@@ -8,6 +8,7 @@ use embedps_protocol::disk::{CheckpointHead, CheckpointOp};
 use embedps_table::{Cursor, Piece};
 
 use super::*;
+use crate::checksum::{encode_body, encode_words};
 
 const PIECE_BYTES: [usize; 4] = [10_000, 0, 4_050, 700];
 
@@ -192,6 +193,57 @@ fn a_harmed_checkpoint_gives_no_wrong_piece() {
     }
     fs::write(path.with_file_name("1.checkpoint"), sound).unwrap();
     assert!(!machine.open().1.checkpoints.contains_key(&B));
+}
+
+/// As a later release might write them: an unknown variant, or a further field.
+#[test]
+fn a_sound_frame_that_does_not_parse_stops_the_node_and_is_left_as_it_is() {
+    fn frame(seed: u64, fields: &impl serde::Serialize) -> (Vec<u8>, u64) {
+        let (fields, checksum) = encode_body(seed, fields, &[]);
+        let mut bytes = [encode_words(seed, &[fields.len() as u64, 0, checksum]), fields].concat();
+        bytes.resize(crate::BLOCK_BYTES as usize, 0);
+        (bytes, checksum)
+    }
+    let machine = Machine::new();
+    drop(machine.open());
+    let path = machine.data().join("checkpoints/0.checkpoint");
+    let is_refusal =
+        |why: String| why.contains("0.checkpoint") && why.contains("run the release that wrote it");
+
+    let (first, seed) = frame(0, &head(10));
+    for (second, _) in
+        [frame(seed, &(Cursor::START, Cursor::END, 10u64, 99u8)), frame(seed, &(piece(10, 1), 1u8))]
+    {
+        let bytes = [&first[..], &second].concat();
+        fs::write(&path, &bytes).unwrap();
+        let (running, _) = machine.open();
+        running.store.checkpoint(A, CheckpointOp::Read { ticket: Ticket(0), number: 0 });
+        let StoreEvent::Failed(why) = running.events.recv().unwrap() else { panic!("it passes for damage") };
+        assert!(is_refusal(why) && fs::read(&path).unwrap() == bytes);
+    }
+    fs::write(&path, frame(0, &(head(10), 1u8)).0).unwrap();
+    assert!(machine.try_open("node:1").is_err_and(|error| is_refusal(error.to_string())) && path.exists());
+}
+
+#[test]
+fn reads_that_are_under_way_together_are_answered_in_order_and_before_the_file_is_replaced() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    let sizes = [3_000_000, 5, 131_072, 0, 131_071, 200_001].repeat(4);
+    let pieces = Vec::from_iter(
+        (0..).zip(sizes).map(|(nth, bytes)| Piece { rows: noise(nth, bytes), ..piece(10, 0) }),
+    );
+    running.store.checkpoint(A, CheckpointOp::Begin(head(10)));
+    for piece in pieces.clone() {
+        assert!(running.succeeds(A, CheckpointOp::Add { ticket: Ticket(0), piece }));
+    }
+    assert!(running.finish(A));
+    (0..24).for_each(|number| running.store.checkpoint(A, CheckpointOp::Read { ticket: Ticket(0), number }));
+    running.store.checkpoint(A, CheckpointOp::Begin(head(11)));
+    running.store.checkpoint(A, CheckpointOp::Finish { ticket: Ticket(0) });
+    for written in pieces {
+        assert!(matches!(running.next(), DiskEvent::Piece { piece: Ok(piece), .. } if piece == written));
+    }
 }
 
 #[test]

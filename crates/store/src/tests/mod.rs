@@ -260,12 +260,12 @@ fn entry(shard: ShardId, term: u64, index: u64, bytes: usize) -> Record {
 fn map(version: u64) -> Record {
     Record::Map(Arc::new(ClusterMap {
         version,
-        seed: 2,
         ..ClusterMap::new(
             ClusterId(1),
             Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
             Vec::new(),
             Placement { members: Membership::default(), target: Vec::new() },
         )
+        .with_seed(2)
     }))
 }

@@ -9,6 +9,7 @@
 //! the index with empty segments: once those are too many for the rows, each split gives both sides their share.
 
 mod removal;
+mod sorting;
 
 use bytemuck::{Pod, Zeroable};
 
@@ -131,11 +132,6 @@ impl Index {
         }
     }
 
-    /// For the same stripe.
-    pub(crate) fn empty_like(&self) -> Self {
-        Self::new(self.order.order, self.order.stripe_bits)
-    }
-
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -232,10 +228,10 @@ impl Index {
             (segment.last_hash != u64::MAX).then_some(segment.next)
         };
         std::iter::successors(Some(self.segment_of(from_hash)), next).flat_map(move |segment| {
-            let mut rows: Vec<_> = self.used(segment).map(|slot| (self.order.hash(slot.id), slot)).collect();
-            rows.retain(|(hash, _)| *hash >= from_hash);
-            rows.sort_unstable_by_key(|(hash, _)| *hash);
-            rows.into_iter().map(|(_, slot)| slot)
+            let mut rows = Vec::with_capacity(self.segments[segment as usize].used_slots as usize);
+            let hashed = self.used(segment).map(|slot| (self.order.hash(slot.id), slot));
+            rows.extend(hashed.filter(|(hash, _)| *hash >= from_hash));
+            sorting::by_hash(rows).into_iter().map(|(_, slot)| slot)
         })
     }
 
@@ -316,7 +312,7 @@ impl Index {
         least | ((1 << (least ^ greatest).ilog2()) - 1)
     }
 
-    /// Gives what follows `middle` in an emptied segment's range to a new segment.
+    /// Gives what follows `middle` in a segment's range to a new segment. No row may be there.
     fn split_range(&mut self, segment: u32, middle: u64) {
         let (whole, upper) = (self.segments[segment as usize], self.segments.len() as u32);
         self.segments[segment as usize] = Segment { last_hash: middle, next: upper, ..whole };

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytemuck::Zeroable;
 
-use super::{Index, MAX_SEGMENT_SLOTS, Slot, home_slot};
+use super::{Index, MAX_SEGMENT_SLOTS, Segment, Slot, home_slot};
 
 /// Two neighbours become one segment when they have this few rows, well short of splitting again.
 const MAX_MERGED_SLOTS: u32 = MAX_SEGMENT_SLOTS as u32 / 2;
@@ -30,15 +30,9 @@ impl Index {
         Some(row)
     }
 
-    /// All rows, in no useful order.
-    pub(crate) fn slots(&self) -> impl Iterator<Item = Slot> {
-        (0..self.segments.len() as u32).flat_map(|segment| self.used(segment))
-    }
-
     /// The rows with these cursor hashes, in no useful order. The hashes are all of this stripe, or cover whole stripes.
     pub(crate) fn within(&self, cursor_hashes: RangeInclusive<u32>) -> Vec<Slot> {
-        let shift = u32::BITS + self.order.stripe_bits;
-        let hashes = u64::from(*cursor_hashes.start()) << shift..=!(u64::from(!cursor_hashes.end()) << shift);
+        let hashes = self.own_hashes(cursor_hashes);
         let (mut found, mut number) = (Vec::new(), self.segment_of(*hashes.start()));
         loop {
             let (segment, mut len) = (self.segments[number as usize], found.len());
@@ -58,16 +52,40 @@ impl Index {
         }
     }
 
+    pub(crate) fn slot(&self, place: super::Place) -> &Slot {
+        &self.slots.get(place.segment as usize)[place.slot as usize]
+    }
+
+    /// No more rows are [within](Self::within) them. It reads no slot.
+    pub(crate) fn most_within(&self, cursor_hashes: RangeInclusive<u32>) -> usize {
+        let hashes = self.own_hashes(cursor_hashes);
+        let first = &self.segments[self.segment_of(*hashes.start()) as usize];
+        let next = |it: &&Segment| (it.last_hash < *hashes.end()).then(|| &self.segments[it.next as usize]);
+        std::iter::successors(Some(first), next).map(|segment| segment.used_slots as usize).sum()
+    }
+
+    fn own_hashes(&self, cursor_hashes: RangeInclusive<u32>) -> RangeInclusive<u64> {
+        let shift = u32::BITS + self.order.stripe_bits;
+        u64::from(*cursor_hashes.start()) << shift..=!(u64::from(!cursor_hashes.end()) << shift)
+    }
+
     pub(crate) fn segment_count(&self) -> usize {
         self.segments.len()
     }
 
-    /// Merges the segment of this hash with those after it while they are sparse, and lets `relocate` give each
-    /// of its rows another record. Returns the first hash of the next segment, going round at the end.
-    pub(crate) fn tidy(&mut self, hash: u64, mut relocate: impl FnMut(usize) -> usize) -> u64 {
+    /// Merges the segment of this hash with those after it while they are sparse, and lets `relocate` give another
+    /// record to each of its rows beyond the first `records`. Returns the first hash of the next segment, going round at the end.
+    pub(crate) fn tidy(
+        &mut self,
+        hash: u64,
+        records: usize,
+        mut relocate: impl FnMut(usize) -> usize,
+    ) -> u64 {
         while self.merge_with_next(self.segment_of(hash)) {}
         let segment = self.segment_of(hash) as usize;
-        for slot in self.slots.get_mut(segment).iter_mut().filter(|slot| slot.is_used()) {
+        // Few are, whereas a branch on whether a slot is used could not be predicted.
+        for slot in self.slots.get_mut(segment).iter_mut().filter(|slot| slot.row_plus_one as usize > records)
+        {
             slot.row_plus_one = relocate(slot.row()) as u32 + 1;
         }
         self.segments[segment].last_hash.wrapping_add(1)

@@ -23,6 +23,8 @@ pub struct Census {
     pub staged_bytes: u64,
     /// No rows that a piece cannot part are more than this part of [`crate::FULL_CROWD`].
     pub largest_crowd: u64,
+    /// Those that it has [given away](Rows::narrow) and not yet freed. They count only in the bytes.
+    pub ceded_rows: u64,
     /// Of each table, in order.
     pub tables: Vec<(TableId, Usage)>,
 }
@@ -41,9 +43,11 @@ impl Rows {
             let (usage, crowd) = self.census_of(*id, table, node_bytes);
             census.staged_bytes += if self.staged.contains(id) { usage.bytes } else { 0 };
             census.bytes += usage.bytes;
+            census.ceded_rows += self.narrowed_at.map_or(0, |_| table.ceded_rows() as u64);
             census.largest_crowd = census.largest_crowd.max(crowd);
             census.tables.push((*id, usage));
         }
+        census.bytes += self.dropped.iter().map(|table| table.memory_bytes() as u64).sum::<u64>();
         census
     }
 
@@ -57,7 +61,11 @@ impl Rows {
 
     /// See [`crate::Table::has_reserved_room`].
     pub(super) fn reserved_bytes(&self, id: TableId, table: &Stripes) -> u64 {
-        if self.staged.contains(&id) { 0 } else { table.spec().reserved_bytes(self.portion) }
+        if self.staged.contains(&id) {
+            0
+        } else {
+            table.spec().reserved_bytes(self.reserved_portion.unwrap_or(self.portion))
+        }
     }
 
     /// See [`Census::bytes`].
@@ -80,7 +88,7 @@ impl Rows {
         let row_bytes = |spec: &TableSpec| encoded_row_bytes(spec).max(DIGEST_ROW_BYTES);
         let (mut digest, mut left_bytes) = (Digest { to: from, rows: 0, hash: 0 }, MAX_DIGEST_BYTES);
         loop {
-            let range = self.range(digest.to, |table| !table.is_empty(), |spec| left_bytes / row_bytes(spec));
+            let range = self.range(digest.to, false, |spec| left_bytes / row_bytes(spec));
             let Some(Range { table, store, span, to }) = range else {
                 return Digest { to: Cursor::END, ..digest };
             };

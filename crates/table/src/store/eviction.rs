@@ -1,7 +1,7 @@
 //! Notes the uses of a stripe's rows, trims its [pools](super::pools), and changes its lifetime.
 
-use super::heat::{TICK, rank};
-use super::marks::{Mark, Marks};
+use super::heat::rank;
+use super::marks::Marks;
 use super::pools::Division;
 use super::{Moment, Store};
 use crate::admission::Counts;
@@ -36,49 +36,59 @@ impl Store {
     }
 
     /// Leaves holes, which new rows are usually about to fill.
-    fn evict(&mut self, at: Moment, cuts: &[Unread], makes_room: bool) {
+    pub(super) fn evict(&mut self, at: Moment, cuts: &[Unread], makes_room: bool) {
         while let (Some(marks), Some(capacity)) = (&mut self.marks, self.spec.capacity)
             && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(makes_room))
         {
-            let slots = self.index.within(excess.cursor_hashes);
+            let mut slots = self.index.within(excess.cursor_hashes);
+            if let Some(owned) = self.cession.as_ref().and_then(|it| it.sieve()) {
+                slots.retain(|slot| owned.contains(slot.id));
+            }
+            marks.pools.iter_mut().for_each(|pools| pools.recount(excess.position, slots.len()));
+            if slots.len() <= excess.max_rows {
+                continue;
+            }
             // In a loop this short, the misses overlap.
             let mut ranks = Vec::from_iter(slots.iter().map(|slot| marks.heat(slot.row(), excess.clock)));
+            marks.pools.iter().for_each(|pools| pools.unshift(&slots, &mut ranks));
             ranks.iter_mut().for_each(|heat| *heat = rank(*heat, capacity.evict));
-            let ids = coldest(&slots, &ranks, excess.rows).into_iter();
+            let ids = coldest(&slots, &ranks, slots.len() - excess.kept_rows).into_iter();
             self.preserve(ids.clone(), cuts);
             self.evicted.iter_mut().for_each(|evicted| evicted.extend(ids.clone().map(|id| (at.index, id))));
-            self.count(at, Tally { evicted: excess.rows as u64, ..Tally::default() });
+            self.count(at, Tally { evicted: ids.len() as u64, ..Tally::default() });
             ids.for_each(|id| self.remove(id));
         }
     }
 
-    /// Takes on another lifetime. Rows that had no age start from now, and those that had no heat go by their age.
+    /// Takes on another lifetime or division. Unless its rows `are_counted` in pools already, the index says how many they are.
     pub(crate) fn change_lifetime(
         &mut self,
         (spec, division): (TableSpec, Option<Division>),
         (stripe_bits, stripe): (u32, usize),
+        are_counted: bool,
         (at, cuts): (Moment, &[Unread]),
     ) {
         let old = std::mem::replace(&mut self.spec, spec);
         if old.admission.map(|rule| rule.candidates) != spec.admission.map(|rule| rule.candidates) {
+            self.preserve_counts(cuts);
             self.counts = spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe));
             self.crowds = Crowds::new(&spec);
-            self.index.ids().for_each(|id| self.crowds.add(self.order, id));
             while self.crowds.is_outgrown(self.len()) {
-                self.crowds.refine(self.order, self.index.ids());
+                self.crowds.refine(self.order, std::iter::empty());
             }
+            self.crowds.uncounted_from = Some(0);
         }
         let mut marks = Marks::new(&spec, division, (self.order, stripe_bits, stripe));
         if let Some(marks) = &mut marks {
-            (0..self.len() + self.holes.len()).for_each(|_| marks.push());
-            for slot in self.index.slots() {
-                let mark = Marks::of(self.marks.as_deref(), &slot, at.age_s);
-                let heat = old.capacity.map_or(-TICK * (1 + i64::from(mark.idle_s(at.age_s))), |_| mark.heat);
-                marks.add(slot.id, slot.row());
-                marks.set(slot.id, slot.row(), Mark { heat, ..mark });
+            let (records, old_pools) = (self.len() + self.holes.len(), self.pools().map_or(0, |it| it.len()));
+            marks.succeed(self.marks.take(), records, (stripe_bits, stripe), at.age_s);
+            if let Some(pools) = marks.pools.as_mut().filter(|it| !are_counted || it.len() > old_pools) {
+                let known = |rows| if are_counted { rows } else { usize::MAX };
+                pools.recount_all(|hashes, rows| self.index.most_within(hashes).min(known(rows)));
             }
         }
         self.marks = marks;
+        self.forget_forecast();
         let before = self.len();
         self.evict(at, cuts, false);
         self.tidy_after(before - self.len());

@@ -1,151 +1,260 @@
 //! A table as it was at one index of the log, for a snapshot to read while pushes go on.
 //!
-//! Freezing copies nothing. A row is put aside just before its first change, and an ID that had no row is noted just
-//! before it may get one, with its count for admission as its state.
-//! So the table at that index is what was put aside, and the live rows of all other IDs.
+//! Freezing copies nothing. A row goes to the cut's [spool](crate::spool) just before its first change, and its record gets
+//! a bit. A new row has that bit from the start. So the table at that index is the spool and the rows without the bit, and no
+//! row is in both. The same goes for the buckets of counts for admission.
+//!
+//! A row that has changed since a cut has changed since all earlier ones. So the cuts that lack its bit are the newest, and one copy serves them all.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use super::marks::{Marks, Use};
-use super::ranges::{Listing, encoded_row_bytes};
-use super::{Store, Whole};
-use crate::USE_FLOATS;
-use crate::admission::{self, ENCODED_BUCKET_BYTES};
+use super::bits::Bits;
+use super::marks::{Mark, Use};
+use super::pools::Pools;
+use super::ranges::encoded_row_bytes;
+use super::{AHEAD_ROWS, Store, Whole};
+use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
-use crate::cut::{Account, Charge, Unread};
+use crate::cut::Unread;
 use crate::hash::stripe_of;
-use crate::index::{BLOCK_IDS, Index, Slot};
+use crate::index::{BLOCK_IDS, Slot};
+use crate::spool::{Charge, Chunk, RawMark};
 
-/// The record of the IDs that had no row.
-const NO_ROW: usize = 0;
-/// Only the first chunk grows by steps.
-const CHUNK_RECORDS: usize = 128;
-/// The most that an ID takes in a large index.
-const SLOT_BYTES: usize = 40;
-/// What the allocator adds to the few small blocks that even one old row needs.
-const OVERHEAD_BYTES: usize = 256;
+/// Old rows are counted once they have been copied, so few are at once.
+const MAX_CHUNK_BYTES: usize = 128 << 10;
 
-/// One stripe's old rows.
-pub(super) struct Frozen {
-    charge: Charge,
-    index: Index,
-    /// Of a record, and of its row's [use](crate::USE_FLOATS) if the table keeps that.
-    floats: usize,
-    /// The records, numbered from 1. A slab would take huge pages, for which all of a node's shards would stop at once.
-    chunks: Vec<Vec<f32>>,
+/// What has changed in one stripe since a cut.
+struct Frozen {
+    /// The cut's.
+    index: u64,
+    records: Bits,
+    buckets: Bits,
+    clocks: Clocks,
+    _charge: Charge,
 }
 
-/// One for each cut since which a row has changed. Every table of every replica has them, so none take no memory.
+impl Frozen {
+    fn new(cut: &Unread, records: Bits, buckets: Bits, clocks: Clocks) -> Self {
+        let bytes =
+            size_of::<Self>() + records.memory_bytes() + buckets.memory_bytes() + size_of_val(&*clocks.0);
+        Self { index: cut.index, records, buckets, clocks, _charge: cut.spool.charge(bytes) }
+    }
+}
+
+/// The pools of a stripe's rows as they were at a cut. Heats go by their clocks, which other rows move.
+#[derive(Clone, Default)]
+pub(crate) struct Clocks(Box<[Arc<(Pools, Charge)>]>);
+
+impl Clocks {
+    /// Stripes that have replaced others all have the same, which must not multiply each time.
+    fn add(&mut self, other: &Self) {
+        let new = other.0.iter().filter(|new| !self.0.iter().any(|it| Arc::ptr_eq(it, new)));
+        self.0 = self.0.iter().chain(new).cloned().collect();
+    }
+
+    /// At a cut whose shard had this age.
+    #[inline]
+    pub(crate) fn use_of(&self, id: u64, mark: RawMark, age_s: u32) -> Use {
+        let pools = self.0.iter().map(|it| &it.0).find(|pools| pools.has(id));
+        Mark::counted(mark, id, pools, age_s).to_floats(age_s)
+    }
+}
+
+/// One for each cut since which a row has changed, oldest first. Every table of every replica has them, so none take no memory.
 #[derive(Default)]
 pub(super) struct Frozens(Vec<Frozen>);
 
 impl Frozens {
-    fn get(&self, index: u64) -> Option<&Frozen> {
-        self.0.iter().find(|frozen| frozen.charge.account.index == index)
+    fn search(&self, cut: &Unread) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&cut.index, |frozen| frozen.index)
     }
 
-    fn remove(&mut self, index: u64) {
-        self.0.retain(|frozen| frozen.charge.account.index != index);
-        self.0.shrink_to_fit();
-    }
-}
-
-impl Frozen {
-    /// The first state of an ID holds.
-    fn put_aside(&mut self, id: u64, old_state: f32, row: Option<&[f32]>, mark: Use) {
-        let mut state = None;
-        let place = self.index.find_or_insert(id, || {
-            state = Some(old_state);
-            let Some(old) = row else { return NO_ROW };
-            let chunk_floats = CHUNK_RECORDS * self.floats;
-            if self.chunks.last().is_none_or(|last| last.len() == chunk_floats) {
-                self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { chunk_floats }));
-            }
-            let last = self.chunks.len() - 1;
-            // A row that is inherited from before a change of lifetime may have a use, or lack one.
-            let old = &old[..old.len().min(self.floats)];
-            self.chunks[last].extend_from_slice(old);
-            self.chunks[last].extend_from_slice(&mark[..self.floats - old.len()]);
-            last * CHUNK_RECORDS + self.chunks[last].len() / self.floats
-        });
-        if let Some(state) = state {
-            self.index.slot_mut(place).state = state;
-        }
+    fn get(&self, cut: &Unread) -> Option<&Frozen> {
+        self.search(cut).ok().map(|at| &self.0[at])
     }
 
-    fn row(&self, slot: &Slot) -> Option<&[f32]> {
-        let record = slot.row().checked_sub(1)?;
-        Some(&self.chunks[record / CHUNK_RECORDS][record % CHUNK_RECORDS * self.floats..][..self.floats])
+    #[inline]
+    pub(super) fn note_new(&mut self, record: usize) {
+        self.0.iter_mut().for_each(|frozen| _ = frozen.records.replace(record, true));
     }
 
-    fn memory_bytes(&self) -> usize {
-        let chunk_floats = self.chunks.last().map_or(0, Vec::capacity);
-        size_of::<Self>()
-            + OVERHEAD_BYTES
-            + self.index.memory_bytes()
-            + self.chunks.len() * (size_of::<Vec<f32>>() + chunk_floats * size_of::<f32>())
+    /// A row has moved to an earlier record.
+    pub(super) fn note_move(&mut self, from: usize, to: usize) {
+        self.0.iter_mut().for_each(|Frozen { records, .. }| _ = records.replace(to, records.get(from)));
     }
 }
 
 impl Store {
-    /// Must come before any change to the rows of these IDs.
+    /// Must come before any change to the rows of these IDs, or to their counts.
     #[inline(always)]
     pub(crate) fn preserve(&mut self, ids: impl Iterator<Item = u64>, cuts: &[Unread]) {
         if !cuts.is_empty() {
-            let ids: Vec<_> = ids.collect();
-            cuts.iter().for_each(|cut| self.put_aside(ids.clone(), cut));
+            self.put_aside(ids.collect(), cuts);
         }
     }
 
-    fn put_aside(&mut self, mut ids: Vec<u64>, Unread { account, from_hash }: &Unread) {
-        ids.retain(|id| self.order.cursor_hash(*id) >= *from_hash);
-        if ids.is_empty() {
-            return;
-        }
-        let (at, row_bytes) = (self.place_of(account), self.records.width() * size_of::<f32>());
-        let frozen = &mut self.frozen.0[at];
-        for block in ids.chunks(BLOCK_IDS) {
-            let mut is_known = [false; BLOCK_IDS];
-            frozen.index.search_block(block, |at, _, _| is_known[at] = true);
-            let new: Vec<_> = (0..block.len()).filter(|at| !is_known[*at]).map(|at| block[at]).collect();
-            if new.is_empty() {
-                continue;
-            }
+    fn put_aside(&mut self, mut ids: Vec<u64>, cuts: &[Unread]) {
+        let start = |cut: &Unread| self.pools().map_or(cut.from.hash, |it| it.division.start(cut.from.hash));
+        let last_hash = ids.iter().map(|id| self.order.cursor_hash(*id)).max();
+        let (cuts, starts): (Vec<_>, Vec<_>) = cuts
+            .iter()
+            .map(|cut| (cut, start(cut)))
+            .filter(|(cut, start)| Some(*start) <= last_hash && cut.spool.loss().is_none())
+            .unzip();
+        let Some(&from_hash) = starts.iter().min() else { return };
+        ids.retain(|id| self.order.cursor_hash(*id) >= from_hash);
+        let (places, order) = (Vec::from_iter(cuts.iter().map(|cut| self.place_of(cut))), self.order);
+        // Sets a bit for the cuts that have yet to read a hash. Returns the oldest that lacked it.
+        let oldest = |frozen: &mut Frozens, hash: u32, bits: fn(&mut Frozen) -> &mut Bits, number: usize| {
+            let wanting = (0..cuts.len()).rev().filter(|nth| starts[*nth] <= hash);
+            wanting.take_while(|nth| !bits(&mut frozen.0[places[*nth]]).replace(number, true)).last()
+        };
+        let (mut found, mut rows, mut buckets) =
+            (Vec::with_capacity(ids.len().min(BLOCK_IDS)), Vec::new(), Vec::new());
+        for block in ids.chunks((MAX_CHUNK_BYTES / encoded_row_bytes(&self.spec)).clamp(1, BLOCK_IDS)) {
             // The change that follows would miss these slots and records anyway, and now finds them cached.
-            let (mut places, mut spots) = ([None; BLOCK_IDS], [Spot::NOWHERE; BLOCK_IDS]);
-            self.index.search_block(&new, |at, place, row| {
-                (places[at], spots[at]) = (Some(place), Spot::of(self.records.get(row), 0));
-            });
-            if !frozen.charge.ask(places.iter().flatten().count() * row_bytes + new.len() * SLOT_BYTES) {
-                return self.frozen.remove(account.index);
+            self.index.search_block(block, |_, place, record| found.push((place, record)));
+            for (place, record) in found.drain(..) {
+                let slot = *self.index.slot_mut(place);
+                let nth = oldest(&mut self.frozen, order.cursor_hash(slot.id), |it| &mut it.records, record);
+                rows.extend(nth.zip(Some(slot)));
             }
-            prefetch(&spots[..new.len()], row_bytes);
-            for (id, place) in new.into_iter().zip(places) {
-                let slot = place.map(|place| *self.index.slot_mut(place));
-                let mark = slot.map(|slot| Marks::of(self.marks.as_deref(), &slot, account.age_s));
-                let mark = mark.map_or(Use::default(), |mark| mark.to_floats(account.age_s));
-                let count =
-                    || self.counts.as_ref().map_or(0, |counts| counts.count(self.order.hash(id))) as f32;
-                let state = slot.map_or_else(count, |slot| slot.state);
-                frozen.put_aside(id, state, slot.map(|slot| self.records.get(slot.row())), mark);
+            for (counts, hash) in
+                self.counts.iter().cycle().zip(block.iter().map(|id| order.cursor_hash(*id)))
+            {
+                let number = counts.number(hash.into());
+                buckets
+                    .extend(oldest(&mut self.frozen, hash, |it| &mut it.buckets, number).zip(Some(number)));
             }
-            frozen.charge.settle(frozen.memory_bytes());
+            while let Some(nth) = rows.first().map(|(nth, _)| *nth).or(buckets.first().map(|(nth, _)| *nth)) {
+                let slots = Vec::from_iter(rows.extract_if(.., |it| it.0 == nth).map(|(_, slot)| slot));
+                self.spool(&cuts[nth..], &slots, buckets.extract_if(.., |it| it.0 == nth).map(|it| it.1));
+            }
         }
     }
 
-    /// Where this cut's old rows are among the others'. It makes the place if there is none.
-    fn place_of(&mut self, account: &Arc<Account>) -> usize {
-        let all = &mut self.frozen.0;
-        all.iter().position(|frozen| frozen.charge.account.index == account.index).unwrap_or_else(|| {
-            all.reserve_exact(1);
-            all.push(Frozen {
-                charge: Charge::new(account.clone()),
-                index: self.index.empty_like(),
-                floats: self.records.width() + self.marks.as_ref().map_or(0, |_| USE_FLOATS as usize),
-                chunks: Vec::new(),
-            });
-            all.len() - 1
+    /// Once for all these cuts.
+    fn spool(&self, cuts: &[&Unread], slots: &[Slot], buckets: impl Iterator<Item = usize>) {
+        let chunk = self.copy(cuts[cuts.len() - 1], slots, buckets);
+        if let Some(file) = cuts.iter().find_map(|cut| cut.spool.own_file()) {
+            file.add(chunk);
+        }
+    }
+
+    /// Must come before other stores take its place. It adds its clocks to those that each cut has so far.
+    pub(crate) fn preserve_all(&mut self, cuts: &[Unread], clocks: &mut [Clocks]) {
+        self.preserve(Vec::from_iter(self.index.ids()).into_iter(), cuts);
+        self.preserve_counts(cuts);
+        for (cut, all) in cuts.iter().zip(clocks) {
+            self.frozen.get(cut).inspect(|frozen| all.add(&frozen.clocks));
+        }
+    }
+
+    /// Says that the cuts' spools have all that they need of a new store.
+    pub(crate) fn mark_all(&mut self, cuts: &[Unread], clocks: &[Clocks]) {
+        let frozen = |(cut, clocks)| Frozen::new(cut, Bits::default(), Bits::default(), clocks);
+        self.frozen = Frozens(cuts.iter().zip(clocks.iter().cloned()).map(frozen).collect());
+    }
+
+    /// Must come before the counts are replaced as a whole.
+    pub(super) fn preserve_counts(&mut self, cuts: &[Unread]) {
+        let (cuts, step) = (Vec::from_iter(cuts), MAX_CHUNK_BYTES / ENCODED_BUCKET_BYTES);
+        let changed = Vec::from_iter(cuts.iter().map(|cut| {
+            let at = self.place_of(cut);
+            std::mem::take(&mut self.frozen.0[at].buckets)
+        }));
+        let Some(counts) = self.counts.as_ref().filter(|_| !cuts.is_empty()) else { return };
+        for first in counts.numbers().step_by(step) {
+            let mut left = Vec::from_iter(first..counts.numbers().end.min(first + step));
+            for (nth, changed) in changed.iter().enumerate() {
+                let is_needed =
+                    |it: &mut usize| !changed.get(*it) && counts.first_hash(*it) >= cuts[nth].from.hash;
+                self.spool(&cuts[nth..], &[], left.extract_if(.., is_needed));
+            }
+        }
+    }
+
+    fn copy(&self, newest: &Unread, slots: &[Slot], buckets: impl Iterator<Item = usize>) -> Chunk {
+        let mut chunk = Chunk::new(
+            newest.from.table,
+            newest.index,
+            slots.len(),
+            self.records.width(),
+            self.marks.is_some(),
+        );
+        let fetch = |slot: &Slot| {
+            let record = self.records.get(slot.row());
+            prefetch(&[Spot::of(record, 0)], size_of_val(record));
+        };
+        slots.iter().take(AHEAD_ROWS).for_each(fetch);
+        for (at, slot) in slots.iter().enumerate() {
+            slots.get(at + AHEAD_ROWS).map(fetch);
+            let mark = self.marks.as_deref().map(|it| it.raw(slot));
+            let (hash, record) = (self.order.cursor_hash(slot.id), self.records.get(slot.row()));
+            chunk.add_row(hash, (slot.id, slot.state), record, mark);
+        }
+        for (counts, number) in self.counts.iter().cycle().zip(buckets) {
+            let listed =
+                counts.list(number..number + 1).map(|(hash, count)| (self.order.id(hash), count.into()));
+            chunk.add_bucket(counts.first_hash(number), &Vec::from_iter(listed));
+        }
+        chunk
+    }
+
+    pub(super) fn pools(&self) -> Option<&Pools> {
+        self.marks.as_ref()?.pools.as_ref()
+    }
+
+    fn bucket_numbers(&self) -> Range<usize> {
+        self.counts.as_ref().map_or(0..0, Counts::numbers)
+    }
+
+    /// Where this cut is among the others. It makes the place if there is none.
+    fn place_of(&mut self, cut: &Unread) -> usize {
+        self.frozen.search(cut).unwrap_or_else(|at| {
+            let [records, buckets] = [0..self.len() + self.holes.len(), self.bucket_numbers()].map(Bits::new);
+            self.frozen.0.reserve_exact(1);
+            let pools = self.pools().map(|it| Arc::new((it.clone(), cut.spool.charge(it.memory_bytes()))));
+            self.frozen.0.insert(at, Frozen::new(cut, records, buckets, Clocks(pools.into_iter().collect())));
+            at
         })
+    }
+
+    /// Those that the cut's heats are counted from.
+    pub(crate) fn clocks(&mut self, cut: &Unread) -> Clocks {
+        if self.pools().is_some() {
+            self.place_of(cut);
+        }
+        self.frozen.get(cut).map(|frozen| frozen.clocks.clone()).unwrap_or_default()
+    }
+
+    /// What is unchanged since the cut among the first `max_rows` with these hashes of the stripe, and where those end.
+    pub(crate) fn unchanged(&self, cut: &Unread, hashes: Range<u64>, max_rows: usize) -> (Chunk, u64) {
+        let (frozen, mut to_hash) = (self.frozen.get(cut), hashes.end);
+        if let Some((counts, rule)) = self.counts.as_ref().zip(self.spec.admission) {
+            let max_buckets =
+                max_rows.saturating_mul(encoded_row_bytes(&self.spec)) / ENCODED_BUCKET_BYTES / 2;
+            let from = (hashes.start as u32, None);
+            let end = admission::span_end(rule.candidates, [counts].into_iter(), from, max_buckets);
+            to_hash = end.map_or(to_hash, |end| to_hash.min(end.into()));
+        }
+        let (mut slots, hash) =
+            (Vec::<Slot>::new(), |slot: &Slot| u64::from(self.order.cursor_hash(slot.id)));
+        for slot in self.index.ordered(hashes.start << 32) {
+            let is_full = slots.len() >= max_rows && slots.last().is_some_and(|it| hash(it) < hash(&slot));
+            if is_full || hash(&slot) >= to_hash {
+                to_hash = to_hash.min(hash(&slot));
+                break;
+            }
+            slots.push(slot);
+        }
+        slots.retain(|slot| frozen.is_none_or(|it| !it.records.get(slot.row())));
+        // A bucket goes with the page in which it starts.
+        let started = |counts: &Counts, hash: u64| hash.checked_sub(1).map_or(0, |it| counts.number(it) + 1);
+        let numbers = self.counts.as_ref().map_or(0..0, |it| started(it, hashes.start)..started(it, to_hash));
+        let numbers = numbers.filter(|number| frozen.is_none_or(|it| !it.buckets.get(*number)));
+        (self.copy(cut, &slots, numbers), to_hash)
     }
 }
 
@@ -153,87 +262,9 @@ impl Whole<'_> {
     /// Lets go of the stripes before a cursor's hash, or without one of all.
     pub(crate) fn thaw(&mut self, index: u64, to_hash: Option<u32>) {
         let read_stripes = to_hash.map_or(usize::MAX, |hash| stripe_of(hash, self.stores.len()));
-        self.stores.iter_mut().take(read_stripes).for_each(|store| store.frozen.remove(index));
-    }
-
-    /// Takes on what the same table has put aside in one of its former stripes.
-    pub(crate) fn inherit_frozen(&mut self, former: &Store) {
-        for old in &former.frozen.0 {
-            for slot in old.index.ordered(0) {
-                let stripe = self.stripe_of(slot.id);
-                let at = self.stores[stripe].place_of(&old.charge.account);
-                self.stores[stripe].frozen.0[at].put_aside(
-                    slot.id,
-                    slot.state,
-                    old.row(&slot),
-                    Use::default(),
-                );
-            }
+        for store in self.stores.iter_mut().take(read_stripes) {
+            store.frozen.0.retain(|frozen| frozen.index != index);
+            store.frozen.0.shrink_to_fit();
         }
-        for new in self.stores.iter_mut().flat_map(|store| &mut store.frozen.0) {
-            new.charge.settle(new.memory_bytes());
-        }
-    }
-
-    /// As [`Self::first_slots`], at the index, and with the rows' records. A page ends with its stripe, and may be
-    /// empty. Those rows must be frozen, and unread.
-    pub(crate) fn frozen_rows(
-        &self,
-        &Account { index, age_s, .. }: &Account,
-        from_hash: u32,
-        max_rows: usize,
-    ) -> Listing<'_> {
-        let stripe = stripe_of(from_hash, self.stores.len());
-        let store = &*self.stores[stripe];
-        let frozen = store.frozen.get(index);
-        let hash = |slot: &Slot| u64::from(store.order.cursor_hash(slot.id));
-
-        // Each of the two gives at most half of the page.
-        let mut to_hash = ((stripe as u64 + 1) << u32::BITS) / self.stores.len() as u64;
-        let counted = store.counts.as_ref().zip(store.spec.admission.map(|rule| rule.candidates));
-        if let Some((counts, candidates)) = counted {
-            let max_buckets =
-                max_rows.saturating_mul(encoded_row_bytes(&store.spec)) / ENCODED_BUCKET_BYTES / 4;
-            let end = admission::span_end(candidates, [counts].into_iter(), (from_hash, None), max_buckets);
-            to_hash = end.map_or(to_hash, |end| to_hash.min(end.into()));
-        }
-        let [live, old] = [Some(&store.index), frozen.map(|it| &it.index)].map(|index| {
-            let mut slots: Vec<Slot> = Vec::new();
-            for slot in index.into_iter().flat_map(|index| index.ordered(u64::from(from_hash) << 32)) {
-                let is_full = slots.len() >= max_rows / 2;
-                if hash(&slot) >= to_hash
-                    || (is_full && slots.last().is_some_and(|it| hash(it) < hash(&slot)))
-                {
-                    to_hash = to_hash.min(hash(&slot));
-                    break;
-                }
-                slots.push(slot);
-            }
-            slots
-        });
-        let (next_hash, is_unchanged) =
-            (to_hash.try_into().ok(), |id| frozen.is_none_or(|it| it.index.search(id).is_err()));
-        let live_counts = counted.into_iter().flat_map(|(counts, candidates)| {
-            let buckets = admission::buckets_between(candidates, from_hash, next_hash);
-            counts
-                .list(buckets.start..buckets.end + 1)
-                .map(|(hash, count)| (store.order.id(hash), count.into()))
-        });
-        let old_counts =
-            old.iter().filter(|it| it.row() == NO_ROW && it.state > 0.0).map(|it| (it.id, it.state));
-        let is_within = |id| (from_hash.into()..to_hash).contains(&u64::from(store.order.cursor_hash(id)));
-        let counts = live_counts
-            .filter(|(id, _)| is_unchanged(*id))
-            .chain(old_counts)
-            .filter(|(id, _)| is_within(*id));
-        let unchanged = live.iter().filter(|slot| is_unchanged(slot.id));
-        let mark = |slot| Marks::of(store.marks.as_deref(), slot, age_s).to_floats(age_s);
-        let unchanged = unchanged.map(|slot| (*slot, store.records.get(slot.row()), mark(slot)));
-        let old = old.iter().filter_map(|slot| {
-            let (record, mark) = frozen?.row(slot)?.split_at(store.records.width());
-            Some((*slot, record, mark.try_into().unwrap_or_default()))
-        });
-        let rows = unchanged.chain(old).filter(|(slot, ..)| hash(slot) < to_hash).collect();
-        Listing { rows, counts: counts.collect(), next_hash }
     }
 }

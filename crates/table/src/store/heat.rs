@@ -33,6 +33,11 @@ fn join(time: i64, worth: i64) -> i64 {
     (time & -TICK) | (worth.clamp(0, MAX_WORTH) / WORTH_STEP)
 }
 
+/// Of a row that had only an age. A second counts as a few new rows, or chance would decide the order once pools are merged.
+pub(super) fn of_idle_time(idle_s: u32) -> i64 {
+    -(TURNOVER >> 12) * i64::from(idle_s.min(1 << 29))
+}
+
 /// After one more use.
 #[inline(always)]
 pub(super) fn warm(heat: i64) -> i64 {

@@ -10,9 +10,10 @@ use crate::index::BLOCK_IDS;
 type Row<'a> = (u64, &'a [f32]);
 
 impl Whole<'_> {
-    /// The rows of these IDs, and the IDs that have none. Each comes once, in no useful order.
+    /// The rows of these IDs, and the IDs that have none. Each comes once, in no useful order, unless it is ceded.
     pub(crate) fn look_up(&self, ids: &[u64]) -> (Vec<Row<'_>>, Vec<u64>) {
-        let ids = self.distinct(ids);
+        let mut ids = self.distinct(ids);
+        ids.retain(|id| !self.stores[0].is_ceded(*id));
         let (mut found, mut absent) = (Vec::with_capacity(ids.len()), Vec::new());
         let stripes = ids.chunk_by(|one, next| self.stripe_of(*one) == self.stripe_of(*next));
         for block in stripes.flat_map(|ids| ids.chunks(BLOCK_IDS)) {

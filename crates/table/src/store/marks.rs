@@ -2,11 +2,13 @@
 //!
 //! These lie in columns beside the records. So a lifetime can change without moving a row, and to judge a row reads a few bytes.
 
+use super::bits::Bits;
 use super::heat::{self, UNUSED};
 use super::pools::{Division, Pools};
 use crate::hash::Order;
 use crate::index::Slot;
 use crate::slab::Slab;
+use crate::spool::RawMark;
 use crate::{TableSpec, USE_FLOATS};
 
 /// A mark in a form that means the same in any shard.
@@ -21,6 +23,18 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
+    /// With its heat counted from these pools' clock.
+    #[inline]
+    pub(super) fn counted(
+        RawMark { age_s, heat }: RawMark,
+        id: u64,
+        pools: Option<&Pools>,
+        now_s: u32,
+    ) -> Self {
+        let heat = heat.zip(pools).map_or(0, |(heat, pools)| heat.wrapping_sub(pools.clock(id)));
+        Self { age_s: age_s.unwrap_or(now_s), heat }
+    }
+
     pub(crate) fn encoded_bytes(spec: &TableSpec) -> usize {
         spec.expire_after_s.map_or(0, |_| size_of::<u32>()) + spec.capacity.map_or(0, |_| size_of::<i64>())
     }
@@ -58,12 +72,24 @@ impl Mark {
 
 /// Those of one stripe, by the numbers of the rows' records.
 pub(super) struct Marks {
+    /// Less the next field, so that all start as zeros.
     ages: Option<Slab<u32>>,
+    first_age_s: u32,
     /// Each with its pool's clock added.
     heats: Slab<i64>,
     pub(super) pools: Option<Pools>,
     /// The IDs and records that have just been written, until their heats show it.
     uses: Vec<(u64, u32)>,
+    ranking: Option<Box<Ranking>>,
+}
+
+/// A table with an expiry has got a capacity, and some heats have yet to be worked out from the ages. Each is before its age changes.
+struct Ranking {
+    at_age_s: u32,
+    /// With their first age, if the table no longer keeps them.
+    ages: Option<(Slab<u32>, u32)>,
+    is_ranked: Bits,
+    next_record: usize,
 }
 
 impl Marks {
@@ -75,8 +101,84 @@ impl Marks {
     ) -> Option<Box<Self>> {
         let pools = division.map(|division| Pools::new(division, order, stripe_bits, stripe));
         let ages = spec.expire_after_s.map(|_| Slab::new(1));
-        (ages.is_some() || pools.is_some())
-            .then(|| Box::new(Self { ages, heats: Slab::new(1), pools, uses: Vec::new() }))
+        (ages.is_some() || pools.is_some()).then(|| {
+            Box::new(Self {
+                ages,
+                first_age_s: 0,
+                heats: Slab::new(1),
+                pools,
+                uses: Vec::new(),
+                ranking: None,
+            })
+        })
+    }
+
+    /// Takes over the columns that a store of so many records had for another lifetime. Rows that had no age start from now, and
+    /// those that had no heat go by their age. It reads no row.
+    pub(super) fn succeed(
+        &mut self,
+        old: Option<Box<Self>>,
+        records: usize,
+        stripe: (u32, usize),
+        now_s: u32,
+    ) {
+        let (mut ages, heats) = old.map_or((None, None), |old| {
+            let Self { ages, first_age_s, heats, pools, ranking, .. } = *old;
+            (ages.map(|it| (it, first_age_s)), pools.map(|it| (heats, it, ranking)))
+        });
+        match (&mut self.pools, heats) {
+            (None, _) => {}
+            (Some(pools), Some((heats, mut old, ranking))) => {
+                old.divide_anew(pools.division, stripe);
+                (self.heats, *pools, self.ranking) = (heats, old, ranking);
+            }
+            (Some(pools), None) => {
+                pools.start_clocks();
+                let ranking = || Ranking {
+                    at_age_s: now_s,
+                    ages: None,
+                    is_ranked: Bits::new(0..records),
+                    next_record: 0,
+                };
+                (self.heats, self.ranking) =
+                    (Slab::zeroed(1, records), ages.as_ref().map(|_| ranking().into()));
+            }
+        }
+        if let Some(own) = &mut self.ages {
+            (*own, self.first_age_s) = ages.take().unwrap_or_else(|| (Slab::zeroed(1, records), now_s));
+        }
+        if let Some(ranking) = self.ranking.as_mut().filter(|it| it.ages.is_none()) {
+            ranking.ages = ages;
+        }
+    }
+
+    /// What is to be stored as the heat of a record that has yet to be [ranked](Ranking).
+    #[inline(always)]
+    fn unranked_heat(&self, record: usize) -> Option<i64> {
+        let ranking = self.ranking.as_ref().filter(|it| !it.is_ranked.get(record))?;
+        let former = ranking.ages.as_ref().map(|(ages, first_age_s)| (ages, *first_age_s));
+        let (ages, first_age_s) = former.or(self.ages.as_ref().map(|ages| (ages, self.first_age_s)))?;
+        let age_s = (record < ages.len()).then(|| ages.get(record)[0].wrapping_add(first_age_s))?;
+        let mark = Mark { age_s, heat: 0 };
+        Some(heat::of_idle_time(mark.idle_s(ranking.at_age_s)))
+    }
+
+    #[inline(always)]
+    fn rank(&mut self, record: usize) {
+        if let Some(heat) = self.unranked_heat(record) {
+            self.heats.get_mut(record)[0] = heat;
+            self.ranking.iter_mut().for_each(|it| _ = it.is_ranked.replace(record, true));
+        }
+    }
+
+    /// Ranks so many of the store's records, and says whether any were left.
+    pub(super) fn rank_next(&mut self, count: usize, records: usize) -> bool {
+        let Some(ranking) = &mut self.ranking else { return false };
+        let (from, to) = (ranking.next_record, records.min(ranking.next_record + count));
+        ranking.next_record = to;
+        (from..to).for_each(|record| self.rank(record));
+        self.ranking.take_if(|_| to == records);
+        true
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -97,33 +199,34 @@ impl Marks {
     }
 
     pub(super) fn copy(&mut self, from: usize, to: usize) {
+        [from, to].into_iter().for_each(|record| self.rank(record));
         self.ages.iter_mut().for_each(|ages| ages.copy(from, to));
         self.pools.iter().for_each(|_| self.heats.copy(from, to));
     }
 
     /// The ID has been given this record.
     pub(super) fn add(&mut self, id: u64, record: usize) {
-        self.pools.iter_mut().for_each(|pools| pools.add(id));
         self.set(id, record, Mark { age_s: 0, heat: UNUSED });
-    }
-
-    pub(super) fn remove(&mut self, id: u64) {
-        self.pools.iter_mut().for_each(|pools| pools.remove(id));
     }
 
     /// The mark of a row. One without an age is given the shard's.
     #[inline]
     pub(super) fn of(marks: Option<&Self>, slot: &Slot, now_s: u32) -> Mark {
-        let heat = |marks: &Self| Some(marks.heat(slot.row(), marks.pools.as_ref()?.clock(slot.id)));
-        Mark {
-            age_s: marks.and_then(|marks| marks.ages.as_ref()).map_or(now_s, |ages| ages.get(slot.row())[0]),
-            heat: marks.and_then(heat).unwrap_or(0),
+        let raw = marks.map_or_else(RawMark::default, |marks| marks.raw(slot));
+        Mark::counted(raw, slot.id, marks.and_then(|marks| marks.pools.as_ref()), now_s)
+    }
+
+    #[inline]
+    pub(super) fn raw(&self, slot: &Slot) -> RawMark {
+        RawMark {
+            age_s: self.ages.as_ref().map(|ages| ages.get(slot.row())[0].wrapping_add(self.first_age_s)),
+            heat: self.pools.as_ref().map(|_| self.heat(slot.row(), 0)),
         }
     }
 
     #[inline(always)]
     pub(super) fn heat(&self, record: usize, clock: i64) -> i64 {
-        self.heats.get(record)[0].wrapping_sub(clock)
+        self.unranked_heat(record).unwrap_or(self.heats.get(record)[0]).wrapping_sub(clock)
     }
 
     pub(super) fn set(&mut self, id: u64, record: usize, mark: Mark) {
@@ -135,8 +238,9 @@ impl Marks {
 
     #[inline(always)]
     pub(super) fn note_age(&mut self, record: usize, age_s: u32) {
+        self.rank(record);
         if let Some(ages) = &mut self.ages {
-            ages.get_mut(record)[0] = age_s;
+            ages.get_mut(record)[0] = age_s.wrapping_sub(self.first_age_s);
         }
     }
 

@@ -1,13 +1,17 @@
 //! One table's rows in one stripe: an index, and the records that it points to.
 //!
-//! A record is the weights in their stored form, then the optimizer's state for each of them if it keeps any. What
+//! A record is the weights, then the optimizer's state for each of them if it keeps any, in their stored forms. What
 //! a lifetime needs lies [beside it](marks). So a table pays only for what it uses.
 
+mod bits;
 mod block;
+mod ceded;
+mod chores;
 mod eviction;
 mod frozen;
 mod gather;
 mod heat;
+mod inflow;
 mod lookup;
 mod marks;
 mod pools;
@@ -19,12 +23,14 @@ mod window;
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 
-use bytemuck::cast_slice_mut;
-
+pub(crate) use self::ceded::Owned;
+pub(crate) use self::chores::SHED_BYTES;
+pub(crate) use self::frozen::Clocks;
+pub(crate) use self::inflow::Chunk;
 pub(crate) use self::marks::Mark;
 use self::marks::Marks;
 pub(crate) use self::pools::Division;
-pub(crate) use self::ranges::{Listing, Span, Whole, check_encoded, encoded_row_bytes};
+pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes, slot_state_bytes};
 pub(crate) use self::window::{Run, Window};
 use crate::admission::Counts;
 use crate::cpu::{Spot, prefetch};
@@ -36,7 +42,7 @@ use crate::{TableSpec, Tally};
 
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
-const AHEAD_ROWS: usize = 12;
+pub(crate) const AHEAD_ROWS: usize = 12;
 /// Likewise for the holes that new rows fill, whose rows were evicted for being cold.
 const AHEAD_HOLES: usize = 1;
 /// What gathers and updates of existing rows read of a store, with its lock. It need not start on a line.
@@ -58,6 +64,7 @@ pub(crate) struct Store {
     /// If the table has admission.
     counts: Option<Counts>,
     crowds: Crowds,
+    cession: Option<Box<ceded::Cession>>,
     frozen: frozen::Frozens,
     /// While somebody reads the table's changes: the entries that have evicted rows since those were last collected, and the IDs.
     pub(crate) evicted: Option<Vec<(u64, u64)>>,
@@ -74,8 +81,18 @@ pub(crate) struct Moment {
     pub(crate) age_s: u32,
 }
 
-fn record_floats(spec: &TableSpec) -> usize {
-    spec.weight_words() + spec.column_state_floats()
+impl TableSpec {
+    pub(crate) fn record_floats(&self) -> usize {
+        self.weight_words() + self.state.words(self.column_state_floats())
+    }
+
+    /// Fills a record. The state that `columns` lacks starts anew.
+    #[inline(always)]
+    fn write_record(&self, weights: &[[u8; 4]], columns: &[[u8; 4]], record: &mut [f32]) {
+        self.storage.write(weights, record);
+        let stored = &mut record[self.weight_words()..];
+        self.state.write(columns, self.initial_accumulator, self.column_state_floats(), stored);
+    }
 }
 
 impl Store {
@@ -91,13 +108,14 @@ impl Store {
             spec,
             order,
             index: Index::new(order, stripe_bits),
-            records: Slab::new(record_floats(&spec)),
+            records: Slab::new(spec.record_floats()),
             holes: BTreeSet::new(),
             tidy_hash: 0,
             crowds: Crowds::new(&spec),
             frozen: frozen::Frozens::default(),
             marks: Marks::new(&spec, division, (order, stripe_bits, stripe)),
             evicted: None,
+            cession: None,
             tally: Tally::default(),
             tallies_from: 0,
             counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
@@ -114,7 +132,11 @@ impl Store {
 
     /// Whether it has neither a row nor a count.
     pub(crate) fn is_empty(&self) -> bool {
-        self.len() == 0 && self.counts.as_ref().is_none_or(Counts::is_empty)
+        self.len() == 0 && !self.has_counts()
+    }
+
+    pub(crate) fn has_counts(&self) -> bool {
+        self.counts.as_ref().is_some_and(|counts| !counts.is_empty())
     }
 
     /// Without the holes, which are few and are filled first.
@@ -139,10 +161,7 @@ impl Store {
         let (values, mark) = values.split_at(values.len().min(self.spec.whole_row_floats() as usize));
         let (weights, state) = values.split_at(self.spec.dim as usize);
         let (columns, row_state) = state.split_at(state.len().min(self.spec.column_state_floats()));
-        self.spec.storage.write(weights, record);
-        let rest = &mut record[self.spec.weight_words()..];
-        cast_slice_mut(&mut rest[..columns.len()]).copy_from_slice(columns);
-        rest[columns.len()..].fill(self.spec.initial_accumulator);
+        self.spec.write_record(weights, columns, record);
         slot.state =
             row_state.first().map_or(self.spec.initial_row_state(), |state| f32::from_le_bytes(*state));
         let record = slot.row();
@@ -182,6 +201,11 @@ impl Store {
         }
     }
 
+    #[inline(always)]
+    fn prefetch_insertion(&self, id: u64) {
+        prefetch(&[Spot::at(self.index.lines()(id)), self.crowds.spot(self.order, id)], 1);
+    }
+
     /// A new row's record is zeros when `initialize` gets it.
     #[inline(always)]
     fn find_or_insert(&mut self, id: u64, initialize: impl FnOnce(&TableSpec, &mut [f32])) -> Place {
@@ -200,10 +224,12 @@ impl Store {
                 self.records.push()
             });
             self.marks.iter_mut().for_each(|marks| marks.add(id, record));
+            self.frozen.note_new(record);
             initialize(&self.spec, self.records.get_mut(record));
             record
         });
         if self.len() > rows_before {
+            self.count_row(id, 1);
             self.index.slot_mut(place).state = self.spec.initial_row_state();
         }
         place

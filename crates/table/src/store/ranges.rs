@@ -7,16 +7,22 @@ use std::ops::Range;
 use std::sync::MutexGuard;
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+use bytes::Bytes;
 
-use super::marks::Use;
-use super::{AHEAD_ROWS, Mark, Marks, Store, record_floats};
+use super::{Mark, Marks, Owned, Store};
 use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch, vectorized};
 use crate::hash::{Order, STEP, stripe_of};
 use crate::index::Slot;
+use crate::page::{Exported, Listing};
 use crate::{BadPiece, Storage, TableSpec, mix};
 
 const ID_BYTES: usize = size_of::<u64>();
+/// The misses of so many rows are waited for together.
+const BLOCK_ROWS: usize = 64;
+/// A large piece starts on such a boundary, so that a disk can take it from where it lies.
+const DISK_BLOCK_BYTES: usize = 4096;
+const MIN_ALIGNED_BYTES: usize = 32 * DISK_BLOCK_BYTES;
 
 /// What lies between two cursors.
 pub(crate) struct Span {
@@ -26,26 +32,24 @@ pub(crate) struct Span {
     pub(crate) to_hash: Option<u32>,
 }
 
-/// A row's slot, its record and its [use](crate::USE_FLOATS).
-pub(crate) type Exported<'a> = (Slot, &'a [f32], Use);
-
-/// What goes into a page.
-pub(crate) struct Listing<'a> {
-    pub(crate) rows: Vec<Exported<'a>>,
-    pub(crate) counts: Vec<(u64, f32)>,
-    pub(crate) next_hash: Option<u32>,
-}
-
 /// All stripes of a table, as one.
 pub(crate) struct Whole<'a> {
     spec: TableSpec,
-    order: Order,
+    pub(super) order: Order,
+    /// Ranges pass over the rows of other IDs.
+    sieve: Option<Owned>,
     pub(super) stores: Vec<MutexGuard<'a, Store>>,
 }
 
 impl<'a> Whole<'a> {
     pub(crate) fn new(spec: TableSpec, order: Order, stores: Vec<MutexGuard<'a, Store>>) -> Self {
-        Self { spec, order, stores }
+        let sieve = stores.iter().find_map(|store| store.cession.as_ref()?.sieve());
+        Self { spec, order, sieve, stores }
+    }
+
+    /// With the rows that it has ceded and not yet freed.
+    pub(crate) fn with_ceded(self) -> Self {
+        Self { sieve: None, ..self }
     }
 
     pub(crate) fn spec(&self) -> &TableSpec {
@@ -60,7 +64,10 @@ impl<'a> Whole<'a> {
     fn ordered(&self, from_hash: u32) -> impl Iterator<Item = Slot> {
         let stores = self.stores[stripe_of(from_hash, self.stores.len())..].iter();
         let starts = std::iter::once(u64::from(from_hash) << 32).chain(std::iter::repeat(0));
-        stores.zip(starts).flat_map(|(store, from_hash)| store.index.ordered(from_hash))
+        stores
+            .zip(starts)
+            .flat_map(|(store, from_hash)| store.index.ordered(from_hash))
+            .filter(|slot| self.sieve.is_none_or(|owned| owned.contains(slot.id)))
     }
 
     pub(super) fn mark(&self, slot: &Slot) -> Mark {
@@ -106,8 +113,10 @@ impl<'a> Whole<'a> {
     /// As [`Self::first_slots`], with their records.
     pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> Listing<'_> {
         let (slots, to_hash) = self.first_slots(from_hash, max_rows);
-        let row =
-            |slot: Slot| (slot, self.stores[self.stripe_of(slot.id)].records.get(slot.row()), Use::default());
+        let row = |slot: Slot| {
+            let record = self.stores[self.stripe_of(slot.id)].records.get(slot.row());
+            Exported { id: slot.id, state: slot.state, record, mark: Default::default() }
+        };
         Listing { rows: slots.into_iter().map(row).collect(), counts: Vec::new(), next_hash: to_hash }
     }
 
@@ -117,8 +126,12 @@ impl<'a> Whole<'a> {
     }
 
     /// The bytes of a piece.
-    pub(crate) fn encode(&self, span: &Span) -> Vec<u8> {
-        let mut out = Vec::with_capacity(span.slots.len() * encoded_row_bytes(&self.spec));
+    pub(crate) fn encode(&self, span: &Span) -> Bytes {
+        let row_bytes = span.slots.len() * encoded_row_bytes(&self.spec);
+        let alignment = if row_bytes >= MIN_ALIGNED_BYTES { DISK_BLOCK_BYTES } else { 1 };
+        let mut out: Vec<u8> = Vec::with_capacity(alignment + row_bytes);
+        let start = out.as_ptr().addr().wrapping_neg() % alignment;
+        out.resize(start, 0);
         if self.spec.admission.is_some() {
             out.extend_from_slice(&(span.slots.len() as u32).to_le_bytes());
         }
@@ -129,33 +142,34 @@ impl<'a> Whole<'a> {
             self.mark(slot).encode(&self.spec, &mut out);
         }
         self.counts().for_each(|counts| counts.encode(span.buckets.clone(), &mut out));
-        out
-    }
-
-    /// Appends the IDs and then the whole rows, as an assignment would carry them, and last the `tail`.
-    pub(crate) fn export(&self, rows: &[Exported], tail: &[u8], out: &mut Vec<u8>) {
-        out.reserve_exact(
-            tail.len() + rows.len() * (ID_BYTES + self.spec.whole_row_floats() as usize * size_of::<f32>()),
-        );
-        out.extend(rows.iter().flat_map(|(slot, ..)| slot.id.to_le_bytes()));
-        let (spec, mut buffer) = (&self.spec, Vec::new());
-        for (at, (slot, record, _)) in rows.iter().enumerate() {
-            if let Some((_, ahead, _)) = rows.get(at + AHEAD_ROWS) {
-                prefetch(&[Spot::of(ahead, 0)], size_of_val(*ahead));
-            }
-            out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
-            out.extend_from_slice(cast_slice(&record[spec.weight_words()..][..spec.column_state_floats()]));
-            out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
-        }
-        out.extend_from_slice(tail);
+        Bytes::from(out).slice(start..)
     }
 
     /// Takes in the bytes of a piece, which [`check_encoded`] has passed.
     pub(crate) fn insert_encoded(&mut self, bytes: &[u8]) {
+        self.insert_encoded_below(bytes, 1 << u32::BITS);
+    }
+
+    /// Only what comes before this cursor's hash.
+    pub(super) fn insert_encoded_below(&mut self, bytes: &[u8], below: u64) {
+        let order = self.order;
         let (rows, buckets) = split_encoded(&self.spec, bytes).unwrap_or_default();
-        for (id, state, record, mark) in decode(&self.spec, rows) {
+        let (row_bytes, mut last) = (encoded_row_bytes(&self.spec), None);
+        let mut ahead =
+            rows.chunks_exact(row_bytes).filter_map(|row| row.first_chunk().copied().map(u64::from_le_bytes));
+        let rows = decode(&self.spec, rows).take_while(|(id, ..)| u64::from(order.cursor_hash(*id)) < below);
+        for (nth, (id, state, record, mark)) in rows.enumerate() {
+            if nth % BLOCK_ROWS == 0 {
+                ahead
+                    .by_ref()
+                    .take(BLOCK_ROWS)
+                    .for_each(|id| self.stores[self.stripe_of(id)].prefetch_insertion(id));
+            }
             let stripe = self.stripe_of(id);
             let store = &mut *self.stores[stripe];
+            if let Some((_, last_id)) = last.replace((stripe, id)).filter(|(last, _)| *last == stripe) {
+                store.index.part_between(last_id, id);
+            }
             let place = store.find_or_insert(id, |_, _| {});
             let slot = store.index.slot_mut(place);
             slot.state = state;
@@ -163,7 +177,7 @@ impl<'a> Whole<'a> {
             store.marks.iter_mut().for_each(|marks| marks.set(id, slot.row(), mark));
         }
         for counts in self.stores.iter_mut().filter_map(|store| store.counts.as_mut()) {
-            counts.insert_encoded(buckets);
+            counts.insert_encoded(buckets, counts.number(below));
         }
     }
 
@@ -194,17 +208,17 @@ impl<'a> Whole<'a> {
         slots: &'b [Slot],
     ) -> impl Iterator<Item = (&'b Slot, &'b [f32])> {
         let record = |slot: &Slot| self.stores[self.stripe_of(slot.id)].records.get(slot.row());
-        slots.iter().enumerate().map(move |(at, slot)| {
-            if let Some(ahead) = slots.get(at + AHEAD_ROWS).map(record) {
-                prefetch(&[Spot::of(ahead, 0)], size_of_val(ahead));
-            }
-            (slot, record(slot))
+        slots.chunks(BLOCK_ROWS).flat_map(move |block| {
+            let mut spots = [Spot::of(block, 0); BLOCK_ROWS];
+            spots.iter_mut().zip(block).for_each(|(spot, slot)| *spot = Spot::of(record(slot), 0));
+            prefetch(&spots[..block.len()], size_of_val(record(&block[0])));
+            block.iter().map(move |slot| (slot, record(slot)))
         })
     }
 }
 
 pub(crate) fn encoded_row_bytes(spec: &TableSpec) -> usize {
-    ID_BYTES + slot_state_bytes(spec) + record_floats(spec) * size_of::<f32>() + Mark::encoded_bytes(spec)
+    ID_BYTES + slot_state_bytes(spec) + spec.record_floats() * size_of::<f32>() + Mark::encoded_bytes(spec)
 }
 
 /// Checks that the bytes could have come from [`Whole::encode`], and that all belongs where `in_range` says.
@@ -216,12 +230,13 @@ pub(crate) fn check_encoded(
 ) -> Result<(), BadPiece> {
     BadPiece::unless(spec.validate().is_ok(), "its table's definition is invalid")?;
     let (rows, buckets) = split_encoded(spec, bytes).ok_or(BadPiece("it ends within a row"))?;
-    let mut last_hash = None;
+    let (mut last_hash, mut buffer) = (None, Vec::new());
     for (id, state, record, _) in decode(spec, rows) {
         let hash = Some(order.hash(id));
         BadPiece::unless(last_hash < hash, "its rows are repeated or out of order")?;
         BadPiece::unless(in_range(order.cursor_hash(id)), "a row is outside its range")?;
         let (weights, columns) = record.as_chunks().0.split_at(spec.weight_words());
+        let columns = spec.state.read(columns.as_flattened(), spec.column_state_floats(), &mut buffer);
         let finite =
             spec.storage.is_finite(weights) && Storage::Float32.is_finite(columns) && state.is_finite();
         let sound = finite && state >= 0.0 && spec.has_sound_state(columns);
@@ -240,7 +255,7 @@ fn split_encoded<'a>(spec: &TableSpec, bytes: &'a [u8]) -> Option<(&'a [u8], &'a
     rest.split_at_checked((u32::from_le_bytes(*count) as usize).checked_mul(encoded_row_bytes(spec))?)
 }
 
-fn slot_state_bytes(spec: &TableSpec) -> usize {
+pub(crate) fn slot_state_bytes(spec: &TableSpec) -> usize {
     spec.optimizer.state_per_row() * size_of::<f32>()
 }
 
@@ -250,7 +265,7 @@ fn decode<'a>(
     rows: &'a [u8],
 ) -> impl Iterator<Item = (u64, f32, &'a [u8], Mark)> + use<'a> {
     let (spec, state_bytes, record_bytes) =
-        (*spec, slot_state_bytes(spec), record_floats(spec) * size_of::<f32>());
+        (*spec, slot_state_bytes(spec), spec.record_floats() * size_of::<f32>());
     rows.chunks_exact(encoded_row_bytes(&spec)).filter_map(move |row| {
         let (id, rest) = row.split_first_chunk()?;
         let (state, rest) = rest.split_at(state_bytes);

@@ -10,8 +10,8 @@ use super::{Moment, Store, Whole};
 use crate::Tally;
 use crate::cut::Unread;
 
-/// A segment has some hundreds of rows, so tidying comes round once for each 1 to 3% of them that are deleted.
-const DELETIONS_PER_TIDIED_SEGMENT: usize = 8;
+/// A segment has some thousands of rows, so tidying comes round once for each 2 to 3% of them that are deleted.
+const DELETIONS_PER_TIDIED_SEGMENT: usize = 48;
 
 impl Whole<'_> {
     /// Deletes the rows with these cursor hashes that have gone without a push for too long, and returns their IDs.
@@ -66,20 +66,18 @@ impl Store {
         if let Some(record) = self.index.remove(id) {
             self.holes.insert(record);
             self.crowds.remove(self.order, id);
-            self.marks.iter_mut().for_each(|marks| marks.remove(id));
+            self.count_row(id, -1);
         }
     }
 
     fn tidy(&mut self, segments: usize) {
-        let (rows, Self { index, records, marks, holes, tidy_hash, .. }) = (self.len(), self);
+        let (rows, Self { index, records, marks, holes, tidy_hash, frozen, .. }) = (self.len(), self);
         for _ in 0..segments {
-            *tidy_hash = index.tidy(*tidy_hash, |record| {
-                if record < rows {
-                    return record;
-                }
+            *tidy_hash = index.tidy(*tidy_hash, rows, |record| {
                 let hole = holes.pop_first().expect("a row beyond the count of rows means a hole within it");
                 records.copy(record, hole);
                 marks.iter_mut().for_each(|marks| marks.copy(record, hole));
+                frozen.note_move(record, hole);
                 holes.insert(record);
                 hole
             });

@@ -14,8 +14,9 @@ use crate::batch::Section;
 use crate::cpu::{Spot, known, prefetch_near, unrolled};
 use crate::cut::Unread;
 use crate::optimizer::{Regularizer, Rule, with_rule};
-use crate::storage::{narrow_row, widen_row};
-use crate::{Storage, TableSpec, Wire, initial_row};
+use crate::state::{narrow_state, widen_state};
+use crate::storage::{Noise, narrow_row, widen_row};
+use crate::{StateStorage, Storage, TableSpec, Wire, initial_row};
 
 const STRIP_ROWS: usize = 8;
 
@@ -28,6 +29,14 @@ struct Scratch {
     regularized: Vec<[u8; 4]>,
     /// A row's weights as float32, if they are not stored so.
     weights: Vec<f32>,
+    /// Likewise the state for each.
+    columns: Vec<f32>,
+}
+
+/// Room for what of one record is not stored as float32, and no more.
+struct Widened<'a> {
+    weights: &'a mut [f32],
+    columns: &'a mut [f32],
 }
 
 #[inline(always)]
@@ -69,8 +78,7 @@ impl Window<'_> {
                     let place = store.find_or_insert(row.id, |spec, record| {
                         let weights = room(&mut scratch.weights, spec.dim as usize);
                         initial_row(spec, row.id, weights);
-                        spec.storage.write(cast_slice(weights), record);
-                        record[spec.weight_words()..].fill(spec.initial_accumulator);
+                        spec.write_record(cast_slice(weights), &[], record);
                     });
                     Stretch::visit_one(store, place, row.position, |spec, stretch| {
                         update(&self.runs[run].section, spec, stretch, at, &mut scratch);
@@ -87,16 +95,36 @@ impl Window<'_> {
 /// Updates those of the rows that were found.
 fn update(section: &Section, spec: &TableSpec, stretch: Stretch, at: Moment, scratch: &mut Scratch) {
     let factor = section.rate_factor.unwrap_or(1.0);
-    with_rule!(spec.optimizer, factor, section.refits_state, |rule| {
-        unrolled!(spec.dim as usize, |dim| {
-            let (regularizer, wire) = (Regularizer::of(spec, factor), section.wire(spec));
-            Update { rule, regularizer, wire, storage: spec.storage, dim, index: at.index }.apply(
-                section.values,
-                stretch,
-                scratch,
-            )
-        })
+    // FTRL's weights must not be solved from sums that have been rounded.
+    let refits_state = section.refits_state || !spec.state.is_float32();
+    with_rule!(spec.optimizer, factor, refits_state, |rule| {
+        update_by((rule, factor), section, spec, stretch, at.index, scratch)
     });
+}
+
+/// Loops for bfloat16 state are compiled only for the rules that can have it.
+#[inline(always)]
+fn update_by<R: Rule>(
+    (rule, factor): (R, f32),
+    section: &Section,
+    spec: &TableSpec,
+    stretch: Stretch,
+    index: u64,
+    scratch: &mut Scratch,
+) {
+    macro_rules! apply {
+        ($state:expr, $dim:expr) => {{
+            let (regularizer, wire) = (Regularizer::of(spec, factor), section.wire(spec));
+            let update =
+                Update { rule, regularizer, wire, storage: spec.storage, state: $state, dim: $dim, index };
+            update.apply(section.values, stretch, scratch)
+        }};
+    }
+    if R::STATE_PER_WEIGHT > 0 && spec.state == StateStorage::Bfloat16 {
+        unrolled!(spec.dim as usize, |dim| apply!(StateStorage::Bfloat16, dim))
+    } else {
+        unrolled!(spec.dim as usize, |dim| apply!(StateStorage::Float32, dim))
+    }
 }
 
 /// All that is the same for the rows of a section.
@@ -106,6 +134,7 @@ struct Update<R> {
     regularizer: Option<Regularizer>,
     wire: Wire,
     storage: Storage,
+    state: StateStorage,
     dim: usize,
     /// Of the entry in the log.
     index: u64,
@@ -119,7 +148,13 @@ impl<R: Rule> Update<R> {
             &mut scratch.unpacked,
             if wire == Wire::Float32 { 0 } else { rows.len().min(STRIP_ROWS) * dim },
         );
-        let widened = room(&mut scratch.weights, if storage == Storage::Float32 { 0 } else { dim });
+        let widened = &mut Widened {
+            weights: room(&mut scratch.weights, if storage == Storage::Float32 { 0 } else { dim }),
+            columns: room(
+                &mut scratch.columns,
+                if self.state.is_float32() { 0 } else { R::STATE_PER_WEIGHT * dim },
+            ),
+        };
         for start in (0..rows.len()).step_by(STRIP_ROWS) {
             let strip = start..rows.len().min(start + STRIP_ROWS);
             let starts = known!(wire, [Wire::Float32, Wire::Bfloat16, Wire::Int8], |wire| {
@@ -194,7 +229,10 @@ impl<R: Rule> Update<R> {
         let words = wire.words(dim as u32) as usize;
         for nth in strip {
             let (record, position) = stretch.ahead(nth);
-            prefetch_near(record, 4 * (self.storage.words(dim) + R::STATE_PER_WEIGHT * dim));
+            prefetch_near(
+                record,
+                4 * (self.storage.words(dim) + self.state.words(R::STATE_PER_WEIGHT * dim)),
+            );
             prefetch_near(Spot::of(values, position * words), 4 * words);
             // In a stripe the next gradient is not the neighbour, so nothing else asks for this one's last line.
             prefetch_near(Spot::of(values, (position + 1) * words - 1), 1);
@@ -210,21 +248,30 @@ impl<R: Rule> Update<R> {
         starts
     }
 
-    /// Lets `change` have a record's weights as float32, and the state for each.
+    /// Lets `change` have a record's weights, and the state for each, as float32.
     #[inline(always)]
     fn change(
         self,
         id: u64,
         record: &mut [f32],
-        widened: &mut [f32],
+        widened: &mut Widened,
         change: impl FnOnce(&mut [f32], &mut [f32]),
     ) {
         let (Self { storage, dim, index, .. }, is_narrow) = (self, self.storage == Storage::Float16);
-        let (stored, columns) = record.split_at_mut(storage.words(dim));
-        let weights = if is_narrow { widen_row(stored, &mut widened[..dim]) } else { &mut *stored };
-        change(&mut weights[..dim], columns);
+        let ((stored, columns), floats) =
+            (record.split_at_mut(storage.words(dim)), R::STATE_PER_WEIGHT * dim);
+        let weights = if is_narrow { widen_row(stored, &mut widened.weights[..dim]) } else { &mut *stored };
+        let state = if self.state.is_float32() {
+            &mut *columns
+        } else {
+            widen_state(cast_slice(columns), &mut widened.columns[..floats])
+        };
+        change(&mut weights[..dim], state);
         if is_narrow {
-            narrow_row(&widened[..dim], stored, index, id);
+            narrow_row(&widened.weights[..dim], stored, Noise::new(index, id));
+        }
+        if !self.state.is_float32() {
+            narrow_state(&widened.columns[..floats], columns, Noise::new(index, id).after(dim));
         }
     }
 }

@@ -8,11 +8,11 @@ pub(crate) fn bounded(max_rows: u64, evict: Eviction) -> TableSpec {
     TableSpec { capacity: Some(Capacity { max_rows, evict }), ..PLAIN }
 }
 
-fn push(rows: &mut Rows, ids: impl IntoIterator<Item = u64>) {
+pub(crate) fn push(rows: &mut Rows, ids: impl IntoIterator<Item = u64>) {
     rows.apply(1, &section(Action::Update, ids, &[-1.0]));
 }
 
-fn redefinition(spec: TableSpec) -> TableChanges {
+pub(crate) fn redefinition(spec: TableSpec) -> TableChanges {
     TableChanges { version: 1, defined: tables(spec).tables, dropped: Vec::new() }
 }
 
@@ -71,7 +71,7 @@ proptest! {
         for (spec, steps) in phases {
             cuts.push((index, contents(&replicas[0])));
             for rows in &mut replicas {
-                rows.freeze(index, &[TABLE], CutRoom::default());
+                rows.freeze(index, &[TABLE], Spools::default().open());
                 rows.change_tables(index + 1, &redefinition(spec));
             }
             index += 1;
@@ -87,13 +87,14 @@ proptest! {
                 index += 1;
                 replicas.iter_mut().for_each(|rows| entry.feed(index as usize, rows));
                 replicas[0].collect_evicted();
+                replicas[0].do_chore();
             }
             prop_assert_eq!(digests(&replicas[0]), digests(&replicas[1]));
             follow(&mut replicas, index, &mut bookmark, &mut follower);
             prop_assert!(follower == contents(&replicas[0]), "the follower differs");
         }
         for ((index, expected), rows) in cuts.iter().flat_map(|cut| [cut; 2]).zip(replicas.iter().cycle()) {
-            prop_assert!(read(|from| rows.scan_frozen(*index, from, 9000)) == *expected, "a cut has changed");
+            prop_assert!(read(|from| rows.scan_frozen(*index, from, 9000).and_then(PageDraft::finish).unwrap()) == *expected, "a cut has changed");
         }
     }
 }

@@ -2,7 +2,9 @@
 
 mod eviction;
 mod hit_rates;
+mod shrinking;
 mod snapshots;
+mod splits;
 
 use std::collections::BTreeMap;
 

@@ -8,7 +8,8 @@ fn restored(source: &Rows, spec: TableSpec) -> Rows {
     let (mut rows, mut next) = (Rows::new(SEED + 1), Some(0));
     rows.set_tables(&tables(spec));
     while let Some(hash) = next {
-        let bytes = source.scan_frozen(1, Cursor { table: TABLE, hash }, 9000);
+        let bytes =
+            source.scan_frozen(1, Cursor { table: TABLE, hash }, 9000).and_then(PageDraft::finish).unwrap();
         let page = Page::parse(&bytes).unwrap();
         let mut write = |action, id: &[u8; 8], values: &[[u8; 4]]| {
             let values = Vec::from_iter(values.iter().copied().map(f32::from_le_bytes));
@@ -30,7 +31,7 @@ fn counts_come_back_as_they_were_at_the_cut() {
     let spec = TableSpec { admission: Some(Admission { pushes: 3, candidates: 4 * CANDIDATES }), ..PLAIN };
     let mut source = shard(spec).striped(Striping { stripes: 4, min_rows: 4000 });
     source.apply(1, &act(Action::Update, (0..3000).chain(0..2000).chain(0..1000)));
-    source.freeze(1, &[TABLE], CutRoom::default());
+    source.freeze(1, &[TABLE], Spools::default().open());
     source.apply(2, &act(Action::Update, (0..4000).step_by(2)));
     source.apply(3, &act(Action::Delete, (0..4000).step_by(3)));
     source.apply(4, &act(Action::Assign, 10_000..15_000));
@@ -48,7 +49,7 @@ fn rows_come_back_as_old_as_they_were_at_the_cut() {
         source.set_age(100 + id as u32);
         source.apply(1, &act(Action::Update, [id]));
     }
-    source.freeze(1, &[TABLE], CutRoom::default());
+    source.freeze(1, &[TABLE], Spools::default().open());
     source.sweep(2, &Sweep { age_s: 110, part: 0, parts: 1 });
     source.apply(3, &act(Action::Update, [3]));
 
@@ -67,7 +68,7 @@ fn restored_rows_are_evicted_in_the_order_that_they_had() {
         for step in (0..5).cycle().take(20).chain(5..20) {
             source.apply(1, &act(Action::Update, step * 100..step * 100 + 100));
         }
-        source.freeze(1, &[TABLE], CutRoom::default());
+        source.freeze(1, &[TABLE], Spools::default().open());
         let mut both = [restored(&source, bounded(2000, evict)), source];
         both.iter_mut().for_each(|rows| rows.apply(2, &act(Action::Update, 5000..5900)));
         assert!(contents(&both[0]) == contents(&both[1]), "{evict}");

@@ -63,6 +63,24 @@ fn a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes()
 }
 
 #[test]
+fn a_crowd_whose_pulls_are_all_late_does_not_send_each_to_every_replica() {
+    let mut story = Story::new(3, Limits::default());
+    story.clients = 3000;
+    story.running.clear();
+    let mut sent = 0;
+    for wait_ms in [0, 200, 200, 200, 200, 200] {
+        story.pull(&[0, 1, 2], Skip::Nothing, FOREVER);
+        story.wait_ms(wait_ms);
+        for copy in story.take() {
+            story.reply(&copy, Ok(Answer::Rows(vec![0; 4].into())));
+            sent += 1;
+        }
+        story.wait_ms(PERIOD_MS);
+    }
+    assert!(sent <= 7 * 3, "{sent} parts for six pulls");
+}
+
+#[test]
 fn shards_that_stay_without_a_leader_do_not_use_up_the_probes_of_another() {
     for elected in 0..8 {
         let took_ms = fail_over_ms(8, |shard| shard == elected);

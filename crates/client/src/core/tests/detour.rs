@@ -15,6 +15,9 @@ struct Net {
     is_cut: bool,
     /// `a` answers nothing.
     is_paused: bool,
+    /// This node reads nothing new, but its answers to old probes keep coming.
+    overrun: Option<Address>,
+    answered: Vec<Sent>,
     due: Vec<(Time, Sent)>,
     pushes: Vec<Sent>,
 }
@@ -29,7 +32,17 @@ impl Net {
         story.running.clear();
         let pushes = story.take();
         let (round_trip, due) = (Duration::ZERO, Vec::new());
-        Self { story, round_trip, backlog: None, is_cut: false, is_paused: false, due, pushes }
+        Self {
+            story,
+            round_trip,
+            backlog: None,
+            is_cut: false,
+            is_paused: false,
+            overrun: None,
+            answered: Vec::new(),
+            due,
+            pushes,
+        }
     }
 
     fn run(&mut self, ms: u64) {
@@ -49,7 +62,13 @@ impl Net {
                     (_, Some(wait)) if is_a => Answer::Backlog { wait },
                     _ => Answer::Done,
                 };
-                self.story.reply(&sent, Ok(answer));
+                if self.overrun.as_ref() == Some(&sent.0) {
+                    let old = self.answered.iter().rfind(|it| it.0 == sent.0).unwrap();
+                    self.story.reply(old, Ok(Answer::Done));
+                } else {
+                    self.story.reply(&sent, Ok(answer));
+                    self.answered.push(sent);
+                }
             }
             self.pushes.extend(self.story.take());
             self.story.wait_ms(1);
@@ -177,4 +196,19 @@ fn a_leader_of_a_lower_term_is_believed_once_the_known_one_is_gone_or_silent() {
         let took_ms = net.next_push_ms();
         assert!(took_ms <= 5000, "{heir}, {is_cut}: {took_ms} ms");
     }
+}
+
+#[test]
+fn a_detour_leaves_a_member_that_falls_behind_though_it_keeps_answering() {
+    let mut net = Net::new();
+    net.cut();
+    let first_detour = |_| {
+        net.run(1);
+        net.pushes.iter().chain(&net.story.sent).map(|it| it.0.clone()).find(|it| it.as_str() != "a")
+    };
+    let relay = (0..5000).find_map(first_detour).unwrap();
+    net.overrun = Some(relay.clone());
+    net.run(1);
+    assert!(net.next_push_ms() < 3000);
+    assert_ne!(net.pushes.last().unwrap().0, relay);
 }

@@ -75,7 +75,7 @@ fn the_pulls_of_a_late_entry_node_are_hedged_together() {
 fn a_large_push_goes_directly_and_overtakes_no_relayed_one() {
     let mut story = Story::wide();
     story.push(&SHARDS, Skip::Nothing).unwrap();
-    let ids = Vec::from_iter((0..).filter(|id| story.map.shard_of(*id).0 == 0).take(20_000));
+    let ids = Vec::from_iter((0..).filter(|id| story.map.shard_of(*id).0 == 0).take(40_000));
     let gradients = Gradients { table: &table(1, 1), ids: &ids, values: &vec![1.0; ids.len()] };
     story
         .core
@@ -130,6 +130,19 @@ fn no_part_of_a_gathered_pull_is_late_while_the_others_are_being_answered() {
     story.expect::<0>();
     story.wait_ms(50);
     assert!(!story.take().is_empty(), "the last is hedged once the others are in");
+}
+
+#[test]
+fn a_large_first_pull_gets_the_time_that_all_its_answers_take() {
+    let mut story = Story::wide();
+    let keys = Keys { table: &table(1, 64), ids: &Vec::from_iter(0..20_000) };
+    story.core.pull(story.now, &PullPlan::new(&story.routes(), &[keys]).unwrap(), Skip::Nothing, FOREVER);
+    story.settle();
+    assert_eq!(story.take().len(), SHARDS.len());
+    story.wait_ms(100);
+    story.expect::<0>();
+    story.wait_ms(100);
+    assert!(!story.take().is_empty(), "it is hedged in the end");
 }
 
 #[test]

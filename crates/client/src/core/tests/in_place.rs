@@ -77,7 +77,10 @@ fn a_lent_push_counts_with_its_gradients_and_is_sent_again_as_it_was() {
     let (tables, layout) = (&[table(1, 1)], &Layout::new(&story.routes(), 1, &[(0, &[5, 6])]).unwrap());
     let values = Bytes::from_static(&[1; 8]);
     let matrix = GradientMatrix { tables, layout, values, is_packed: true, rate_factors: &[], largest: None };
-    story.core.push(story.now, &PushPlan::of_matrices(&[matrix], true).unwrap(), Skip::Nothing).unwrap();
+    story
+        .core
+        .push(story.now, &PushPlan::of_matrices(&story.routes(), &[matrix], true).unwrap(), Skip::Nothing)
+        .unwrap();
     story.settle();
     let [open] = story.expect();
     let Op::OpenSession { key, .. } = open.1.op else { panic!("{open:?}") };

@@ -10,6 +10,7 @@ mod many_faults;
 mod pulls;
 mod pushes;
 mod slow_link;
+mod splits;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -37,7 +38,6 @@ pub(crate) fn cluster_map(shards: u32) -> ClusterMap {
     let members = Membership { index: 1, term: 1, voters, ..Membership::default() };
     let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
     ClusterMap {
-        seed: 5,
         tables: TableSet { version: 1, tables: vec![table(1, 1)] },
         ..ClusterMap::new(
             ClusterId(1),
@@ -45,6 +45,7 @@ pub(crate) fn cluster_map(shards: u32) -> ClusterMap {
             vec![placement.clone(); shards as usize],
             placement,
         )
+        .with_seed(5)
     }
 }
 

@@ -3,27 +3,27 @@ use embedps_protocol::{PushTag, Refusal, SessionId};
 use super::*;
 use crate::Outcome;
 
-const SAVED: Outcome = Outcome::Saved { index: 9 };
+pub(super) const SAVED: Outcome = Outcome::Saved { index: 9 };
 
-fn saved() -> Result<Answer, Decline> {
+pub(super) fn saved() -> Result<Answer, Decline> {
     Ok(Answer::Saved { claim: super::claim(9), credit_bytes: u64::MAX })
 }
 
 #[track_caller]
-fn tag(sent: &Sent) -> PushTag {
+pub(super) fn tag(sent: &Sent) -> PushTag {
     let Op::Push { tag, .. } = sent.1.op else { panic!("{sent:?}") };
     tag
 }
 
 #[track_caller]
-fn session(sent: &Sent, index: u64) -> Result<Answer, Decline> {
+pub(super) fn session(sent: &Sent, index: u64) -> Result<Answer, Decline> {
     let Op::OpenSession { key, .. } = sent.1.op else { panic!("{sent:?}") };
     Ok(Answer::Session(SessionId { index, key }))
 }
 
 impl Story {
     /// One shard with an open session and this many pushes. Also returns the request that opened it.
-    fn pushing(pushes: usize, limits: Limits) -> (Self, Sent) {
+    pub(super) fn pushing(pushes: usize, limits: Limits) -> (Self, Sent) {
         let mut story = Self::new(1, limits);
         (0..pushes).for_each(|_| drop(story.push(&[0], Skip::Nothing)));
         let [open] = story.expect();

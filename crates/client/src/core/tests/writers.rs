@@ -4,14 +4,14 @@ use embedps_protocol::{WriterOp, WriterPage, WriterState, fingerprint};
 
 use super::*;
 
-fn held_by(holder: Option<u64>) -> Result<Answer, Decline> {
+pub(super) fn held_by(holder: Option<u64>) -> Result<Answer, Decline> {
     let writers =
         vec![WriterState { name: "w".into(), holder: holder.map(fingerprint), positions: Vec::new() }];
     Ok(Answer::Writers(WriterPage { index: 5, writers, more: false }))
 }
 
 /// Answers the look at both shards, and then the taking, which a rival wins on the first if `is_lost`. Returns the key.
-fn round(story: &mut Story, is_lost: bool) -> u64 {
+pub(super) fn round(story: &mut Story, is_lost: bool) -> u64 {
     story.expect::<2>().iter().for_each(|look| story.reply(look, held_by(None)));
     let [first, second] = story.expect();
     let Op::Writers { op: WriterOp::Take { holder, .. }, .. } = first.1.op else { panic!("{first:?}") };
@@ -38,5 +38,5 @@ fn a_name_that_a_rival_has_on_one_shard_is_taken_again_with_a_new_key() {
 fn a_batch_goes_to_the_shards_that_get_none_of_its_rows_too() {
     let (map, table) = (map(3), &table(1, 1));
     let plan = PushPlan::new(&map, &[Gradients { table, ids: &[7], values: &[1.0] }]).unwrap();
-    assert_eq!(plan.numbered(&map, 0).parts.len(), 3, "a shard is left out");
+    assert_eq!(plan.numbered(0).parts.len(), 3, "a shard is left out");
 }

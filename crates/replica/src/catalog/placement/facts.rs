@@ -8,6 +8,7 @@ use super::Weights;
 
 /// Memory that has changed by less than this part of a node's limit is no reason to plan again.
 const NOTICED_PARTS_OF_LIMIT: u64 = 100;
+const NOTICED_COST_PERCENT: u8 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Facts {
@@ -18,6 +19,8 @@ pub(crate) struct Facts {
     /// The shards of which no node has lately known a leader.
     pub(crate) leaderless: BTreeSet<ShardId>,
     pub(crate) weights: Weights,
+    /// See [`super::Relief::costs`].
+    pub(crate) costs: BTreeMap<Address, u8>,
 }
 
 /// What a node says of itself.
@@ -27,6 +30,8 @@ pub(crate) struct Usage {
     pub(crate) used_bytes: u64,
     /// What each of the others takes.
     pub(crate) sizes: Vec<(ShardId, u64)>,
+    /// See [`embedps_protocol::peer::Announcement::disk_free_bytes`].
+    pub(crate) disk_free_bytes: Option<u64>,
     /// Whether its own `--join` leads to it.
     pub(crate) is_seed: bool,
     /// See [`super::relief`].
@@ -43,6 +48,12 @@ impl Facts {
         };
         (&self.stalled, &self.leaderless, &self.weights)
             == (&other.stalled, &other.leaderless, &other.weights)
+            && self.costs.len() == other.costs.len()
+            && self
+                .costs
+                .values()
+                .zip(other.costs.values())
+                .all(|(a, b)| a.abs_diff(*b) < NOTICED_COST_PERCENT)
             && self.up.keys().eq(other.up.keys())
             && self.up.iter().zip(other.up.values()).all(is_like)
     }

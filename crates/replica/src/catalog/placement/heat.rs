@@ -37,7 +37,7 @@ pub(crate) struct Weights {
 pub(super) struct Scale {
     /// By shard number, of those that weigh more than 1.
     pub(super) hot: BTreeMap<usize, usize>,
-    /// Whether a weight may be about to rise, which could undo what is evened out now.
+    /// Whether a weight may be about to rise, or a split to change it, which could undo what is evened out now.
     pub(super) is_rising: bool,
 }
 
@@ -57,7 +57,10 @@ impl Scale {
         let unit = [4, 2].into_iter().find(|unit| all.iter().all(|it| it % unit == 0)).unwrap_or(1);
         let heat = |shard| self.hot.get(&shard).map_or(0, |weight| weight * all[all.len() / 2]);
         let weights = widths().map(|(shard, width)| (shard, quarters(width).max(heat(shard)) / unit));
-        Self { hot: weights.filter(|(_, weight)| *weight > 1).collect(), is_rising: self.is_rising }
+        Self {
+            hot: weights.filter(|(_, weight)| *weight > 1).collect(),
+            is_rising: self.is_rising || ranges.pending().count() > 0,
+        }
     }
 }
 

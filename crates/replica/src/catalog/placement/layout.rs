@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState, ShardId, Tenure};
+use embedps_protocol::{
+    Address, Change, ClusterMap, Durability, HashRange, Member, NodeState, Placement, ShardId, Tenure,
+};
 
 use super::relief::relieved_size;
 use super::room::{self, FULL_SIZE, Room};
 use super::{Facts, Weights, Zones};
+use crate::catalog::table_room::empty_shard_bytes;
 
 pub(super) struct Node<'a> {
     pub(super) address: &'a Address,
@@ -16,11 +19,16 @@ pub(super) struct Node<'a> {
     pub(super) stalled: bool,
     pub(super) is_seed: bool,
     pub(super) relief: u8,
+    pub(super) cost: Option<u8>,
     /// Nodes that are alike in this go into one set.
     pub(super) memory_size: usize,
     /// Its share of the replicas follows this.
     pub(super) size: usize,
     pub(super) room: Room,
+    /// The rows that may come, besides those of the pending children, before its disk makes it refuse new ones.
+    pub(super) disk_free_bytes: u64,
+    /// In memory mode, the rows whose checkpoints its disk surely has room for.
+    checkpoint_room_bytes: u64,
     /// The shards that it has all rows of, in order, and what each takes.
     held: &'a [(ShardId, u64)],
     /// Shards whose target names it, each by its weight. The catalog is too small to count, here and below.
@@ -32,6 +40,11 @@ pub(super) struct Node<'a> {
 }
 
 impl Node<'_> {
+    pub(super) fn keep_room_for_child(&mut self, bytes: u64) {
+        self.room.add(bytes);
+        self.disk_free_bytes = self.disk_free_bytes.saturating_sub(bytes);
+    }
+
     /// Whether it may be given replicas and leadership.
     pub(super) fn is_usable(&self) -> bool {
         self.up && self.state == NodeState::Active && !self.stalled
@@ -58,7 +71,7 @@ pub(super) struct Group {
     pub(super) learners: Vec<usize>,
     /// Without a majority that elects a leader it cannot change its members, so there is no point in asking it to.
     pub(super) has_majority: bool,
-    /// A change of members would cancel that.
+    /// A new leader would have to fill its child anew.
     is_splitting: bool,
     /// The nodes on which its replica is stalled.
     pub(super) stalled: Vec<usize>,
@@ -74,11 +87,14 @@ pub(super) struct Layout<'a> {
     pub(super) zones: Zones,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
-    /// Whether it has one node that is not active, and only as many others as a shard needs.
-    is_smallest: bool,
     pub(super) sets: Vec<Vec<usize>>,
     /// The set of each shard, unless the nodes are too few for any.
     pub(super) homes: Vec<usize>,
+}
+
+/// Abandoned shards keep their numbers, as groups without nodes.
+fn numbered(map: &ClusterMap) -> impl Iterator<Item = (ShardId, &Placement)> {
+    (0..).map(ShardId).zip(&map.shards).chain([(ShardId::CATALOG, &map.catalog)])
 }
 
 impl<'a> Layout<'a> {
@@ -92,6 +108,7 @@ impl<'a> Layout<'a> {
             Node {
                 address,
                 relief,
+                cost: facts.costs.get(address).copied(),
                 state: info.map_or(NodeState::Dead, |info| info.state),
                 up: usage.is_some(),
                 stalled: info.is_some_and(|info| info.stalled),
@@ -103,6 +120,14 @@ impl<'a> Layout<'a> {
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
                     leaving_bytes: 0,
                 },
+                disk_free_bytes: usage
+                    .and_then(|usage| usage.disk_free_bytes)
+                    .filter(|_| map.settings.durability == Durability::Disk)
+                    .unwrap_or(u64::MAX),
+                checkpoint_room_bytes: usage
+                    .and_then(|usage| usage.disk_free_bytes)
+                    .filter(|_| map.settings.durability == Durability::Memory)
+                    .unwrap_or(u64::MAX),
                 held: usage.map_or(&[], |usage| &usage.sizes),
                 replicas: 0,
                 placed_bytes: 0,
@@ -115,7 +140,7 @@ impl<'a> Layout<'a> {
         let mut numbers: BTreeMap<&Address, usize> = map.nodes.keys().zip(0..).collect();
         let mut zones = Zones::new(&Vec::from_iter(&map.nodes), map.settings.replicas);
         let (mut groups, mut targets) = (Vec::new(), Vec::new());
-        for (shard, placement) in map.placements() {
+        for (shard, placement) in numbered(map) {
             let mut number = |address: &'a Address| {
                 *numbers.entry(address).or_insert_with(|| {
                     // A group may still name a node that has left the map.
@@ -186,9 +211,28 @@ impl<'a> Layout<'a> {
                 invited.chain(&group.learners).for_each(|node| nodes[*node].inbound += 1);
             }
         }
-        let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();
-        let is_smallest = active == map.settings.replicas as usize && nodes.len() == active + 1;
-        Self { map, weights, nodes, zones, groups, targets, is_smallest, sets: Vec::new(), homes: Vec::new() }
+        let mut layout =
+            Self { map, weights, nodes, zones, groups, targets, sets: Vec::new(), homes: Vec::new() };
+        layout.keep_room_for_children();
+        layout
+    }
+
+    fn keep_room_for_children(&mut self) {
+        for (ShardId(child), parent, range) in self.map.ranges.pending() {
+            let bytes = self.bytes_of_child(parent, range);
+            for node in &self.targets[child as usize] {
+                let node = &mut self.nodes[*node];
+                node.keep_room_for_child(bytes.saturating_sub(node.held_bytes(child as usize).unwrap_or(0)));
+            }
+        }
+    }
+
+    /// What the child that gets this range will take. Hashing spreads the rows evenly.
+    pub(super) fn bytes_of_child(&self, parent: ShardId, range: HashRange) -> u64 {
+        let bytes = self.groups[parent.0 as usize].bytes;
+        let row_bytes = bytes.saturating_sub(empty_shard_bytes(self.map));
+        let whole = self.map.ranges.of(parent).unwrap_or(range);
+        bytes - row_bytes + (u128::from(row_bytes) * range.width() / whole.width()) as u64
     }
 
     /// How many a shard should have.
@@ -202,7 +246,7 @@ impl<'a> Layout<'a> {
 
     /// How many replicas each of the group's counts for.
     pub(super) fn weight(&self, group: usize) -> usize {
-        self.weights.replicas.of(group)
+        if self.targets[group].is_empty() { 0 } else { self.weights.replicas.of(group) }
     }
 
     pub(super) fn usable_nodes(&self) -> Vec<usize> {
@@ -241,9 +285,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Whether the group fits on the node, and leaves it no fuller than any of its other nodes. Those would stop the rows
-    /// as soon, so a new node can replace a dead one however full the cluster is. In the smallest cluster each node must
-    /// hold every shard, even one that it gave to the new node during the grace period. That is no reason to fill a node
-    /// that cannot hold them all.
+    /// as soon, so a new node can replace a dead one however full the cluster is.
     pub(super) fn is_like_partners(&self, group: usize, node: usize) -> bool {
         let bytes = if self.targets[group].contains(&node) { 0 } else { self.groups[group].bytes };
         let (it, partners) =
@@ -251,10 +293,8 @@ impl<'a> Layout<'a> {
         let share =
             |node: &Node, bytes| (node.placed_bytes + u128::from(bytes)) as f64 / node.memory_size as f64;
         let least = partners.filter(|other| other.is_usable()).map(|other| share(other, 0)).reduce(f64::min);
-        let all_bytes = || self.groups.iter().map(|group| group.bytes).fold(0, u64::saturating_add);
-        let takes_all = self.is_smallest && all_bytes() < it.room.limit_bytes;
         it.room.peak_bytes.saturating_add(bytes) < it.room.limit_bytes
-            && (takes_all || Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least)
+            && Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least
     }
 
     /// Whether the group has yet to reach its target.
@@ -276,6 +316,11 @@ impl<'a> Layout<'a> {
     /// Whether a place in the group would start a copy to the node.
     pub(super) fn needs_copy(&self, group: usize, node: usize) -> bool {
         !self.groups[group].voters.contains(&node) && !self.groups[group].learners.contains(&node)
+    }
+
+    /// Whether a new replica there might have to do without a checkpoint.
+    pub(super) fn is_cramped(&self, group: usize, node: usize) -> bool {
+        self.nodes[node].checkpoint_room_bytes <= self.groups[group].bytes && self.needs_copy(group, node)
     }
 
     /// How many of the target, not counting `leaving`, are in the zone of `node`.
@@ -312,7 +357,7 @@ impl<'a> Layout<'a> {
 
     /// The targets that now differ from the map's.
     pub(super) fn changes(&self) -> Vec<Change> {
-        let changes = self.map.placements().zip(&self.targets).filter_map(|((shard, placement), target)| {
+        let changes = numbered(self.map).zip(&self.targets).filter_map(|((shard, placement), target)| {
             let target = target.iter().map(|node| self.nodes[*node].address);
             target.clone().ne(&placement.target).then(|| Change::Target(shard, target.cloned().collect()))
         });

@@ -4,38 +4,71 @@
 //! passed along a chain, in which only the two ends see their count change. Each chain narrows a gap of two
 //! or more, so the work ends, and an even placement is left as it is.
 //!
-//! A hot shard counts as several, and is in no chain. It moves only to get away from other hot shards.
+//! A hot shard counts as several, and is in no chain. It moves only to get away from other hot shards. Nor is a node in any
+//! that has [relief](super::relief). It leads what it can carry.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use embedps_protocol::NodeState;
 
 use super::heat::Scale;
-use super::layout::Layout;
+use super::layout::{Layout, Node};
+use super::relief::{is_worth_a_move, leading_factor};
 
 /// A node that is merely down keeps its leads, and a shard that is moving is not evened out.
 pub(super) fn choose(layout: &mut Layout) {
     let is_settled = |shard: usize| layout.groups[shard].has_majority && !layout.is_moving(shard);
     let settled = Vec::from_iter((0..layout.catalog()).map(is_settled));
     let Layout { nodes, groups, targets, weights, .. } = layout;
-    let burden = |node: usize| (nodes[node].state != NodeState::Active, nodes[node].relief);
-    let mut least_burdens = Vec::new();
     for (group, target) in groups.iter().zip(targets.iter_mut()) {
+        let is_leaving = |node: usize| nodes[node].state != NodeState::Active;
         let unfitness = |&node: &usize| {
-            let (is_leaving, relief) = burden(node);
-            (is_leaving, !nodes[node].is_usable(), !group.voters.contains(&node), relief)
+            (is_leaving(node), !nodes[node].is_usable(), !group.voters.contains(&node), nodes[node].relief)
         };
         if let Some(fittest) = target.iter().copied().min_by_key(unfitness)
-            && (burden(fittest) < burden(target[0]) || nodes[target[0]].state != NodeState::Active)
+            && is_leaving(target[0])
         {
             put_first(target, fittest);
         }
-        least_burdens.push(target.first().map(|leader| burden(*leader)));
     }
     if !weights.leaders.is_rising {
-        balance(&mut targets[..settled.len()], nodes.len(), &weights.leaders, |shard, node| {
-            settled[shard] && nodes[node].is_usable() && Some(burden(node)) == least_burdens[shard]
+        let targets = &mut targets[..settled.len()];
+        let may_lead = |shard: usize, node: usize| settled[shard] && nodes[node].is_usable();
+        relieve(targets, nodes, &weights.leaders, may_lead);
+        balance(targets, nodes.len(), &weights.leaders, |shard, node| {
+            may_lead(shard, node) && nodes[node].relief == 0
         });
+    }
+}
+
+/// Passes the leads of busy nodes that have relief to whoever would then be least busy. Each move lowers the busier of the two.
+fn relieve(
+    targets: &mut [Vec<usize>],
+    nodes: &[Node],
+    weights: &Scale,
+    may_lead: impl Fn(usize, usize) -> bool,
+) {
+    let (mut led, mut held) = (vec![0.0; nodes.len()], vec![0.0; nodes.len()]);
+    for (shard, target) in targets.iter().enumerate() {
+        target.iter().take(1).for_each(|node| led[*node] += weights.of(shard) as f64);
+        target.iter().for_each(|node| held[*node] += weights.of(shard) as f64);
+    }
+    for (shard, target) in targets.iter_mut().enumerate() {
+        let busy_with = |node: usize, more: f64| {
+            let cost = nodes[node].cost.filter(|_| may_lead(shard, node))?;
+            Some((node, f64::from(cost) * leading_factor(led[node] + more, held[node])))
+        };
+        let weight = weights.of(shard) as f64;
+        let heirs = target.iter().skip(1).filter_map(|node| busy_with(*node, weight));
+        if let Some((heir, heir_busy)) = heirs.min_by(|a, b| a.1.total_cmp(&b.1))
+            && let Some((leader, busy)) = busy_with(target[0], 0.0)
+            && nodes[leader].relief > 0
+            && is_worth_a_move(busy, heir_busy)
+        {
+            led[leader] -= weight;
+            led[heir] += weight;
+            put_first(target, heir);
+        }
     }
 }
 

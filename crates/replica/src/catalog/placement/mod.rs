@@ -6,6 +6,7 @@
 //! here can lose data.
 
 mod balance;
+mod children;
 mod facts;
 mod heat;
 mod homes;
@@ -25,12 +26,14 @@ mod zones;
 
 use embedps_protocol::{Address, ClusterMap};
 
+pub(crate) use children::NoHome;
 pub(crate) use facts::{Facts, Usage};
 pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
 pub(crate) use planner::Planner;
 pub(crate) use quarantine::Quarantine;
 pub(crate) use relief::Relief;
+pub(crate) use room::is_overfull;
 use zones::Zones;
 
 /// How many replicas the catalog should have: an odd number, and as many as a shard or more.

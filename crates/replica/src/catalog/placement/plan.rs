@@ -173,9 +173,11 @@ fn relieve_full_nodes(layout: &mut Layout, search: &mut Search, shards: &[usize]
     places.sort_by_cached_key(|&(shard, node)| {
         (layout.groups[shard].voters.contains(&node), layout.home(shard).contains(&node))
     });
+    // Otherwise each node that answers needs all its room, should the silent ones be given up.
+    let has_spare = layout.usable_nodes().len() > layout.replicas();
     for (shard, node) in places {
         let has_arrived = layout.groups[shard].voters.contains(&node);
-        if !is_full(layout, node) || (has_arrived && layout.is_moving(shard)) {
+        if !is_full(layout, node) || (has_arrived && (layout.is_moving(shard) || !has_spare)) {
             continue;
         }
         let can_stay = |voter: &usize| {

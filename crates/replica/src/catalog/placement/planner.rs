@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, Change, ClusterMap, NodeState, Shortfall};
+use embedps_protocol::{Address, Change, ClusterMap, HashRange, NodeState, ShardId, Shortfall};
 
+use super::children::{self, Birth};
 use super::layout::Layout;
 use super::search::Search;
 use super::{Facts, Zones, homes, plan, sets};
@@ -28,6 +29,16 @@ impl Planner {
         plan::plan(&mut layout, &mut search, map.repairs_paused);
         self.has_put_off = search.has_put_off;
         layout.changes()
+    }
+
+    /// Where the children of these splits would go, for as many as could begin at once.
+    pub(crate) fn place_children(
+        &mut self,
+        map: &ClusterMap,
+        facts: &Facts,
+        splits: Vec<(ShardId, HashRange)>,
+    ) -> Vec<Birth> {
+        children::place(&mut self.layout(map, facts), map, splits)
     }
 
     /// Whether the last plan left some groups to the next, which may thus find more to do.

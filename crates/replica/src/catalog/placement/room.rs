@@ -55,7 +55,16 @@ pub(super) struct Room {
     pub(super) leaving_bytes: u64,
 }
 
+/// Whether replicas should leave a node that uses so much.
+pub(crate) fn is_overfull(used_bytes: u64, limit_bytes: u64) -> bool {
+    Room { limit_bytes, peak_bytes: used_bytes, leaving_bytes: 0 }.is_full()
+}
+
 impl Room {
+    pub(super) fn add(&mut self, bytes: u64) {
+        self.peak_bytes = self.peak_bytes.saturating_add(bytes);
+    }
+
     pub(super) fn fits(&self, bytes: u64, percent: u64) -> bool {
         self.peak_bytes.saturating_add(bytes) <= self.part(percent)
     }

@@ -57,7 +57,8 @@ impl Search {
         let near = layout.home(group).iter().chain(&layout.groups[group].voters).copied();
         let mut candidates =
             Vec::from_iter(near.filter(may_join).filter(|it| Some(neighbours(it)) <= fewest));
-        if candidates.is_empty() {
+        let is_cramped = |node: &usize| layout.is_cramped(group, *node);
+        if candidates.iter().all(is_cramped) {
             if self.searches_left == 0 && group % self.turns != self.turn {
                 self.has_put_off = true;
                 return Found::NotYet;
@@ -65,9 +66,9 @@ impl Search {
             self.searches_left = self.searches_left.saturating_sub(1);
             candidates.extend(self.usable.iter().copied().filter(may_join));
         }
-        let Some(fewest) = candidates.iter().map(neighbours).min() else { return Found::Nowhere };
-        let best =
-            candidates.into_iter().filter(|it| neighbours(it) == fewest && is_free(layout, group, *it));
+        let flaws = |node: &usize| (neighbours(node), is_cramped(node));
+        let Some(fewest) = candidates.iter().map(flaws).min() else { return Found::Nowhere };
+        let best = candidates.into_iter().filter(|it| flaws(it) == fewest && is_free(layout, group, *it));
         let cost = |node: &usize| (layout.needs_copy(group, *node), layout.cost(group, *node));
         best.min_by_key(cost).map_or(Found::NotYet, Found::Node)
     }

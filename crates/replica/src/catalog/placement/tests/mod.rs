@@ -42,6 +42,7 @@ struct Cluster {
     planner: Planner,
     seeds: BTreeSet<Address>,
     reliefs: BTreeMap<Address, u8>,
+    costs: BTreeMap<Address, u8>,
 }
 
 impl Cluster {
@@ -64,7 +65,6 @@ impl Cluster {
         let (targets, catalog) = initial(&nodes, &BTreeSet::new(), shards, replicas);
         let placement = |target: Vec<Address>| Placement { members: membership(&target), target };
         let map = ClusterMap {
-            seed: 1,
             nodes,
             ..ClusterMap::new(
                 ClusterId(1),
@@ -72,6 +72,7 @@ impl Cluster {
                 targets.into_iter().map(placement).collect(),
                 placement(catalog),
             )
+            .with_seed(1)
         };
         Self {
             up: map.nodes.keys().cloned().collect(),
@@ -82,6 +83,7 @@ impl Cluster {
             planner: Planner::default(),
             seeds: BTreeSet::new(),
             reliefs: BTreeMap::new(),
+            costs: BTreeMap::new(),
         }
     }
 
@@ -99,7 +101,7 @@ impl Cluster {
             usage.is_seed = self.seeds.contains(node);
             usage.relief = self.reliefs.get(node).copied().unwrap_or(0);
         }
-        Facts { up, weights: self.weights.clone(), ..Facts::default() }
+        Facts { up, weights: self.weights.clone(), costs: self.costs.clone(), ..Facts::default() }
     }
 
     fn set_limit(&mut self, node: usize, limit_bytes: u64) {
@@ -476,7 +478,7 @@ fn a_nearly_full_cluster_repairs_itself_on_a_node_of_the_same_size_and_a_full_on
     for (shard_bytes, is_whole) in [(155, true), (166, true), (170, false)] {
         let mut cluster = Cluster::with_limits(&[1000; 3], 6);
         cluster.shard_bytes = shard_bytes;
-        // In the grace period, the others give replicas to the new node.
+        // The new node comes in the grace period.
         cluster.set(0, NodeState::Active, false);
         cluster.add("");
         cluster.set_limit(3, 1000);
@@ -485,6 +487,16 @@ fn a_nearly_full_cluster_repairs_itself_on_a_node_of_the_same_size_and_a_full_on
         cluster.settle();
         assert_eq!(cluster.replicas() == [6; 3], is_whole, "with {shard_bytes} bytes a shard");
     }
+}
+
+#[test]
+fn a_repair_leaves_the_last_three_nodes_room_though_all_shards_would_fit() {
+    let mut cluster = Cluster::with_limits(&[1000; 4], 12);
+    cluster.shard_bytes = 78;
+    cluster.set(0, NodeState::Dead, false);
+    cluster.settle();
+    assert_eq!(cluster.replicas(), [10; 3]);
+    assert_eq!(cluster.planner.shortfall(&cluster.map, &cluster.facts()).unwrap().shards.len(), 6);
 }
 
 #[test]

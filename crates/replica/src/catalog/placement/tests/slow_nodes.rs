@@ -27,6 +27,7 @@ impl Cluster {
                 self.reliefs.insert(node.clone(), steps);
                 changes += 1;
             }
+            self.costs = relief.costs();
             self.finish_moves();
             self.plan();
         }
@@ -47,6 +48,20 @@ fn a_slow_node_gives_up_its_leads_and_then_replicas_and_gets_them_back_once_it_i
         cluster.work(4000, |_| 4.6);
         assert_eq!((cluster.replicas(), cluster.leads()), (vec![12; 12], vec![4; 12]));
     }
+}
+
+#[test]
+fn leads_go_to_the_partner_that_has_time_for_as_long_as_it_has() {
+    // The first set has one quick node, and the second none that could lead two shards.
+    let mut cluster = Cluster::new(&[""; 9], 9, 3);
+    let percent = |node: usize| [24.0, 27.0, 13.0, 25.0, 23.0, 20.5, 23.0, 23.0, 23.0][node];
+    let (busy, _) = cluster.work(150, percent);
+    assert_eq!((cluster.leads(), cluster.copies), (vec![0, 0, 3, 1, 1, 1, 1, 1, 1], 0));
+    assert_eq!(cluster.work(2500, percent), (busy, 0), "the work goes to and fro");
+
+    // The quick one's neighbours wake up. With all the leads, it still seems to cost less than its partners.
+    cluster.work(40, |node| if node < 3 { 21.0 } else { percent(node) });
+    assert!(cluster.leads()[2] < 3);
 }
 
 #[test]

@@ -1,0 +1,190 @@
+//! What `embedps recover` starts one group from, what that gives up, and the order that says so.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use embedps_protocol::{
+    Address, ClusterMap, FoundShards, HashRange, History, HistoryId, NodeState, Op, Order, OrderStep,
+    ReplicaId, ShardId, Source,
+};
+use embedps_table::Table;
+
+use crate::Reports;
+use crate::group::{Group, sorted};
+use crate::plan::is_alive;
+use crate::remains::{Remains, remains};
+
+/// One group that is started anew, with a single voter.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Restart {
+    /// Or the catalog.
+    pub shard: ShardId,
+    /// Where.
+    pub node: Address,
+    /// From what.
+    pub source: Source,
+    /// What a shard is to own, whatever its source says.
+    pub range: Option<HashRange>,
+    /// The child that was to take over a part of that, and of which nothing that is left shows that it has.
+    pub undoes: Option<ShardId>,
+    /// For the catalog: the shards that no node's map has.
+    pub found: Option<FoundShards>,
+    /// All that is left of it, beginning with the source.
+    pub remains: Vec<Remains>,
+    /// For the catalog, and a shard that comes from a snapshot: the tables that are kept from other maps.
+    pub tables: Vec<Table>,
+    /// The highest index of the group that anyone reports.
+    pub above: u64,
+    /// The histories that anyone reports, or knows of.
+    pub replaces: Vec<HistoryId>,
+    /// The nodes of the newest voters.
+    pub voters: Vec<Address>,
+    /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
+    pub missing: Vec<Address>,
+    /// Those of them that do not answer, and a silent majority of the voters that the chosen node still goes by.
+    pub given_up: Vec<Address>,
+    /// The nodes, if there are such, whose disks need only be current for nothing to be lost.
+    pub intact: Option<Vec<Address>>,
+    /// Whether the group may not refuse.
+    pub forced: bool,
+    /// Whether it led or served when it was last seen.
+    pub alive: bool,
+    /// The nodes of the voters that know their disks to have lost writes.
+    pub forgetful: Vec<Address>,
+    /// Whether it has halted, because it lacks an entry that it once committed.
+    pub halted: bool,
+    /// Whether other replicas or checkpoints may have gone another way than the source.
+    pub forked: bool,
+    /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
+    pub alone: bool,
+}
+
+impl Restart {
+    /// The request for [`Restart::node`] that begins the new history. See [`Self::step`].
+    pub fn op(&self, random: u64, map: Arc<ClusterMap>) -> Op {
+        self.step(OrderStep::Begin, random, map)
+    }
+
+    /// A request for [`Restart::node`], which every retry must repeat. `random` names the new replica and its history.
+    pub fn step(&self, step: OrderStep, random: u64, map: Arc<ClusterMap>) -> Op {
+        let (replica, id) = (ReplicaId(random.max(1)), HistoryId(random.max(1)));
+        let history = History::after(id, self.above, self.replaces.iter().copied());
+        let (shard, source, force) = (self.shard, self.source, self.forced);
+        let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
+        let others = self.remains.iter().filter(|it| it.node != self.node);
+        let survivors = others.filter_map(|it| it.source.whole_through()).collect();
+        let (range, found) = (self.range, self.found.clone());
+        Op::Recover(
+            Order {
+                shard,
+                step,
+                replica,
+                history,
+                source,
+                range,
+                found,
+                map,
+                tables,
+                voters,
+                given_up,
+                force,
+                survivors,
+            }
+            .into(),
+        )
+    }
+
+    /// That of the plan, unless the node must see from a newer one that its child has been abandoned.
+    pub fn map_for_order<'a>(
+        &self,
+        planned: &'a Arc<ClusterMap>,
+        newest: &'a Arc<ClusterMap>,
+    ) -> &'a Arc<ClusterMap> {
+        if self.undoes.is_some() { newest } else { planned }
+    }
+
+    /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
+    pub(crate) fn is_covered_by(&self, accepted: &Self) -> bool {
+        let pushes = |it: &Self| it.remains.first().map(|best| best.pushes);
+        let histories = |it: &Self| it.replaces.iter().copied().collect::<BTreeSet<_>>();
+        let has_only_gone_on =
+            matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
+                && (self.shard, &self.tables, histories(self))
+                    == (accepted.shard, &accepted.tables, histories(accepted))
+                && (self.undoes.is_none() || self.undoes == accepted.undoes)
+                && (accepted.alive || !self.alive)
+                && (accepted.halted || !self.halted)
+                && !self.forked
+                && pushes(self) >= pushes(accepted)
+                && self.given_up.iter().all(|node| accepted.given_up.contains(node));
+        self == accepted || (self.forced && has_only_gone_on)
+    }
+}
+
+/// The `chosen` node may know other voters than the newest, and refuses beside a silent majority that is not given up.
+fn given_up(map: &ClusterMap, group: &Group, chosen: &Address, reports: &Reports) -> Vec<Address> {
+    let mut nodes = group.missing_witnesses();
+    nodes.retain(|&node| !reports.contains_key(node));
+    let own = group.replicas.iter().filter(|(node, _)| *node == chosen).map(|(_, replica)| &replica.members);
+    let known = own.chain(map.placement(group.id).map(|it| &it.members)).max_by_key(|it| it.index);
+    let voters = known.into_iter().flat_map(|it| &it.voters).map(|voter| &voter.node);
+    let silent: Vec<_> =
+        voters.filter(|&node| !reports.contains_key(node) && !nodes.contains(&node)).collect();
+    if silent.len() >= map.settings.majority() {
+        nodes.extend(silent);
+    }
+    sorted(nodes.into_iter()).into_iter().cloned().collect()
+}
+
+/// `None` if no node is left to start on.
+pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
+    let remains = remains(group);
+    let (node, source) = match remains.first() {
+        Some(best) => (&best.node, best.source),
+        None => {
+            let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+            let nodes = group.target.iter().chain(active.map(|(node, _)| node)).chain(reports.keys());
+            let nodes = nodes.filter(|&node| reports.contains_key(node));
+            (nodes.min_by_key(|&node| reports[node].unreadable.contains(&group.id))?, Source::Nothing)
+        }
+    };
+    let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
+    let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
+    let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.claim));
+    let known =
+        group.memberships().map(|members| members.index).chain(losses.clone().map(|it| it.position.index));
+    let of_relics = group.relics.iter().map(|(_, relic)| &relic.history);
+    let histories = of_relics.chain(group.memberships().map(|it| &it.history)).flat_map(History::ids);
+    let is_catalog = group.id == ShardId::CATALOG;
+    // A node takes the new map only if that knows the history of its own.
+    let maps = reports.values().filter(|_| is_catalog).map(|report| report.map_claim);
+    let map_version = maps.clone().map(|it| it.position.index).chain(is_catalog.then_some(map.version));
+    let forked = remains.iter().any(|it| it.is_apart);
+    let holds_all = matches!(source, Source::Replica(_)) && !forked && !remains[0].is_partial;
+    let missing: Vec<_> = group.missing_witnesses().into_iter().cloned().collect();
+    let intact = group.intact_majority().filter(|_| holds_all);
+    // A serving group that is stopped in full view keeps every committed entry, so its log still decides.
+    let decides = is_alive(group) && intact.is_some();
+    Some(Restart {
+        shard: group.id,
+        range: map.ranges.of(group.id),
+        undoes: map.ranges.child_of(group.id).map(|(child, _)| child).filter(|_| !decides),
+        found: None,
+        node: node.clone(),
+        source,
+        above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
+        replaces: histories.chain(losses.chain(maps).map(|claim| claim.history)).collect(),
+        voters: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
+        given_up: given_up(map, group, node, reports),
+        missing,
+        intact: intact.map(|nodes| nodes.into_iter().cloned().collect()),
+        forced: false,
+        alive: is_alive(group),
+        forgetful: group.forgetful().into_iter().cloned().collect(),
+        halted: group.halted().next().is_some(),
+        forked,
+        alone: group.is_too_small_to_prove(),
+        tables: Vec::new(),
+        remains,
+    })
+}

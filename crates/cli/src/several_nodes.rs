@@ -1,0 +1,117 @@
+//! `embedps serve` with several data folders: one node for each, in a process of its own.
+//!
+//! So a disk that fails takes only its own node. Each process runs the same command line, with `--part` added.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use embedps_protocol::Address;
+
+use crate::args::{MIN_MEMORY_LIMIT, Serve};
+use crate::output::Outcome;
+use crate::service::stop_signal;
+
+const WATCH_PERIOD: Duration = Duration::from_millis(200);
+const RESTART_PAUSE: Duration = Duration::from_secs(2);
+
+/// The arguments of the node for one folder.
+pub(crate) fn share(all: &Serve, part: usize) -> Outcome<Serve> {
+    let nodes = all.data.len();
+    let moved = |address: &Address| {
+        let port = address.as_str().rsplit(':').next().and_then(|port| port.parse::<usize>().ok());
+        let port = port.and_then(|port| u16::try_from(port + part).ok());
+        let port =
+            port.ok_or(format!("{nodes} nodes need {nodes} ports from {address} on; choose a lower one"))?;
+        Ok::<_, String>(Address::from(format!("{}:{port}", address.host()).as_str()))
+    };
+    let memory_bytes =
+        all.memory_limit.unwrap_or_else(embedps_node::default_memory_limit_bytes) / nodes as u64;
+    if memory_bytes < MIN_MEMORY_LIMIT.0 {
+        let least = MIN_MEMORY_LIMIT * nodes as u64;
+        return Err(format!("{nodes} nodes share the memory limit, so it must be at least {least}").into());
+    }
+    let threads = match all.threads {
+        Some(threads) => usize::from(threads).div_ceil(nodes),
+        None => embedps_node::default_threads(memory_bytes, nodes),
+    };
+    Ok(Serve {
+        listen: moved(&all.listen)?,
+        advertise: all.advertise.as_ref().map(moved).transpose()?,
+        http: all.http.as_ref().map(moved).transpose()?,
+        data: vec![all.data.get(part).ok_or("--part names no folder")?.clone()],
+        memory_limit: Some(memory_bytes),
+        threads: Some(threads as u16),
+        ..all.clone()
+    })
+}
+
+/// Runs until it is stopped, or until none of its nodes runs. `line` is this program's whole command line.
+pub(crate) async fn run(line: Vec<OsString>, all: Serve) -> Outcome {
+    if all.data.iter().collect::<BTreeSet<_>>().len() < all.data.len() {
+        return Err("--data names a folder twice; give one on each disk".into());
+    }
+    let shares = (0..all.data.len()).map(|part| share(&all, part)).collect::<Outcome<Vec<_>>>()?;
+    let stop = stop_signal()?;
+    let start = |(part, share): (usize, Serve)| Node::start(&line, part, share.listen);
+    let mut nodes = shares.into_iter().enumerate().map(start).collect::<Outcome<Vec<_>>>()?;
+    tokio::select! {
+        outcome = keep_running(&mut nodes) => return outcome,
+        () = stop => {}
+    }
+    // All at once, since each may have its rows to write.
+    nodes.iter_mut().for_each(|node| drop(node.process.stdin.take()));
+    let mut outcome = Ok(());
+    for node in &mut nodes {
+        let status = node.process.wait()?;
+        if !status.success() {
+            outcome = Err(format!("node {} has ended ({status})", node.address).into());
+        }
+    }
+    outcome
+}
+
+async fn keep_running(nodes: &mut [Node]) -> Outcome {
+    while nodes.iter().any(|node| node.ended_at.is_none()) {
+        tokio::time::sleep(WATCH_PERIOD).await;
+        nodes.iter_mut().try_for_each(Node::watch)?;
+    }
+    Err("every node has ended".into())
+}
+
+struct Node {
+    address: Address,
+    command: Command,
+    /// It stops in good order when its standard input closes, and so never outlives this process.
+    process: Child,
+    ended_at: Option<Instant>,
+}
+
+impl Node {
+    fn start(line: &[OsString], part: usize, address: Address) -> Outcome<Self> {
+        let mut command = Command::new(&line[0]);
+        command.args(&line[1..]).args(["--part", &part.to_string()]).stdin(Stdio::piped()).process_group(0);
+        Ok(Self { address, process: command.spawn()?, command, ended_at: None })
+    }
+
+    fn watch(&mut self) -> Outcome {
+        match (self.ended_at, self.process.try_wait()?) {
+            (Some(ended_at), _) if ended_at.elapsed() >= RESTART_PAUSE => match self.command.spawn() {
+                Ok(process) => (self.process, self.ended_at) = (process, None),
+                // An error would end the other nodes, and a supervisor would kill them while they save their rows.
+                Err(error) => {
+                    tracing::warn!("cannot restart node {} yet: {error}", self.address);
+                    self.ended_at = Some(Instant::now());
+                }
+            },
+            (None, Some(status)) => {
+                tracing::warn!("node {} has ended ({status})", self.address);
+                self.ended_at = Some(Instant::now());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

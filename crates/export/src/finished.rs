@@ -1,0 +1,128 @@
+//! A finished snapshot, as its parts' manifests describe it together.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use embedps_protocol::{ClusterId, HashRange, ShardId};
+
+use crate::folder::Folder;
+use crate::load::Source;
+use crate::manifest::{Listed, Manifest};
+use crate::positions::{Dealer, ShardPositions};
+use crate::subject::{Described, ShardRange, Snapshot};
+
+pub(crate) struct Finished {
+    pub(crate) folder: Folder,
+    /// At least one.
+    pub(crate) parts: Vec<Manifest<Snapshot>>,
+}
+
+impl Finished {
+    pub(crate) async fn open(location: &str, patience: Duration) -> Result<Self> {
+        let folder = Folder::open(location, patience)?;
+        let parts = Manifest::<Snapshot>::read_all(&folder, &folder.list().await?).await?;
+        let Some(first) = parts.first() else { bail!("there is no finished snapshot at {location}") };
+        ensure!(
+            parts.iter().all(|part| part.about.notes.is_like(&first.about.notes)),
+            "the parts in {location} have different metadata, so they are not of one snapshot"
+        );
+        ensure!(!first.about.tables.is_empty(), "the snapshot has no table");
+        Ok(Self { folder, parts })
+    }
+
+    pub(crate) fn tables(&self) -> &[Described] {
+        &self.parts[0].about.tables
+    }
+
+    /// Another cluster has divided the IDs in another way.
+    pub(crate) fn is_of(&self, cluster: ClusterId) -> bool {
+        self.parts[0].source.starts_with(&format!("{cluster}/"))
+    }
+
+    fn files(&self) -> impl Iterator<Item = &Listed> {
+        self.parts.iter().flat_map(|part| &part.files)
+    }
+
+    /// By the names of the tables that have any.
+    pub(crate) fn count_rows(&self) -> BTreeMap<&str, u64> {
+        let own = self.files().filter_map(|file| Some((file.table.as_deref()?, &file.rows)));
+        let names = || self.tables().iter().map(|it| &*it.table);
+        let mut counts = BTreeMap::<_, u64>::new();
+        for (name, rows) in own.chain(self.parts.iter().flat_map(|part| names().zip(&part.about.shared_rows)))
+        {
+            let count = counts.entry(name).or_default();
+            *count = count.saturating_add(*rows);
+        }
+        counts
+    }
+
+    /// Such files as have rows of the tables at such positions. Those of one table come together, and so do the shared ones.
+    pub(crate) fn sources(
+        &self,
+        has_table: impl Fn(usize) -> bool,
+        has_file: impl Fn(&Listed) -> bool,
+    ) -> Vec<Vec<Source>> {
+        let positions = BTreeMap::from_iter(self.tables().iter().map(|it| &it.table).zip(0..));
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for file in self.files().filter(|file| has_file(file)) {
+            let only = file.table.as_ref().and_then(|name| positions.get(name).copied());
+            let own = file.tables.into_iter().flat_map(|[first, last]| first..=last).chain(only);
+            if own.take_while(|nth| *nth < self.tables().len()).any(&has_table) {
+                groups.entry(only).or_default().push(file);
+            }
+        }
+        groups.into_iter().map(|(only, files)| Source::interleaved(files.into_iter(), only)).collect()
+    }
+
+    pub(crate) fn ranges(&self) -> Vec<ShardRange> {
+        let named = Vec::from_iter(self.parts.iter().flat_map(|part| &part.about.ranges).copied());
+        if !named.is_empty() {
+            return named;
+        }
+        let count = self.parts.iter().map(|part| part.about.writers.count_shards()).sum();
+        (0..count).map(|nth| ShardRange::new(ShardId(nth as u32), HashRange::even(nth, count))).collect()
+    }
+
+    /// Of the positions in the tables with these names, for that cluster.
+    pub(crate) fn dealer<'a>(&self, cluster: ClusterId, names: impl Iterator<Item = &'a str>) -> Dealer {
+        let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
+        positions.keep_tables(&names.collect());
+        Dealer::new(positions, self.is_of(cluster).then(|| self.ranges()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Optimizer, TableSpec};
+
+    use super::*;
+    use crate::job::Part;
+    use crate::notes::Notes;
+
+    async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
+        for (index, metadata) in (0..).zip(metadata) {
+            let definition = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+            let tables = vec![Described { table: "t".into(), definition, lr: 1.0, lr_is_chosen: false }];
+            let about = Snapshot {
+                notes: Notes { metadata: metadata.into(), dense: None },
+                tables,
+                writers: ShardPositions::default(),
+                ranges: Vec::new(),
+                shared_rows: Vec::new(),
+            };
+            let part = Part { index, count: 2 };
+            let manifest = Manifest::new("source".into(), about, part, Vec::new());
+            folder.create(&part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
+        }
+        Finished::open(&folder.location, Duration::ZERO).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn parts_with_different_notes_are_not_one_snapshot() {
+        assert!(is_one_snapshot(["1", "1"]).await);
+        assert!(!is_one_snapshot(["1", "2"]).await, "they are taken for one");
+    }
+}

@@ -1,0 +1,87 @@
+//! Finds out where the last follower of a table has got to, and makes its copy if there is none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embedps_client::{Client, Edit, Keys};
+use embedps_protocol::{ShardId, WorkerMap};
+use embedps_table::{Table, mix};
+
+use crate::ends::{Ends, PATIENCE};
+use crate::error::Error;
+use crate::metrics::{Basis, Meter};
+use crate::record::{self, Record, histories};
+use crate::writer::save;
+
+/// What stays the same until a table's task starts over.
+pub(crate) struct Pair {
+    /// The map whose ranges are read.
+    pub(crate) source: Arc<WorkerMap>,
+    pub(crate) original: Table,
+    pub(crate) table: Table,
+    /// Whether that has just been created, and so has no leftovers.
+    pub(crate) is_new: bool,
+    pub(crate) records: Table,
+    pub(crate) basis: Basis,
+    /// What all shards' records have in common.
+    pub(crate) seal: Record,
+}
+
+/// With the record to go on from for each shard. `client` must have fenced the last follower.
+pub(crate) async fn resume(
+    ends: &Ends,
+    client: &Client,
+    meter: &Meter,
+    name: &str,
+) -> Result<(Pair, BTreeMap<ShardId, Record>), Error> {
+    let (original, origin, table) = ends.open(client, name).await?;
+    meter.set_unfit(false);
+    let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
+
+    let (source, seal_ids) = (ends.source.map(), Record::seal_ids(name, &client.map()));
+    let ids = Vec::from_iter(source.shard_ids().map(|shard| Record::id(name, shard.0)).chain(seal_ids));
+    let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
+    let mut found: Vec<_> = rows.chunks(record::FLOATS).map(Record::decode).collect();
+    let seals = found.split_off(found.len() - seal_ids.len());
+    let blank = Record {
+        generation: embedps_net::random() | 1,
+        source: source.cluster,
+        fingerprint: 0,
+        seen: None,
+        bookmark: None,
+        has_leftovers: true,
+        origin,
+        copy: Some(table.as_ref().map_or(0, record::tag)),
+    };
+    // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
+    let first = found[0].filter(|it| it.source == blank.source).unwrap_or(blank);
+    let first = Record { origin, copy: blank.copy, ..first };
+    if found[0] != Some(first) {
+        save(client, &records, &ids[..1], Edit::Weights(&first.encode()), meter).await?;
+    }
+    let (table, is_new) = match table {
+        Some(table) => (table, false),
+        // A restore may have put one there meanwhile, and that has a later version.
+        None => ends.create_copy(client, &original).await.map(|it| (it.clone(), it.version == it.id.0))?,
+    };
+    let destination = client.map();
+    let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };
+    let seal = record::usable_seal(seals[0].or(seals[1]), found[0], blank);
+    let seal = Record { origin, copy: Some(record::tag(&table)), ..seal };
+    if seals[0] != Some(seal) {
+        save(client, &records, &seal_ids[..1], Edit::Weights(&seal.encode()), meter).await?;
+    }
+    if seals[1].is_some() && seal_ids[0] != seal_ids[1] {
+        save(client, &records, &seal_ids[1..], Edit::Delete, meter).await?;
+    }
+    let usable =
+        source.shard_ids().zip(found).map(|(shard, it)| (shard, seal.usable(it, shard, &source.ranges)));
+    let (usable, basis) = (usable.collect(), Basis::new(table.id, &destination));
+    Ok((Pair { source, original, table, is_new, records, basis, seal }, usable))
+}
+
+/// A bookmark is of no use once either table has been replaced, or `recover` may have cost the destination some rows.
+fn fingerprint(ends: &Ends, original: &Table, copy: &Table, destination: &WorkerMap) -> u64 {
+    let words = [original.id.0, copy.id.0, ends.options.wire as u64, histories(destination)];
+    words.into_iter().fold(0, |hash, word| mix(mix(hash) ^ word))
+}

@@ -1,0 +1,102 @@
+//! What level 2 adds: tables with [bfloat16 state](StateStorage), and [`Op::DiskSize`].
+//!
+//! A program of level 1 cannot decode either. So a request with such a table is neither sent to such a node nor taken in before the level is
+//! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
+
+use std::sync::Arc;
+
+use embedps_table::{StateStorage, Table, TableEdit, TableSpec};
+
+use crate::{Address, Answer, Change, Level, Levels, Op, Order, Refusal, RestoreStep};
+
+impl Level {
+    /// That of release 0.4.0.
+    pub const SECOND: Self = Self(2);
+
+    /// The least that has tables with all these definitions.
+    pub fn of_specs<'a>(specs: impl IntoIterator<Item = &'a TableSpec>) -> Self {
+        let is_plain = specs.into_iter().all(|spec| spec.state == StateStorage::Float32);
+        if is_plain { Self::FIRST } else { Self::SECOND }
+    }
+
+    /// The least that has all these tables.
+    pub fn of_tables(tables: &[Table]) -> Self {
+        Self::of_specs(tables.iter().map(|table| &table.spec))
+    }
+
+    /// The answer to a request of this level that comes too early. `fact` says how that shows.
+    pub fn refuse(self, fact: &str) -> Answer {
+        Answer::Refused(Refusal::Invalid(format!(
+            "bfloat16 state needs level {self}, and {fact}; restart all nodes with release 0.4.0 or later, and run \
+             `embedps upgrade finalize`"
+        )))
+    }
+}
+
+impl Levels {
+    /// The answer in place of this node's, which speaks these levels, if it could not decode the request.
+    pub fn refuse_for(self, node: &Address, op: &Op) -> Option<Answer> {
+        (op.level() > self.newest).then(|| op.level().refuse(&format!("{node} speaks level {self}")))
+    }
+}
+
+fn level_of_edit(edit: &TableEdit) -> Level {
+    if let TableEdit::Alter(alteration) = edit { Level::of_specs([&alteration.model]) } else { Level::FIRST }
+}
+
+impl RestoreStep {
+    fn level(&self) -> Level {
+        let (Self::Begin { tables, .. } | Self::BeginAlone { tables, .. }) = self else {
+            return Level::FIRST;
+        };
+        Level::of_specs(tables.iter().map(|(_, spec, _)| spec))
+    }
+}
+
+impl Order {
+    /// The level that the cluster has reached. Its tables may be from a later map than its own.
+    pub fn level(&self) -> Level {
+        self.map.level.max(Level::of_tables(&self.map.tables.tables)).max(Level::of_tables(&self.tables))
+    }
+}
+
+impl Change {
+    /// The least that it belongs to.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Level(level) => *level,
+            Self::CreateTable(_, spec) => Level::of_specs([spec]),
+            Self::EditTable { edit, .. } => level_of_edit(edit),
+            Self::Restore(step) => step.level(),
+            _ => Level::FIRST,
+        }
+    }
+}
+
+impl Op {
+    /// The least that has the tables which it defines.
+    #[inline]
+    pub fn level(&self) -> Level {
+        match self {
+            Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
+            Self::EditTable { edit, .. } => level_of_edit(edit),
+            Self::Restore(step) => step.level(),
+            _ => Level::FIRST,
+        }
+    }
+}
+
+impl Answer {
+    /// Makes it one that a worker of these levels can decode.
+    pub fn adapt_to(&mut self, levels: Levels) {
+        let hide = |table: &mut Table| table.spec.state = StateStorage::Float32;
+        match self {
+            _ if levels.newest >= Level::SECOND => {}
+            Self::Table { table, .. } => hide(table),
+            Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
+                Arc::make_mut(update).tables.tables.iter_mut().for_each(hide);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Where the children of splits are born: in the replica set that has the least of the hashes for its size. So new nodes get
+//! them first, and few have to move again.
+
+use embedps_protocol::{Address, ClusterMap, HashRange, ShardId};
+
+use super::layout::{Layout, Node};
+use super::room::MOST_PERCENT;
+use super::zones::SAME_HOST;
+
+/// How many children and copies a node is filled with at a time.
+const MAX_INBOUND: usize = 4;
+/// So many splits are looked at in one plan.
+const MAX_SPLITS: usize = 64;
+
+/// Why a split cannot begin now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum NoHome {
+    Unsettled,
+    Nodes,
+    Memory { bytes: u64 },
+    Disk { bytes: u64 },
+    Busy,
+}
+
+/// A parent, the range that it would give away, and the child's target.
+pub(crate) type Birth = (ShardId, HashRange, Result<Vec<Address>, NoHome>);
+
+/// What a node holds once the pending children are open.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    hashes: i128,
+    led_hashes: i128,
+    children: usize,
+}
+
+fn add(shares: &mut [Share], target: &[usize], hashes: i128) {
+    target.iter().for_each(|node| shares[*node].hashes += hashes);
+    target.iter().take(1).for_each(|node| shares[*node].led_hashes += hashes);
+}
+
+pub(super) fn place(
+    layout: &mut Layout,
+    map: &ClusterMap,
+    mut splits: Vec<(ShardId, HashRange)>,
+) -> Vec<Birth> {
+    let mut shares = vec![Share::default(); layout.nodes.len()];
+    let target = |shard: ShardId| &layout.targets[shard.0 as usize];
+    let hand_over = |shares: &mut [Share], from: &[usize], to: &[usize], range: HashRange| {
+        add(shares, from, -(range.width() as i128));
+        add(shares, to, range.width() as i128);
+        to.iter().for_each(|node| shares[*node].children += 1);
+    };
+    for shard in map.shard_ids() {
+        add(&mut shares, target(shard), map.ranges.of(shard).map_or(0, HashRange::width) as i128);
+    }
+    for (child, parent, range) in map.ranges.pending() {
+        hand_over(&mut shares, target(parent), target(child), range);
+    }
+
+    splits.sort_by_key(|(parent, _)| !layout.is_at_rest(parent.0 as usize));
+    let mut births = Vec::new();
+    for (parent, range) in splits.into_iter().take(MAX_SPLITS) {
+        let bytes = layout.bytes_of_child(parent, range);
+        let home = choose(layout, &shares, parent.0 as usize, range.width() as i128, bytes);
+        if let Ok(nodes) = &home {
+            hand_over(&mut shares, &layout.targets[parent.0 as usize], nodes, range);
+            nodes.iter().for_each(|node| layout.nodes[*node].keep_room_for_child(bytes));
+        }
+        let named =
+            |nodes: Vec<usize>| nodes.iter().map(|node| layout.nodes[*node].address.clone()).collect();
+        births.push((parent, range, home.map(named)));
+    }
+    births
+}
+
+fn choose(
+    layout: &Layout,
+    shares: &[Share],
+    parent: usize,
+    hashes: i128,
+    bytes: u64,
+) -> Result<Vec<usize>, NoHome> {
+    if !layout.is_at_rest(parent) {
+        return Err(NoHome::Unsettled);
+    }
+    let level = |node: usize| {
+        let gained = if layout.targets[parent].contains(&node) { 0 } else { hashes };
+        (shares[node].hashes + gained) / layout.nodes[node].size as i128
+    };
+    let pick = |set: &Vec<usize>, fits: &dyn Fn(&Node) -> bool| {
+        let mut target = Vec::new();
+        while target.len() < layout.replicas() {
+            let neighbours = |node: usize| layout.zones.neighbours(node, target.iter().copied());
+            let suits = |node: &usize| {
+                layout.nodes[*node].is_usable()
+                    && fits(&layout.nodes[*node])
+                    && !target.contains(node)
+                    && neighbours(*node) < SAME_HOST
+            };
+            target.push(
+                set.iter().copied().filter(suits).min_by_key(|node| (neighbours(*node), level(*node)))?,
+            );
+        }
+        Some(target)
+    };
+    let has_memory = |node: &Node| node.room.fits(bytes, MOST_PERCENT);
+    let has_room = |node: &Node| has_memory(node) && bytes <= node.disk_free_bytes;
+    let targets = layout.sets.iter().filter_map(|set| pick(set, &has_room));
+    let Some(mut target) = targets.min_by_key(|target| target.iter().map(|node| level(*node)).max()) else {
+        let any_set = |fits: &dyn Fn(&Node) -> bool| layout.sets.iter().any(|set| pick(set, fits).is_some());
+        return Err(match () {
+            () if any_set(&has_memory) => NoHome::Disk { bytes },
+            () if any_set(&|_| true) => NoHome::Memory { bytes },
+            () => NoHome::Nodes,
+        });
+    };
+    target.sort_by_key(|node| (layout.nodes[*node].relief, shares[*node].led_hashes));
+    let is_busy = |node: &usize| layout.nodes[*node].inbound + shares[*node].children >= MAX_INBOUND;
+    if target.iter().any(is_busy) { Err(NoHome::Busy) } else { Ok(target) }
+}

@@ -1,0 +1,266 @@
+//! The catalog's part in [splits](crate::split): it reserves children until there are as many shards as are wanted, and
+//! records what their parents decide. All of that follows from the map and the announcements, so any leader carries on.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use embedps_protocol::{
+    Change, ClusterMap, HashRange, HistoryId, NodeState, Ranges, Settings, ShardId, SplitChange, Time,
+};
+use embedps_table::mix;
+
+use super::Records;
+use super::placement::{Facts, NoHome, Planner, is_overfull};
+use super::roster::Roster;
+use super::table_room::{check_shares_of, empty_shard_bytes};
+use crate::context::{Env, Outbox};
+use crate::split::founding::first_placement;
+
+/// A shard that is to become at most so many gives them away one by one, so each row moves once. Others are halved first,
+/// and the halves go on side by side.
+const MAX_PEELED_PARTS: u128 = 8;
+/// After a split is given up, the pause before the next doubles up to so often. Each uses up a shard's number.
+const MAX_DOUBLINGS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Splits {
+    hold_up: Option<String>,
+    failures: u32,
+    next_try_at: Time,
+}
+
+/// Each owner's range, and into how many equal parts it is divided, so that the widest of `shards` is as narrow as can be.
+fn parts(ranges: &Ranges, shards: u32) -> BTreeMap<ShardId, (HashRange, u128)> {
+    let left = |shard, range: HashRange| {
+        ranges.child_of(shard).and_then(|(_, end)| range.without(end)).unwrap_or(range)
+    };
+    let owned = ranges.owners().filter_map(|shard| Some((shard, left(shard, ranges.of(shard)?))));
+    let all = owned.chain(ranges.pending().map(|(child, _, range)| (child, range)));
+    // Ranges that differ only by rounding count as equal.
+    let entry =
+        |shard, range: HashRange, parts: u128| ((range.width() / parts + (1 << 15)) >> 16, Reverse(shard));
+    let mut parts = BTreeMap::from_iter(all.map(|(shard, range)| (shard, (range, 1))));
+    let mut widest = BinaryHeap::from_iter(parts.iter().map(|(shard, (range, _))| entry(*shard, *range, 1)));
+    for _ in parts.len()..shards as usize {
+        let Some((_, Reverse(shard))) = widest.pop() else { break };
+        parts.entry(shard).and_modify(|(range, count)| {
+            *count += 1;
+            widest.push(entry(shard, *range, *count));
+        });
+    }
+    parts
+}
+
+/// How many hashes the narrowest range has, once there are so many shards.
+pub(super) fn narrowest_width(ranges: &Ranges, shards: u32) -> u128 {
+    parts(ranges, shards).values().map(|(range, count)| range.width() / count).min().unwrap_or(0)
+}
+
+/// The parents that could begin a split now, widest first, each with what it would give away.
+fn next_splits(ranges: &Ranges, shards: u32) -> Vec<(ShardId, HashRange)> {
+    let is_free = |shard| ranges.of(shard).is_some() && ranges.child_of(shard).is_none();
+    let mut due = Vec::from_iter(
+        parts(ranges, shards)
+            .into_iter()
+            .filter(|(shard, (range, count))| (2..=range.width()).contains(count) && is_free(*shard)),
+    );
+    due.sort_by_key(|(_, (range, _))| Reverse(range.width()));
+    let end = |(shard, (range, count)): (ShardId, (HashRange, u128))| {
+        let kept = if count > MAX_PEELED_PARTS { count.div_ceil(2) } else { count - 1 };
+        (shard, HashRange { first: range.first + (range.width() * kept / count) as u64, ..range })
+    };
+    due.into_iter().map(end).collect()
+}
+
+/// Why the cluster cannot be split into so many shards, if it cannot.
+pub(super) fn objection(
+    map: &ClusterMap,
+    facts: &Facts,
+    planner: &Planner,
+    shards: u32,
+) -> Result<(), String> {
+    let present = map.shard_ids().count() as u32;
+    let most = Settings::MAX_SHARDS - (map.shards.len() + 1 - map.placements().count()) as u32;
+    if shards <= present || shards > most {
+        return Err(format!(
+            "the cluster has {present} shards, so --shards must be more than that, and at most {most}"
+        ));
+    }
+    for table in &map.tables.tables {
+        check_shares_of(map, &table.spec, shards)
+            .map_err(|why| format!("table {:?} is too small: {why}", table.name))?;
+    }
+    if let Some((prefix, _)) = map.quotas.iter().find(|(prefix, max_bytes)| {
+        let [now, then] = [present, shards].map(|count| prefix.reserved(&map.tables, count as usize).bytes);
+        then > now.max(**max_bytes)
+    }) {
+        return Err(format!(
+            "the tables under {prefix} would exceed their quota, since each shard takes memory for them; raise it"
+        ));
+    }
+    let added_bytes =
+        empty_shard_bytes(map).saturating_mul(u64::from(shards - present) * u64::from(map.settings.replicas));
+    let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+    let free = active
+        .filter_map(|(node, info)| Some(info.limit_bytes.saturating_sub(facts.up.get(node)?.used_bytes)));
+    if added_bytes > free.fold(0, u64::saturating_add) {
+        return Err(format!(
+            "each shard takes memory for every table and its `candidates`, and the nodes lack the {} MiB that {shards} would \
+             add; {MEMORY_REMEDY}",
+            added_bytes.div_ceil(1 << 20)
+        ));
+    }
+    let homes = planner.clone().place_children(map, facts, next_splits(&map.ranges, shards));
+    let lacks_room =
+        |home: &&(_, _, Result<_, _>)| matches!(home.2, Err(NoHome::Memory { .. } | NoHome::Disk { .. }));
+    match homes.iter().find(lacks_room) {
+        Some((parent, _, Err(why)))
+            if homes.iter().all(|it| it.2.is_err()) && map.ranges.pending().count() == 0 =>
+        {
+            Err(explain(*parent, *why))
+        }
+        _ => Ok(()),
+    }
+}
+
+const MEMORY_REMEDY: &str = "add nodes, delete rows or raise --memory-limit";
+
+fn explain(parent: ShardId, why: NoHome) -> String {
+    match why {
+        NoHome::Unsettled => format!("shard {parent} is being moved or repaired, or a node of it is down"),
+        NoHome::Nodes => "no replica set has enough nodes up".into(),
+        NoHome::Busy => "the nodes are busy with other copies".into(),
+        NoHome::Disk { bytes } => format!(
+            "no replica set's disks have room for the {} MiB that shard {parent} would hand over, since they need about four \
+             times the size of their rows; free some space or add nodes",
+            bytes.div_ceil(1 << 20)
+        ),
+        NoHome::Memory { bytes } => format!(
+            "no replica set has room for the {} MiB that shard {parent} would hand over; {MEMORY_REMEDY}",
+            bytes.div_ceil(1 << 20)
+        ),
+    }
+}
+
+impl Splits {
+    /// Why no split is under way, though more shards are wanted.
+    pub(super) fn hold_up(&self) -> Option<String> {
+        self.hold_up.clone()
+    }
+
+    /// Records what the groups have decided, and calls off the children that are in trouble. Those are not repaired, since
+    /// a new child costs no more than that.
+    pub(super) fn settle(
+        &mut self,
+        env: &Env,
+        out: &mut Outbox,
+        map: &ClusterMap,
+        roster: &Roster,
+        facts: &Facts,
+    ) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (child, parent, _) in map.ranges.pending() {
+            let placement = &map.shards[child.0 as usize];
+            let name = (child, placement.members.history.id);
+            let is_unfit = |node| {
+                map.nodes.get(node).is_none_or(|info| {
+                    let is_full =
+                        facts.up.get(node).is_some_and(|it| is_overfull(it.used_bytes, info.limit_bytes));
+                    info.state != NodeState::Active || info.stalled || is_full
+                })
+            };
+            if roster.up(env, map).any(|(_, said)| said.opened.contains(&name)) {
+                out.cover("split: recorded");
+                self.failures = 0;
+                changes.push(SplitChange::Record { parent, child });
+            } else if roster.up(env, map).any(|(_, said)| said.renounced.contains(&name)) {
+                out.cover("split: abandoned");
+                if map.splitting.wanted_shards > 0 && env.now >= self.next_try_at {
+                    self.next_try_at = env.now + env.limits.announce * (1 << self.failures);
+                    self.failures = (self.failures + 1).min(MAX_DOUBLINGS);
+                }
+                changes.push(SplitChange::Abandon(child));
+            } else if !map.splitting.called_off.contains(&child)
+                && (facts.leaderless.contains(&child) || placement.target.iter().any(is_unfit))
+            {
+                tracing::warn!(%parent, %child, "a new shard has no leader, or a node that is lost, leaving or full; calling its split off");
+                changes.push(SplitChange::CallOff(child));
+            }
+        }
+        changes.into_iter().map(Change::Split).collect()
+    }
+
+    /// Reserves the next children.
+    pub(super) fn begin(
+        &mut self,
+        env: &Env,
+        map: &ClusterMap,
+        records: &Records,
+        (roster, facts): (&mut Roster, &Facts),
+        planner: &mut Planner,
+    ) -> Vec<Change> {
+        let (shards, mut changes) = (map.splitting.wanted_shards, Vec::new());
+        if env.now < self.next_try_at {
+            self.hold_up = Some("a split was given up, and the next waits a moment".into());
+            return changes;
+        }
+        if map.tables.tables.iter().any(|table| table.staged.is_some()) {
+            self.hold_up = Some("a restore or a clone must end first".into());
+            return changes;
+        }
+        let (mut splits, mut why_not) =
+            (next_splits(&map.ranges, shards), "the shards' numbers are used up".into());
+        splits.truncate(Settings::MAX_SHARDS as usize - map.shards.len());
+        for (parent, range, home) in planner.place_children(map, facts, splits) {
+            let Ok(nodes) = home.map_err(|why| why_not = explain(parent, why)) else { continue };
+            let child = ShardId((map.shards.len() + changes.len()) as u32);
+            let with_process = |node| (roster.said(&node).map_or(0, |said| said.process), node);
+            let nodes = nodes.into_iter().map(with_process).map(|(process, node)| (node, process)).collect();
+            // A catalog that was rolled back gives the same number to another child.
+            let history = HistoryId(mix(mix(env.process ^ env.ticks) ^ u64::from(child.0)) | 1);
+            let index = records.of(parent).position.index.max(map.shards[parent.0 as usize].members.index);
+            let placement = first_placement(nodes, history, index).into();
+            tracing::info!(%parent, %child, "splitting a shard");
+            roster.expect_leader(env, child);
+            changes.push(Change::Split(SplitChange::Reserve { parent, child, range, placement }));
+        }
+        self.hold_up =
+            Some(why_not).filter(|_| shards > 0 && changes.is_empty() && map.ranges.pending().count() == 0);
+        changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Tenure;
+
+    use super::*;
+
+    /// The widest range over the narrowest, and how often a row has moved on average.
+    fn outcome(from: usize, to: u32) -> (f64, f64) {
+        let (mut ranges, mut moved) = (Ranges::even(from), 0.0);
+        loop {
+            for (parent, range) in next_splits(&ranges, to).into_iter().take(3) {
+                ranges =
+                    Ranges::new([ranges.tenures(), &[Tenure::Pending { parent, range }]].concat()).unwrap();
+                moved += range.width() as f64 / 2f64.powi(64);
+            }
+            let Some((child, ..)) = ranges.pending().last() else { break };
+            ranges = ranges.with_opened(child).unwrap();
+        }
+        assert_eq!(ranges.owners().count(), to as usize);
+        let widest = ranges.owners().map(|it| ranges.of(it).unwrap().width()).max().unwrap();
+        let round = |value: f64| (value * 1000.0).round() / 1000.0;
+        (round(widest as f64 / narrowest_width(&ranges, to) as f64), round(moved))
+    }
+
+    #[test]
+    fn a_multiple_gives_even_ranges_and_moves_rows_once_if_it_is_small() {
+        let outcomes =
+            [(8, 24), (8, 64), (3, 15), (1, 32), (8, 12), (8, 20)].map(|(from, to)| outcome(from, to));
+        assert_eq!(
+            outcomes,
+            [(1.0, 0.667), (1.0, 0.875), (1.0, 0.8), (1.0, 1.875), (2.0, 0.25), (1.5, 0.583)]
+        );
+    }
+}

@@ -1,0 +1,101 @@
+//! What a node shows of itself to its driver and to operators.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport, Time};
+
+use super::Node;
+use crate::catalog::Steward;
+use crate::group::Replica;
+
+impl Node {
+    /// The node's copy of the map, once it belongs to a cluster.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.cx.map.as_ref()
+    }
+
+    /// See [`crate::Limits::row_bytes`].
+    pub fn row_limit_bytes(&self) -> u64 {
+        self.cx.limits.row_bytes
+    }
+
+    /// Of all shards, and in any stage.
+    pub fn replica_count(&self) -> usize {
+        self.replicas.len()
+    }
+
+    /// How many outputs the inputs since the last poll have caused so far.
+    pub fn waiting_outputs(&self) -> usize {
+        self.cx.out.outputs.len()
+    }
+
+    /// How often each rare path has been taken.
+    pub fn coverage(&self) -> &BTreeMap<&'static str, u64> {
+        &self.cx.out.coverage
+    }
+
+    /// What it says of its levels in a handshake.
+    pub fn level_offer(&self) -> LevelOffer {
+        self.cx.level_offer()
+    }
+
+    fn shown_replicas(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.replicas.values().filter(|replica| replica.fate().is_none() && !replica.is_filling())
+    }
+
+    /// Only [`NodeReport::replicas`], which costs far less than the whole report.
+    pub fn replica_reports(&self) -> Vec<ReplicaReport> {
+        self.shown_replicas().map(|replica| replica.report(&self.cx)).collect()
+    }
+
+    /// Only [`NodeReport::relics`].
+    pub fn relics(&self) -> impl Iterator<Item = Relic> {
+        self.checkpoints.keys().filter_map(|shard| self.relic(*shard))
+    }
+
+    /// The node as of its last input.
+    pub fn report(&self, now: Time) -> NodeReport {
+        let cx = &self.cx;
+        let replicas = self.shown_replicas();
+        let strays = cx
+            .map
+            .iter()
+            .flat_map(|map| replicas.clone().flat_map(|it| it.machine().state().stray_tables(map)));
+        let strays: BTreeMap<_, _> =
+            strays.map(|(claim, it)| ((it.id, it.version, it.rate.lr.to_bits()), (claim, it))).collect();
+        NodeReport {
+            address: cx.address.clone(),
+            zone: self.zone.clone(),
+            uptime: now - self.started,
+            levels: cx.limits.levels,
+            folder_levels: cx.levels,
+            map_version: cx.map_version(),
+            map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
+            stray_tables: strays.into_values().map(|(claim, table)| (claim, table.clone())).collect(),
+            later_tables: self.later_tables().cloned(),
+            row_bytes: self.memory_bytes() + self.spools().memory_bytes(),
+            memory_limit_bytes: cx.limits.row_bytes,
+            out_of_memory: cx.memory.out_of_memory,
+            log_bytes: self.log_bytes(),
+            disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
+            disk_is_outgrown: cx.disk.shortage.for_pushes,
+            copy_lacks_room: self
+                .replicas
+                .values()
+                .any(|it| it.lacks_room_for_copy() || it.goes_without_checkpoints()),
+            unreadable: cx
+                .given_up
+                .unreadable(cx)
+                .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
+                .collect(),
+            keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.inquiries.are_unanswered(),
+            counters: cx.out.counters.clone(),
+            replicas: self.replica_reports(),
+            relics: self.relics().collect(),
+            shortfall: self.steward.as_ref().and_then(Steward::shortfall),
+            split_hold_up: self.steward.as_ref().and_then(Steward::split_hold_up),
+            activity: Default::default(),
+        }
+    }
+}

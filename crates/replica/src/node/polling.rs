@@ -1,0 +1,171 @@
+//! Acts on the inputs and on the time: advances the replicas that were touched, and runs ticks and turns.
+
+use std::time::Duration;
+
+use embedps_protocol::{ShardId, Time};
+
+use super::Node;
+use super::hold_ups::News;
+use super::relics::Holdings;
+use crate::Output;
+use crate::context::{Context, Outbox};
+use crate::group::Sender;
+use crate::link::{Ages, CpuTimes};
+
+impl Node {
+    /// When [`Node::poll`] must be called, if no input comes first.
+    pub fn next_tick(&self) -> Time {
+        self.cx
+            .links
+            .deadline(self.cx.now, self.cx.disk.has_writes())
+            .map_or(self.next_tick, |deadline| deadline.min(self.next_tick))
+    }
+
+    /// Acts on the inputs so far and on the time, and returns what the driver must do.
+    pub fn poll(&mut self, now: Time) -> impl Iterator<Item = Output> + '_ {
+        self.set_time(now);
+        if now >= self.next_tick {
+            // Ticks missed in a pause are not made up for: the others' messages are still in the sockets.
+            self.measure_delay(now - self.next_tick);
+            let late = now - self.next_tick >= self.cx.limits.tick;
+            self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
+            self.tick();
+        }
+        self.settle();
+        loop {
+            if self.cx.links.end_turn(self.cx.now) {
+                self.end_turn();
+            } else if self.cx.begin_turn() {
+                self.replicas.values_mut().for_each(|replica| replica.save_commit(&mut self.cx));
+                self.cx.disk.flush(&self.cx.env, &mut self.cx.out);
+            } else {
+                break;
+            }
+        }
+        self.cx.links.take_ready().into_iter().for_each(|frame| self.emit_frame(frame));
+        let mut outputs = std::mem::take(&mut self.cx.out.outputs);
+        self.permits.follow_map(self.cx.map_version());
+        self.permits.review(&mut outputs, |shard| self.replicas.get(&shard)?.read_permit(&self.cx));
+        self.cx.out.outputs = outputs;
+        self.cx.out.outputs.drain(..)
+    }
+
+    /// Does all that the inputs have made possible, and hands the notes for other nodes to their links.
+    fn settle(&mut self) {
+        loop {
+            while let Some(shard) = (self.touched.pop_first())
+                .or_else(|| self.cx.buffers.read_backs.call_next(self.cx.now, &self.cx.env.limits))
+            {
+                self.advance(shard);
+            }
+            let own: Vec<_> =
+                self.cx.out.notes.extract_if(.., |(to, _)| *to == self.cx.env.address).collect();
+            if own.is_empty() && !self.end_handovers() {
+                break;
+            }
+            for (node, note) in own {
+                let (out_of_memory, map_version) = (self.cx.memory.out_of_memory, self.cx.map_version());
+                let sender = Sender { node: &node, out_of_memory, map_version, echo: None, via: None };
+                self.handle_note(&sender, note);
+            }
+        }
+        self.cx.links.post(self.cx.out.notes.drain(..));
+    }
+
+    fn end_turn(&mut self) {
+        for (shard, replica) in &mut self.replicas {
+            if replica.send_entries(&mut self.cx) {
+                self.touched.insert(*shard);
+            }
+        }
+        self.settle();
+        self.replicas.values_mut().for_each(|replica| replica.send_statuses(&mut self.cx));
+        let Context { out, links, env, .. } = &mut self.cx;
+        links.post(out.notes.extract_if(.., |(to, _)| *to != env.address));
+        links.send();
+        self.favour_quick_peers();
+        self.settle();
+    }
+
+    /// The request that comes next has waited this long in the driver's queue. That counts towards the node's delay.
+    pub fn note_request_wait(&mut self, wait: Duration) {
+        self.request_wait = wait;
+    }
+
+    /// Call it before each [`Node::poll`] that is due by [`Node::next_tick`].
+    pub fn note_cpu_times(&mut self, times: CpuTimes) {
+        self.cpu_times = times;
+    }
+
+    fn measure_delay(&mut self, tick_lateness: Duration) {
+        let cx = &mut self.cx;
+        let disk = cx.disk.wait(cx);
+        let own = Ages { local: disk.max(std::mem::take(&mut self.request_wait)), disk, ..Ages::default() };
+        let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
+        cx.delays.tick(cx.now, &cx.env.limits, tick_lateness, ages, self.cpu_times);
+    }
+
+    fn tick(&mut self) {
+        self.cx.env.ticks += 1;
+        self.cx.links.tick(self.cx.ticks);
+        self.end_arrival(false);
+        self.tick_map();
+        for (shard, replica) in &mut self.replicas {
+            replica.tick(&mut self.cx);
+            self.touched.insert(*shard);
+        }
+        let Outbox { bundles, outputs, .. } = &mut self.cx.out;
+        outputs.extend(bundles.tick(self.cx.env.now).map(|(to, response)| Output::Response(to, response)));
+        self.keep_within_bounds();
+        self.wait_for_stragglers();
+        self.pace_copies();
+        self.tell_of_hold_ups();
+        let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
+        self.inquiries.tick(&mut self.cx, held);
+        self.tick_spares();
+        self.tend_cluster();
+        let has_announced = self.announce();
+        let basis = self.map_basis();
+        self.reports.send(&mut self.cx, &self.replicas, &self.discovery, basis, has_announced);
+    }
+
+    fn tell_of_hold_ups(&mut self) {
+        let (cx, replicas) = (&self.cx, &self.replicas);
+        if !cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
+            return;
+        }
+        let held_up = replicas.iter().filter(|(_, it)| it.hold_up(cx).is_some()).map(|(shard, _)| *shard);
+        match self.hold_ups.observe(cx.now, held_up) {
+            Some(News::Lasting { shards, shard, span }) => {
+                let (why, it) =
+                    (replicas[&shard].hold_up(cx).unwrap_or_default(), replicas[&shard].report(cx));
+                tracing::warn!(
+                    %shard, shards, term = it.term, last = it.last.index, applied = it.applied, silent = ?it.missing,
+                    "held up for {span:.0?}: {why}; see `embedps status`"
+                );
+            }
+            Some(News::Over) => tracing::info!("no shard is held up any more"),
+            None => {}
+        }
+    }
+
+    pub(super) fn end_arrival(&mut self, is_vouched_for: bool) {
+        if self.cx.arrival.advance(self.cx.now, is_vouched_for) {
+            self.replicas.values_mut().for_each(|replica| replica.stand_if_wanted(&mut self.cx));
+            self.touched.extend(self.replicas.keys());
+        }
+    }
+
+    fn advance(&mut self, shard: ShardId) {
+        self.permits.doubt(shard);
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.advance(&mut self.cx, self.checkpoints.get(&shard));
+        if let Some(head) = replica.take_finished_checkpoint() {
+            self.checkpoints.insert(shard, head);
+        }
+        if shard == ShardId::CATALOG {
+            self.follow_catalog();
+        }
+        self.bury(shard);
+    }
+}

@@ -1,0 +1,57 @@
+//! In memory mode, a former member keeps its checkpoint until a present voter has one.
+//!
+//! A repair does not wait for a disk that has no room, so all voters may have an old checkpoint or none. Should they crash, this
+//! one is the best that `recover` could find. The node asks them to dismiss it as a stranger with nothing to show, which a
+//! replica does only if its last checkpoint has succeeded.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{Position, ReplicaId, ShardId};
+
+use super::Node;
+use super::relics::ask_to_dismiss;
+
+const ASKING_TICKS: u64 = 4;
+
+/// The checkpoints that wait for that answer, each with the name under which the node asks.
+pub(super) type Spares = BTreeMap<ShardId, ReplicaId>;
+
+impl Node {
+    /// A majority goes on without this node's replica of the shard.
+    pub(super) fn give_up_checkpoint(&mut self, shard: ShardId) {
+        if self.cx.is_in_memory(shard) && self.checkpoints.contains_key(&shard) {
+            self.spares.entry(shard).or_insert_with(|| ReplicaId(self.cx.nonce()));
+        } else {
+            self.delete_checkpoint(shard);
+        }
+    }
+
+    pub(super) fn tick_spares(&mut self) {
+        // A new replica of the shard keeps the checkpoint until it has written its own.
+        self.spares
+            .retain(|shard, _| self.checkpoints.contains_key(shard) && !self.replicas.contains_key(shard));
+        let Some(map) = self.cx.map.clone().filter(|_| self.cx.ticks.is_multiple_of(ASKING_TICKS)) else {
+            return;
+        };
+        for (&shard, &from) in &self.spares {
+            if let Some(placement) = map.placement(shard) {
+                ask_to_dismiss(
+                    &mut self.cx.out,
+                    shard,
+                    &placement.members,
+                    from,
+                    (Position::default(), false),
+                );
+            }
+        }
+    }
+
+    /// A note has come for a replica that is not here.
+    pub(super) fn hear_of_spare(&mut self, shard: ShardId, to: ReplicaId, body: &Body) {
+        let is_answer = matches!(body, Body::Dismissed { .. }) && self.spares.get(&shard) == Some(&to);
+        if is_answer && !self.replicas.contains_key(&shard) {
+            self.delete_checkpoint(shard);
+        }
+    }
+}

@@ -20,7 +20,7 @@ def _fail(fault: str, request: dict[str, Any], start_response: Any) -> list[byte
         socket.close(connection.detach())
         raise ConnectionResetError
     start_response(fault, [("Content-Type", "application/xml")])
-    return [f"<Error><Code>{fault.split()[1]}</Code></Error>".encode()]
+    return [b" " if fault == "200 OK" else f"<Error><Code>{fault.split()[1]}</Code></Error>".encode()]
 
 
 class S3:

@@ -4,6 +4,7 @@ import itertools
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -245,6 +246,23 @@ def test_an_export_to_s3_may_hang_at_any_request_until_its_retry_has_finished(
         if not s3.hangs.is_set():
             break
     assert requests > 5 and hung.returncode == 0
+
+
+def test_an_export_that_is_run_again_has_the_rows_of_that_time(
+    cluster: Cluster, client: embedps.Client, name: str, s3: S3
+) -> None:
+    table, command = trained(client, name), ["export", name, f"s3://bucket/{name}"]
+    s3.hang_after(sys.maxsize)
+    s3.fault = lambda it: (
+        "403 AccessDenied" if it["REQUEST_METHOD"] == "PUT" and "_manifest" in it["PATH_INFO"] else None
+    )
+    environment = {**cluster.environment, "AWS_ENDPOINT_URL": s3.hanging_endpoint}
+    assert subprocess.call([PROGRAM, *command], env=environment) == 1
+    table.push(IDS, GRADIENTS).result(PATIENCE_S)
+    cluster.run(*command)
+    cluster.run("import", command[-1], "--table", f"{name}-copy")
+    assert np.array_equal(client.table(f"{name}-copy").pull(IDS), table.pull(IDS))
+    assert len(s3.digests(name)) == 5, "a file for each shard, and the manifest"
 
 
 def test_ids_that_another_thread_changes_land_on_their_own_shards(

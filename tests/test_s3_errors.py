@@ -64,3 +64,13 @@ def test_an_error_that_lasts_fails_the_snapshot(
     with pytest.raises(embedps.SnapshotError, match=f"cannot write _manifest.*{fault.split()[1]}"):
         client.snapshot(remote, tables=[client.table(name, 1)], timeout=3).result(PATIENCE_S)
     assert (len(tries) == 1) == (fault == "403 AccessDenied")
+
+
+@pytest.mark.parametrize("fault", ["200 ServiceUnavailable", "200 OK"])
+def test_a_copy_that_fails_after_its_status_is_made_again(
+    s3: S3, client: embedps.Client, name: str, remote: str, fault: str
+) -> None:
+    faults = iter([fault] * 2)
+    s3.fault = lambda it: next(faults, None) if "HTTP_X_AMZ_COPY_SOURCE" in it else None
+    assert_round_trip(client, name, remote)
+    assert not list(faults)

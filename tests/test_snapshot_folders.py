@@ -14,7 +14,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from snapshots import remote, s3, stored_rows, ticket_option
 from test_backups import IDS, count
 
@@ -237,3 +237,54 @@ def test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored(
         for folder in (tmp_path / str(nth) for nth in range(5)):
             outcomes = list(pool.map(succeeds, [folder] * 3, range(3)))
             assert sum(outcomes) == 1 and client.restore(folder) == outcomes.index(True)
+
+
+def test_a_url_that_has_lost_a_slash_is_no_local_folder(
+    client: embedps.Client, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    for location in Path("s3://bucket/a"), Path("s3://bucket/a").resolve():
+        with pytest.raises(embedps.SnapshotError, match="as a string"):
+            client.snapshot(location, tables=[client.table(name, 1)]).result(PATIENCE_S)
+    assert not any(tmp_path.iterdir())
+
+
+def test_a_failed_snapshot_leaves_no_files_and_a_killed_ones_drafts_keep_nobody_out(
+    s3: S3, client: embedps.Client, name: str, remote: str
+) -> None:
+    count(client.table(name, 1)).result(PATIENCE_S)
+    faults = iter([None, None, None, "403 AccessDenied"])
+
+    def fail_the_last_draft(request: dict[str, Any]) -> str | None:
+        if fault := next(faults, None) if request["REQUEST_METHOD"] == "PUT" else None:
+            eventually(lambda: len(s3.digests(name)) == 3, "the other drafts")
+        return fault
+
+    s3.fault = fail_the_last_draft
+    assert client.snapshot(remote, tables=[name]).exception(PATIENCE_S)
+    assert not s3.digests(name)
+    s3.call("PUT", f"/{name}/_draft-0-of-1-abc", b"rows")
+    ticket = client.cut(tables=[name])
+    for rank in range(2):
+        client.snapshot(remote, ticket=ticket, part=(rank, 2)).result(PATIENCE_S)
+    assert len(s3.digests(name)) == 6, "a file for each shard, and two manifests"
+
+
+def test_a_snapshot_fails_if_its_manifest_cannot_be_synced(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    client.table(name, 1)
+    folder, library = tmp_path / "snapshot", tmp_path / "failing.so"
+    source = f"""
+        #include <errno.h>
+        #include <unistd.h>
+        int fsync(int file) {{
+            return access("{folder}/_manifest-0-of-1.json", F_OK) ? 0 : (errno = EIO, -1);
+        }}
+    """
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=source, text=True, check=True)
+    environment = {**cluster.environment, "LD_PRELOAD": str(library)}
+    done = subprocess.run(
+        [PROGRAM, "snapshot", folder, name], env=environment, capture_output=True, text=True
+    )
+    assert done.returncode == 1 and "cannot write _manifest" in done.stderr

@@ -9,7 +9,7 @@ PUBLISH = "crates/export/src/publish.rs"
 CREDENTIALS = "crates/net/src/credentials.rs"
 SOURCES = "crates/net/src/sources.rs"
 EXPIRED = "a row has expired while it was pushed"
-FIRST_OFFER = RustTest(PUBLISH, "only_the_first_offer_is_ever_published", "another run has replaced")
+FIRST_RUN = RustTest(PUBLISH, "a_finished_part_never_changes", "another run has replaced")
 
 BUGS = [
     Bug(
@@ -83,16 +83,10 @@ BUGS = [
         RustTest(SCREENING, "a_screening_spares_no_check_that_it_has_not_made", "left == right"),
     ),
     Bug(
-        "late-export-publishes",
-        "An export publishes its files though the part has been finished meanwhile.",
-        [Edit(PUBLISH, "if !self.is_finished().await?\n", "if true\n")],
-        FIRST_OFFER,
-    ),
-    Bug(
-        "later-offer-wins",
-        "An export overwrites the choice of another that may be publishing.",
+        "later-run-wins",
+        "An export overwrites the manifest of another that has finished.",
         [Edit("crates/export/src/folder.rs", "PutMode::Create", "PutMode::Overwrite")],
-        FIRST_OFFER,
+        FIRST_RUN,
     ),
     Bug(
         "comment-is-secret",

@@ -81,8 +81,8 @@ BUGS = [
     Bug(
         "stranger-part-published",
         "A part is published though it does not belong with the others in its folder.",
-        [Edit(PUBLISH, "(&holding).map_err", "(ours).map_err")],
-        RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
+        [Edit(PUBLISH, "(holding).map_err", "(ours).map_err")],
+        RustTest(PUBLISH, "only_parts_that_agree_with_the_first_claim_are_published", "a stranger is let in"),
     ),
     Bug(
         "import-outlives-recover",

@@ -22,7 +22,7 @@ use object_store::{
 };
 
 use crate::job::PARALLEL_LOADS;
-use crate::retry::{Backoff, may_pass, no_retries};
+use crate::retry::{Backoff, may_pass, missing_copy, no_retries};
 
 /// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
 const MAX_QUICK_BYTES: usize = 256 << 10;
@@ -30,6 +30,9 @@ const MAX_QUICK_BYTES: usize = 256 << 10;
 const UPLOAD_TIMEOUT: &str = "2h";
 /// ...as long as S3 answers another request this often.
 const UPLOAD_CHECK_PERIOD: Duration = Duration::from_secs(15);
+/// Of the storage that users may mean, whether or not it is supported.
+const SCHEMES: [&str; 14] =
+    ["s3", "s3a", "s3n", "gs", "gcs", "az", "abfs", "abfss", "oss", "r2", "hdfs", "http", "https", "file"];
 
 /// What lies directly in a folder.
 pub(crate) struct Listing {
@@ -79,6 +82,7 @@ impl Folder {
             (Arc::new(builder.build()?), Path::parse(prefix)?)
         } else {
             anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
+            check_location(location)?;
             (
                 Arc::new(LocalFileSystem::new().with_fsync(true)),
                 Path::from_absolute_path(local.insert(resolve(location)?))?,
@@ -100,6 +104,10 @@ impl Folder {
         self.path = self.path.parent().unwrap_or_default();
         self.location = self.location.strip_suffix(&name).unwrap_or(&self.location).into();
         Ok(Some((name, bytes)))
+    }
+
+    pub(crate) fn without_retries(&self) -> Self {
+        Self { patience: Duration::ZERO, ..self.clone() }
     }
 
     pub(crate) fn is_local(&self) -> bool {
@@ -194,13 +202,23 @@ impl Folder {
         }
     }
 
-    /// Renames a file, unless somebody else has done so.
-    pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {
+    /// Renames a file of this size to a name that no other has had. In S3 the old one goes only once its copy has been seen.
+    pub(crate) async fn rename(&self, from: &str, to: &str, bytes: u64) -> Result<()> {
         let (old, new) = (self.child(from)?, self.child(to)?);
-        match self.backoff().run(|| self.store.rename(&old, &new)).await {
-            Err(Error::NotFound { .. }) if self.has(to).await? => Ok(()),
-            other => other.with_context(|| format!("cannot rename {from} to {to} in {}", self.location)),
+        let failed = || format!("cannot rename {from} to {to} in {}", self.location);
+        if self.is_local() {
+            return self.store.rename(&old, &new).await.with_context(failed);
         }
+        let copy = || async {
+            self.store.copy(&old, &new).await?;
+            match self.backoff().run(|| self.store.head(&new)).await {
+                Ok(copy) if copy.size == bytes => Ok(()),
+                Ok(_) | Err(Error::NotFound { .. }) => Err(missing_copy()),
+                Err(error) => Err(error),
+            }
+        };
+        self.backoff().run(copy).await.with_context(failed)?;
+        self.delete(from).await
     }
 
     /// Deletes a file, unless somebody else has done so.
@@ -287,6 +305,18 @@ impl Folder {
     fn child(&self, name: &str) -> Result<Path> {
         Ok(Path::parse(format!("{}/{name}", self.path))?)
     }
+}
+
+/// Refuses a URL that has been through a type for paths. That takes one of its slashes, and may put the working directory in front.
+pub fn check_location(location: &str) -> Result<()> {
+    let is_scheme =
+        |name: &str| name.strip_suffix(':').is_some_and(|it| SCHEMES.contains(&&*it.to_lowercase()));
+    anyhow::ensure!(
+        location.contains("://") || !location.split('/').any(is_scheme),
+        "{location} would be a folder on this machine, and looks like a URL that has lost a slash. Pass s3://bucket/prefix \
+         as a string, and not as a `Path`. If you do mean that folder, rename it"
+    );
+    Ok(())
 }
 
 /// It is deleted when it is closed.

@@ -38,6 +38,7 @@ pub use self::backup::SnapshotBackup;
 pub use self::clone::{Cloned, Target, clone_table};
 pub use self::cut::{Ticket, cut};
 pub use self::export::export;
+pub use self::folder::check_location;
 pub use self::import::{ImportOptions, import};
 pub use self::job::{Job, Part};
 pub use self::notes::Notes;

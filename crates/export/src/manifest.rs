@@ -20,6 +20,7 @@ const HASHED_BYTES: usize = 64 << 10;
 pub(crate) const MANIFEST_PREFIX: &str = "_manifest-";
 /// Says what the folder is for, until it has a manifest. See [`crate::claim`].
 pub(crate) const CLAIM_NAME: &str = "_claim.json";
+/// Of the manifest that an interrupted export of release 0.3.0 was about to publish.
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 pub(crate) const ROWS_PREFIX: &str = "rows-";
@@ -57,40 +58,44 @@ impl Part {
         format!("{MANIFEST_PREFIX}{}-of-{}.json", self.index, self.count)
     }
 
-    /// Of the manifest, between being chosen and being [published](crate::publish).
-    pub(crate) fn choice_name(self) -> String {
-        format!("{CHOICE_PREFIX}{}-of-{}.json", self.index, self.count)
-    }
-
-    /// The start of the names of its files of rows until they are published. Their checksums follow.
+    /// The start of the names of its files of rows until they are published.
     pub(crate) fn draft_prefix(self) -> String {
         format!("{DRAFT_PREFIX}{}-of-{}-", self.index, self.count)
     }
 
-    /// The start of the names of its files of rows.
-    pub(crate) fn rows_prefix(self) -> String {
-        format!("{ROWS_PREFIX}{}-of-{}-", self.index, self.count)
+    /// The start of the names of one run's files of rows.
+    pub(crate) fn rows_prefix(self, run: u64) -> String {
+        format!("{ROWS_PREFIX}{}-of-{}.{run:016x}-", self.index, self.count)
     }
 
-    /// Stands for [`Self::rows_prefix`] in one run of a snapshot alone, and does not start with it.
-    pub(crate) fn own_rows_prefix(self) -> String {
-        format!("{ROWS_PREFIX}{}-of-{}.{:016x}-", self.index, self.count, embedps_net::random())
-    }
-
-    /// Whether the name starts with either.
+    /// Whether the name is that of any run's rows. Earlier releases named no run.
     pub(crate) fn has_rows_in(self, name: &str) -> bool {
         let rest = name.strip_prefix(&format!("{ROWS_PREFIX}{}-of-{}", self.index, self.count));
         rest.is_some_and(|rest| rest.starts_with(['-', '.']))
     }
 
-    /// Whether the name is one that this part or another of the same export writes.
+    /// Whether the name is one that this part or another of the same export writes, or is any draft's.
     pub(crate) fn may_share_folder_with(self, name: &str) -> bool {
-        let rest = [MANIFEST_PREFIX, CHOICE_PREFIX, DRAFT_PREFIX, ROWS_PREFIX]
-            .iter()
-            .find_map(|it| name.strip_prefix(it));
-        let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
-        name == CLAIM_NAME || count == Some(&self.count.to_string())
+        let prefixes = [MANIFEST_PREFIX, CHOICE_PREFIX, ROWS_PREFIX];
+        name == CLAIM_NAME
+            || count_in(DRAFT_PREFIX, name).is_some()
+            || prefixes.iter().any(|it| count_in(it, name) == Some(self.count))
     }
+
+    /// Whether a file other than rows is of no use once this part is finished. No other number of parts can be from then on.
+    pub(crate) fn outlasts(self, name: &str) -> bool {
+        let is_strangers = count_in(DRAFT_PREFIX, name).is_some_and(|count| count != self.count);
+        let choice = format!("{CHOICE_PREFIX}{}-of-{}.json", self.index, self.count);
+        name == CLAIM_NAME
+            || name.starts_with(&self.draft_prefix())
+            || name.starts_with(&choice)
+            || is_strangers
+    }
+}
+
+/// The number of parts in a name like `PREFIX0-of-4-`.
+fn count_in(prefix: &str, name: &str) -> Option<u32> {
+    name.strip_prefix(prefix)?.split_once("-of-")?.1.split(['-', '.']).next()?.parse().ok()
 }
 
 pub(crate) fn sha256(bytes: impl Read) -> Result<String> {
@@ -145,13 +150,20 @@ impl<T: Subject> Manifest<T> {
         if let Some(index) = (0..count).find(|index| parts.iter().all(|it| it.part.index != *index)) {
             bail!("the {noun} is unfinished: part {index}/{count} is missing{}", T::TO_FINISH);
         }
-        for Listed { name, bytes, .. } in parts.iter().flat_map(|part| &part.files) {
+        parts.iter().try_for_each(|part| part.check_files(present))?;
+        Ok(parts)
+    }
+
+    /// Fails unless this listing has each of its files, with the right size.
+    pub(crate) fn check_files(&self, present: &BTreeMap<String, u64>) -> Result<()> {
+        for Listed { name, bytes, .. } in &self.files {
+            let noun = T::NOUN;
             ensure!(
                 present.get(name) == Some(bytes),
                 "the {noun} is damaged: {name} is missing or has the wrong size"
             );
         }
-        Ok(parts)
+        Ok(())
     }
 
     fn parse(name: &str, json: impl Read) -> Result<Self> {
@@ -166,8 +178,7 @@ impl<T: Subject> Manifest<T> {
         // The checksum covers only what has been understood.
         let is_intact =
             checksum == manifest.checksum()? && has_only_keys_of(&found, &serde_json::to_value(&manifest)?);
-        let is_in_place = name == manifest.part.manifest_name() || name == manifest.part.choice_name();
-        ensure!(is_intact && is_in_place, "it has been changed");
+        ensure!(is_intact && name == manifest.part.manifest_name(), "it has been changed");
         Ok(manifest)
     }
 }

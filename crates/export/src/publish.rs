@@ -1,49 +1,55 @@
-//! How one run's files become a part of an export, though other runs of that part may hang and wake at any step.
+//! How one run's files become a part of an export or a snapshot, though other runs of that part may hang and wake at any step.
 //!
-//! A run writes its rows as *drafts*, which readers pass over, and then offers its manifest. The offer creates a file
-//! that only one can create, so one manifest is *chosen*. Any run may then publish that one, and no run any other.
-//! Each step of publishing has the same effect whoever takes it, and whenever. So a finished part never changes, and
-//! a reader never sees rows of two runs.
+//! A run writes its rows as *drafts*, which readers pass over. It then gives them names that no other run has, and the first run
+//! to create the part's manifest wins. So a finished part never changes, and a run succeeds only with rows that it has read itself.
+//! Whoever finds the part finished deletes all other runs' files, and a run that fails deletes its own.
 //!
-//! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
-//! missing is the first one.
-//!
-//! Only a manifest that the folder's [claim](crate::claim) allows is offered or created.
-//!
-//! A snapshot is of its own step, so it cannot take an earlier run's choice for its own, and makes none. Its runs *race*:
-//! each gives its rows names that no other run has, and the first to create the manifest wins.
+//! A manifest is created only if the folder's [claim](crate::claim) allows it, and a listing shows all its files.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::Claim;
 use crate::folder::Folder;
 use crate::job::Part;
-use crate::manifest::{CLAIM_NAME, Listed, Manifest, sha256};
+use crate::manifest::{Listed, Manifest, sha256};
 use crate::subject::Subject;
 
 /// Between the listings of a part that waits for another.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// S3 copies a file to rename it, which takes about as long as the upload, but none of this machine's memory or network.
 const PARALLEL_RENAMES: usize = 32;
+/// How long a run that has failed tries to delete its files. The storage that it failed on may never answer.
+const DISCARD_TIME: Duration = Duration::from_secs(10);
 
-/// One part's files in a folder.
+/// One run's files in a folder.
 pub(crate) struct Publisher<'a> {
-    pub(crate) folder: &'a Folder,
-    pub(crate) part: Part,
+    folder: &'a Folder,
+    part: Part,
+    run: u64,
 }
 
-impl Publisher<'_> {
+impl<'a> Publisher<'a> {
+    pub(crate) fn new(folder: &'a Folder, part: Part) -> Self {
+        Self { folder, part, run: embedps_net::random() }
+    }
+
+    /// The start of the names of this run's files of rows.
+    pub(crate) fn rows_prefix(&self) -> String {
+        self.part.rows_prefix(self.run)
+    }
+
     /// Refuses a folder in which the part is finished, or that holds anything else.
     pub(crate) async fn check_folder<T: Subject>(&self, present: &BTreeMap<String, u64>) -> Result<()> {
-        let (Self { folder: Folder { location, .. }, part }, noun) = (self, T::NOUN);
+        let (Self { folder: Folder { location, .. }, part, .. }, noun) = (self, T::NOUN);
         if present.contains_key(&part.manifest_name()) {
-            self.tidy().await?;
+            // Its run may have died just after the manifest.
+            let _ = self.tidy::<T>().await;
             bail!("{location} already holds part {part} of a finished {noun}; name an empty folder");
         }
         if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
@@ -52,44 +58,62 @@ impl Publisher<'_> {
         Ok(())
     }
 
-    /// A draft is named for its contents, so no run can spoil another's.
+    /// Its name must have this run's [prefix](Self::rows_prefix).
     pub(crate) async fn draft(&self, file: &Listed, bytes: Bytes) -> Result<()> {
         self.folder.create(&self.draft_name(file), bytes).await
     }
 
-    /// It is chosen unless another has been. All its files must have been drafted.
-    pub(crate) async fn offer<T: Subject>(&self, manifest: &Manifest<T>) -> Result<()> {
-        self.join::<T>(&Claim::of(manifest)).await?;
-        self.folder.create(&self.part.choice_name(), manifest.encode()?).await
+    /// Makes the drafts of this manifest the part. If that or the drafting has failed, it deletes them.
+    pub(crate) async fn publish<T: Subject>(
+        &self,
+        drafted: Result<Manifest<T>>,
+        patience: Duration,
+    ) -> Result<Manifest<T>> {
+        let Self { folder, part, .. } = self;
+        let preparing = async {
+            let ours = drafted?;
+            ensure!(!self.is_finished().await?, self.defeat::<T>());
+            self.prepare(&ours, patience).await.map(|()| ours)
+        };
+        let ours = match preparing.await {
+            Ok(ours) => ours,
+            Err(error) => {
+                // A run that finishes first takes the files from under the others.
+                let is_beaten = matches!(timeout(DISCARD_TIME, self.discard()).await, Ok(Ok(true)));
+                return Err(if is_beaten { self.defeat::<T>() } else { error });
+            }
+        };
+        // After an error the manifest may be there and not durable, so its files stay, and the run has failed.
+        folder.create(&part.manifest_name(), ours.encode()?).await?;
+        ensure!(self.tidy().await? == ours, self.defeat::<T>());
+        Ok(ours)
     }
 
-    /// Fails unless an earlier run's choice belongs in the folder. Version 0.2.0 made no claim.
-    pub(crate) async fn check_choice<T: Subject>(&self) -> Result<()> {
-        match Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await {
-            Ok(chosen) => self.join::<T>(&Claim::of(&chosen)).await,
-            Err(_) if self.is_finished().await? => Ok(()),
-            Err(error) => Err(error),
+    /// Does all that must come before the manifest.
+    async fn prepare<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<()> {
+        let (folder, ours) = (self.folder, Claim::of(manifest));
+        // Other programs read an export by its names, so a stranger's rows must never show there.
+        if !T::IS_OF_A_CUT {
+            self.agree::<T>(&ours, &ours.make::<T>(folder).await?)?;
         }
-    }
-
-    /// Fails unless a part with this claim belongs with all others that are or ever will be in the folder.
-    pub(crate) async fn join<T: Subject>(&self, ours: &Claim) -> Result<()> {
-        self.agree::<T>(ours, ours.make::<T>(self.folder).await?).await
+        let renames = stream::iter(&manifest.files)
+            .map(async |file| folder.rename(&self.draft_name(file), &file.name, file.bytes).await);
+        renames.buffer_unordered(PARALLEL_RENAMES).try_collect::<()>().await?;
+        if T::IS_OF_A_CUT {
+            self.agree::<T>(&ours, &self.settle(manifest, patience).await?)?;
+        }
+        manifest.check_files(&folder.list().await?)
     }
 
     /// Fails if a snapshot with this claim can never belong in the folder, which has a claim or a manifest already.
     pub(crate) async fn check_claim<T: Subject>(&self, ours: &Claim) -> Result<()> {
         let holding = ours.make::<T>(self.folder).await?;
-        if holding.first_of(self.part.count).is_some() {
-            Ok(())
-        } else {
-            self.agree::<T>(ours, holding).await
-        }
+        if holding.first_of(self.part.count).is_some() { Ok(()) } else { self.agree::<T>(ours, &holding) }
     }
 
     /// The claim that this manifest must agree with: that of the first part's manifest, or its own if it may be that one.
     async fn settle<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<Claim> {
-        let (Self { folder, part }, ours) = (self, Claim::to_be_first(manifest));
+        let (Self { folder, part, .. }, ours) = (self, Claim::to_be_first(manifest));
         let holding = ours.make::<T>(folder).await?;
         let Some(first) = holding.first_of(part.count) else { return Ok(holding) };
         if first == *part {
@@ -123,17 +147,12 @@ impl Publisher<'_> {
         }
     }
 
-    async fn agree<T: Subject>(&self, ours: &Claim, holding: Claim) -> Result<()> {
-        let Self { folder, part } = self;
-        // Otherwise the drafts may also be those of a run that does belong here.
-        if holding.parts != part.count {
-            let _ = folder.delete_all(|name| name.starts_with(&part.draft_prefix())).await;
-        }
-        ours.check::<T>(&holding).map_err(|why| self.refusal::<T>(&holding, why))
+    fn agree<T: Subject>(&self, ours: &Claim, holding: &Claim) -> Result<()> {
+        ours.check::<T>(holding).map_err(|why| self.refusal::<T>(holding, why))
     }
 
     fn refusal<T: Subject>(&self, holding: &Claim, why: anyhow::Error) -> anyhow::Error {
-        let Self { folder, part } = self;
+        let Self { folder, part, .. } = self;
         let or = holding.first_of(part.count).map(|first| format!(", or part {first} before this one"));
         anyhow!(
             "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder{}",
@@ -143,89 +162,39 @@ impl Publisher<'_> {
         )
     }
 
-    /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
-    pub(crate) async fn finish<T: Subject>(&self) -> Result<Manifest<T>> {
-        let chosen = Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await;
-        let publishing = async { self.publish(&chosen?).await };
-        let advice = || format!("the {} is unfinished; run it again, or into an empty folder", T::NOUN);
-        self.finish_by(async { publishing.await.with_context(advice) }).await
+    fn defeat<T: Subject>(&self) -> anyhow::Error {
+        let Self { folder: Folder { location, .. }, part, .. } = self;
+        anyhow!("{location} already holds part {part} of the {}, which another run has written", T::NOUN)
     }
 
-    /// Publishes this manifest, unless the part is finished. Returns the finished part's. Its files must
-    /// have been drafted, and have a [prefix of their own](Part::own_rows_prefix).
-    pub(crate) async fn race<T: Subject>(
-        &self,
-        manifest: &Manifest<T>,
-        patience: Duration,
-    ) -> Result<Manifest<T>> {
-        let finished = self.finish_by::<T>(self.publish_own(manifest, patience)).await?;
-        // The rows of runs that lost take room, and do no harm to a restore.
+    /// Deletes this run's files, and says whether another has finished the part.
+    async fn discard(&self) -> Result<bool> {
+        let (folder, drafts, rows) = (self.folder.without_retries(), self.draft_prefix(), self.rows_prefix());
+        folder.delete_all(|name| name.starts_with(&drafts) || name.starts_with(&rows)).await?;
+        folder.has(&self.part.manifest_name()).await
+    }
+
+    /// Returns the manifest of the finished part, once it has deleted the claim and the files of all runs that have lost.
+    async fn tidy<T: Subject>(&self) -> Result<Manifest<T>> {
+        let Self { folder, part, .. } = self;
+        let finished = Manifest::read_part(folder, &part.manifest_name()).await?;
+        // Drafts go first, since they could still become rows.
+        folder.delete_all(|name| part.outlasts(name)).await?;
         let listed = finished.names();
-        let _ = self.folder.delete_all(|name| self.part.has_rows_in(name) && !listed.contains(name)).await;
+        folder.delete_all(|name| part.has_rows_in(name) && !listed.contains(name)).await?;
         Ok(finished)
     }
 
-    async fn publish_own<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<()> {
-        let preparing = async {
-            self.rename_drafts(manifest).await?;
-            self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await
-        };
-        if let Err(error) = preparing.await {
-            let ours = manifest.names();
-            let _ = self.folder.delete_all(|name| ours.contains(name)).await;
-            return Err(error);
-        }
-        self.folder.create(&self.part.manifest_name(), manifest.encode()?).await
-    }
-
-    async fn finish_by<T: Subject>(
-        &self,
-        publishing: impl Future<Output = Result<()>>,
-    ) -> Result<Manifest<T>> {
-        let Self { folder, part } = self;
-        if !self.is_finished().await?
-            && let Err(error) = publishing.await
-            // A run that finishes first takes the files from under the others.
-            && !self.is_finished().await?
-        {
-            return Err(error);
-        }
-        self.tidy().await?;
-        Manifest::read_part(folder, &part.manifest_name()).await
-    }
-
-    /// Deletes the claim, the choice and all runs' drafts. The part must be finished.
-    pub(crate) async fn tidy(&self) -> Result<()> {
-        let (drafts, choice) = (self.part.draft_prefix(), self.part.choice_name());
-        let is_spent =
-            |name: &str| name == CLAIM_NAME || name.starts_with(&drafts) || name.starts_with(&choice);
-        self.folder.delete_all(is_spent).await
-    }
-
-    pub(crate) async fn is_finished(&self) -> Result<bool> {
+    async fn is_finished(&self) -> Result<bool> {
         self.folder.has(&self.part.manifest_name()).await
     }
 
-    async fn publish(&self, chosen: &Manifest<impl Subject>) -> Result<()> {
-        let Self { folder, part } = self;
-        self.rename_drafts(chosen).await?;
-        let rows = part.rows_prefix();
-        folder
-            .delete_all(|name| name.starts_with(&rows) && chosen.files.iter().all(|it| it.name != name))
-            .await?;
-        folder.create(&part.manifest_name(), chosen.encode()?).await
+    fn draft_prefix(&self) -> String {
+        format!("{}{:016x}-", self.part.draft_prefix(), self.run)
     }
 
-    async fn rename_drafts(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
-        let renames = stream::iter(&manifest.files)
-            .map(async |file| self.folder.rename(&self.draft_name(file), &file.name).await);
-        renames.buffer_unordered(PARALLEL_RENAMES).try_collect().await
-    }
-
-    /// Two files of a snapshot may have the same contents.
     fn draft_name(&self, file: &Listed) -> String {
-        let both = sha256(format!("{}/{}", file.name, file.sha256).as_bytes());
-        self.part.draft_prefix() + &both.expect("a string can be read")
+        self.draft_prefix() + &sha256(file.name.as_bytes()).expect("a string can be read")
     }
 }
 
@@ -236,17 +205,15 @@ mod tests {
     use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 
     use super::*;
+    use crate::manifest::CLAIM_NAME;
     use crate::subject::Described;
 
-    /// Drafts one file, and offers its manifest.
-    async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest<Described> {
-        let manifest = draft(publisher, "source", rows).await;
-        publisher.offer(&manifest).await.unwrap();
-        manifest
+    async fn run(publisher: &Publisher<'_>, source: &str, rows: &'static str) -> Result<Manifest<Described>> {
+        publisher.publish(Ok(draft(publisher, source, rows).await), Duration::ZERO).await
     }
 
     async fn draft(publisher: &Publisher<'_>, source: &str, rows: &'static str) -> Manifest<Described> {
-        let (name, sha256) = (publisher.part.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
+        let (name, sha256) = (publisher.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
         let file = Listed { name, table: None, tables: None, rows: 1, bytes: rows.len() as u64, sha256 };
         publisher.draft(&file, rows.into()).await.unwrap();
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
@@ -255,21 +222,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_parts_that_agree_with_the_first_offer_are_offered() {
+    async fn only_parts_that_agree_with_the_first_claim_are_published() {
         let path = tempfile::tempdir().unwrap();
         let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
-        let publisher = |part: &str| Publisher { folder: &folder, part: part.parse().unwrap() };
-        let first = draft(&publisher("0/2"), "source", "rows").await;
-        publisher("0/2").offer(&first).await.unwrap();
-        for _before_and_after_it_is_published in 0..2 {
+        let publisher = |part: &str| Publisher::new(&folder, part.parse().unwrap());
+        let hung = publisher("0/2");
+        hung.prepare(&draft(&hung, "source", "rows").await, Duration::ZERO).await.unwrap();
+        for next in ["0/2", "1/2"] {
             for (part, source) in [("0/1", "source"), ("1/3", "source"), ("1/2", "another")] {
-                let stranger = draft(&publisher(part), source, "rows").await;
-                assert!(publisher(part).offer(&stranger).await.is_err(), "a stranger is let in");
+                assert!(run(&publisher(part), source, "rows").await.is_err(), "a stranger is let in");
             }
-            publisher("0/2").finish::<Described>().await.unwrap();
+            run(&publisher(next), "source", "rows").await.unwrap();
         }
-        run(&publisher("1/2"), "rows").await;
-        publisher("1/2").finish::<Described>().await.unwrap();
         let present = folder.list().await.unwrap();
         assert_eq!(
             (Manifest::<Described>::read_all(&folder, &present).await.unwrap().len(), present.len()),
@@ -278,30 +242,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn whichever_wins_of_a_chosen_run_and_one_that_races_it_has_all_its_rows() {
-        for chosen_wins in [true, false] {
-            let path = tempfile::tempdir().unwrap();
-            let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
-            let publisher = Publisher { folder: &folder, part: Part::WHOLE };
-            // As a snapshot of version 0.2.0 is.
-            let chosen = run(&publisher, "first").await;
-            publisher.rename_drafts(&chosen).await.unwrap();
-            let mut later = chosen.clone();
-            later.files[0].name = Part::WHOLE.own_rows_prefix() + "0";
-            publisher.draft(&later.files[0], "first".into()).await.unwrap();
-            publisher.rename_drafts(&later).await.unwrap();
-            if chosen_wins {
-                publisher.publish(&chosen).await.unwrap();
-                // The racer has looked for the manifest too early, and goes on.
-                publisher.publish_own(&later, Duration::ZERO).await.unwrap();
-            }
-            let finished = publisher.race(&later, Duration::ZERO).await.unwrap();
-            // It has looked for the manifest too early, and goes on.
-            let _ = publisher.publish(&chosen).await;
-            assert!(finished == if chosen_wins { chosen } else { later });
-            let present = folder.list().await.unwrap();
-            assert!(Manifest::read_all(&folder, &present).await.unwrap() == [finished] && present.len() == 2);
-        }
+    async fn a_part_whose_file_is_cut_short_gets_no_manifest() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
+        let publisher = Publisher::new(&folder, Part::WHOLE);
+        let manifest = draft(&publisher, "source", "rows").await;
+        std::fs::write(path.path().join(publisher.draft_name(&manifest.files[0])), "r").unwrap();
+        assert!(publisher.publish(Ok(manifest), Duration::ZERO).await.is_err());
+        assert!(folder.list().await.unwrap().keys().all(|name| name == CLAIM_NAME));
     }
 
     #[tokio::test]
@@ -318,7 +266,7 @@ mod tests {
             let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
             let mut cleared: [Option<Manifest<Described>>; 4] = Default::default();
             for (at, run) in turns.iter().copied().enumerate() {
-                let publisher = Publisher { folder: &folder, part: RUNS[run].0.parse().unwrap() };
+                let publisher = Publisher::new(&folder, RUNS[run].0.parse().unwrap());
                 if !turns[..at].contains(&run) {
                     let manifest = draft(&publisher, RUNS[run].1, "rows").await;
                     let holding = publisher.settle(&manifest, Duration::ZERO).await;
@@ -328,7 +276,7 @@ mod tests {
                         .map(|()| manifest);
                 } else if let Some(manifest) = &cleared[run] {
                     folder.create(&publisher.part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
-                    publisher.tidy().await.unwrap();
+                    publisher.tidy::<Described>().await.unwrap();
                 }
             }
             let mut steps = BTreeSet::new();
@@ -340,17 +288,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_the_first_offer_is_ever_published() {
+    async fn a_finished_part_never_changes() {
         let path = tempfile::tempdir().unwrap();
         let folder = Folder::open(path.path().to_str().unwrap(), Duration::ZERO).unwrap();
-        let publisher = Publisher { folder: &folder, part: "0/1".parse().unwrap() };
-        let first = run(&publisher, "first").await;
-        for rows in ["before the first is published", "after it"] {
-            run(&publisher, rows).await;
-            assert!(publisher.finish().await.unwrap() == first, "another run has replaced the manifest");
-            let published = std::fs::read_to_string(path.path().join(&first.files[0].name)).unwrap();
-            assert_eq!(published, "first", "another run has replaced the rows");
-            assert_eq!(folder.list().await.unwrap().len(), 2);
-        }
+        let [hung, winner, late] = [(); 3].map(|()| Publisher::new(&folder, Part::WHOLE));
+        let older = draft(&hung, "source", "older").await;
+        hung.prepare(&older, Duration::ZERO).await.unwrap();
+        let finished = run(&winner, "source", "rows").await.unwrap();
+        folder.create(&Part::WHOLE.manifest_name(), older.encode().unwrap()).await.unwrap();
+        let now = Manifest::read_part(&folder, &Part::WHOLE.manifest_name()).await.unwrap();
+        assert!(now == finished, "another run has replaced the manifest");
+        assert!(run(&late, "source", "newer").await.is_err());
+        let present = folder.list().await.unwrap();
+        assert!(Manifest::read_all(&folder, &present).await.unwrap() == [finished] && present.len() == 2);
     }
 }

@@ -10,8 +10,11 @@ use tokio::time::{Instant, sleep};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(5);
+/// S3 may fail a copy after it has sent the status 200, which the library notices only for some errors.
+const MISSING_COPY: &str = "the storage has confirmed a copy that it has not made";
 /// The library tells the status and S3's code only in the text of its errors.
-const SIGNS_OF_PASSING_ERRORS: [&str; 8] = [
+const SIGNS_OF_PASSING_ERRORS: [&str; 9] = [
+    MISSING_COPY,
     "HTTP error",
     "status code: 5",
     "status code: 408",
@@ -24,6 +27,10 @@ const SIGNS_OF_PASSING_ERRORS: [&str; 8] = [
 
 pub(crate) fn no_retries() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+pub(crate) fn missing_copy() -> Error {
+    Error::Generic { store: "S3", source: MISSING_COPY.into() }
 }
 
 /// Whether the same request may succeed later.

@@ -41,7 +41,7 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
         "the parts of a snapshot must read one cut: run `embedps cut > FILE` once, and give each part --ticket FILE"
     );
     let folder = Folder::open(location, job.patience)?;
-    let (publisher, present) = (Publisher { folder: &folder, part: job.part }, folder.list().await?);
+    let (publisher, present) = (Publisher::new(&folder, job.part), folder.list().await?);
     publisher.check_folder::<Snapshot>(&present).await?;
     // Then a part that does not belong need not write its rows to learn that.
     let is_claimed = present.keys().any(|name| name.starts_with(MANIFEST_PREFIX) || name == CLAIM_NAME);
@@ -63,14 +63,10 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
     let is_whole = *part == Part::WHOLE;
     let on_read = |nth: usize, to| shards[nth].1.set(if is_whole { to } else { Cursor::START });
     let writing = async {
-        let ours = draft(job, &publisher, &ticket, &cuts, on_read).await?;
-        let finished = publisher.race(&ours, job.patience).await?;
+        let drafted = draft(job, &publisher, &ticket, &cuts, on_read).await;
+        let ours = publisher.publish(drafted, job.patience).await?;
         shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
-        ensure!(
-            finished == ours,
-            "{location} already holds part {part} of a snapshot, which another run has written"
-        );
-        Ok(ours)
+        anyhow::Ok(ours)
     };
     let writing = async { if is_whole { writing.await.map(Ok) } else { Ok(writing.await) } };
     let ours = hold(job, ticket.key, &shards, writing).await??;
@@ -89,7 +85,7 @@ async fn draft(
     let all =
         Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
     let writers = ticket.read_positions(job, cuts, &all).await?;
-    let (is_shared, prefix) = (all.len() > MAX_SEPARATE_TABLES, job.part.own_rows_prefix());
+    let (is_shared, prefix) = (all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
     let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
 
     let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {

@@ -12,7 +12,7 @@ use crate::notes::Notes;
 use crate::positions::ShardPositions;
 
 /// What the files of a manifest are of.
-pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
+pub(crate) trait Subject: Clone + PartialEq + Serialize + DeserializeOwned {
     /// Grows when an older program would misread it. All earlier ones can be read.
     const FORMAT: u32;
     /// Also the name of the command that writes it.
@@ -25,6 +25,8 @@ pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
     const IF_MISTAKEN: &str;
     /// Why a part with another source does not belong in a folder.
     const IF_OTHER_SOURCE: &str;
+    /// Whether a later attempt has another source, so that a [claim](crate::claim) settles only which part comes first.
+    const IS_OF_A_CUT: bool;
 
     /// The least that has its tables.
     fn level(&self) -> Level;
@@ -70,6 +72,7 @@ impl Subject for Described {
     const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
     const IF_OTHER_SOURCE: &str =
         "it was begun with another table, as when one is dropped or restored between two parts";
+    const IS_OF_A_CUT: bool = false;
 
     fn level(&self) -> Level {
         Level::of_specs([&self.definition])
@@ -120,6 +123,7 @@ impl Subject for Snapshot {
     type Other = Described;
     const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
     const IF_OTHER_SOURCE: &str = "it was begun with another ticket";
+    const IS_OF_A_CUT: bool = true;
 
     fn level(&self) -> Level {
         Level::of_specs(self.tables.iter().map(|table| &table.definition))

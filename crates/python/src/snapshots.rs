@@ -201,6 +201,12 @@ pub(crate) fn snapshot_notes(py: Python, location: &str) -> PyResult<(String, Op
     Ok((notes.metadata, notes.dense, tables))
 }
 
+/// Raises for a location that a snapshot would refuse as a mangled URL.
+#[pyfunction]
+pub(crate) fn check_location(location: &str) -> PyResult<()> {
+    embedps_export::check_location(location).map_err(|error| exception(&error))
+}
+
 fn admin(config: &Config) -> Result<Admin> {
     Ok(Admin::new(config.addresses.clone(), Credentials::new(config.credentials.clone())?))
 }

@@ -185,6 +185,7 @@ def _attempts(folder: str) -> Iterator[tuple[str, bool]]:
 
 
 def _folder_to_save_in(path: str) -> str:
+    _native.check_location(path)
     for folder, is_finished in _attempts(path):
         if is_finished:
             raise SnapshotError(f"{folder} already holds a finished snapshot; name an empty folder")

@@ -15,7 +15,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 
 pa, pq = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
 
@@ -187,7 +187,9 @@ def test_an_export_that_wakes_after_its_retry_has_finished_changes_nothing(
     with cluster.connect() as client:
         table = trained(client, "t")
         away.pause()
-        with subprocess.Popen([PROGRAM, "export", "t", tmp_path], env=cluster.environment) as hung:
+        with subprocess.Popen(
+            [PROGRAM, "export", "t", tmp_path], env=cluster.environment, **OWN_GROUP
+        ) as hung:
             try:
                 eventually(lambda: any(tmp_path.iterdir()), "the first file")
                 hung.send_signal(signal.SIGSTOP)

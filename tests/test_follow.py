@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually
 from web import free_address, get
 
 IDS = np.arange(3000)
@@ -26,7 +26,7 @@ class Follower:
         with free_address() as self.http, log.open("wb") as file:
             command = [PROGRAM, "follow", "--from", source.address, "--to", destination.address]
             command += ["--http", self.http, "--interval", "50ms", *arguments]
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=file)
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=file, **OWN_GROUP)
             eventually(lambda: self.process.poll() is not None or self.metrics(), "the follower to start")
 
     def metrics(self) -> str:

@@ -15,7 +15,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from snapshots import IDS, count, counters, counts, flip, remote, s3
 from test_follow import Follow, assert_level, follow
 
@@ -49,7 +49,9 @@ def weights(tables: list[embedps.Table]) -> list[bytes]:
 @contextmanager
 def running(cluster: Cluster, *arguments: str) -> Iterator["subprocess.Popen[str]"]:
     command, environment = [PROGRAM, *arguments], cluster.environment
-    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(
+        command, env=environment, stderr=subprocess.PIPE, text=True, **OWN_GROUP
+    ) as process:
         try:
             yield process
         finally:

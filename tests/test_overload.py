@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from cluster import StartCluster
+from cluster import OWN_GROUP, StartCluster
 
 WORKERS = 48
 PATIENCE_S = 120
@@ -78,7 +78,9 @@ def test_the_offers_of_workers_that_are_gone_hold_up_nobody(start_cluster: Start
         table, ids = client.table("t", dim=64), np.arange(32_000, 64_000)
         ids = ids[table.shard_of(ids) == 0][:1000]
         command, pipe = [sys.executable, "-c", JOB], subprocess.PIPE
-        with subprocess.Popen(command, env=cluster.environment, stdin=pipe, stdout=pipe, text=True) as job:
+        with subprocess.Popen(
+            command, env=cluster.environment, stdin=pipe, stdout=pipe, text=True, **OWN_GROUP
+        ) as job:
             assert job.stdout and job.stdout.readline() == "True\n"
             job.send_signal(fate)
             try:

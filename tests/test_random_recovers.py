@@ -22,7 +22,16 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, despite_failed_pushes, eventually
+from cluster import (
+    OWN_GROUP,
+    PATIENCE_S,
+    PROGRAM,
+    Cluster,
+    Node,
+    StartCluster,
+    despite_failed_pushes,
+    eventually,
+)
 
 SEEDS = range(*map(int, os.environ.get("EMBEDPS_TEST_SEEDS", "0..2").split("..")))
 SHARDS, ROUNDS, STEPS = 3, 2, 8
@@ -74,7 +83,7 @@ class Commands:
     def start(self, *arguments: str) -> subprocess.Popen[bytes]:
         with tempfile.NamedTemporaryFile(dir=self.cluster.folder, delete=False) as output:
             process = subprocess.Popen(
-                [PROGRAM, *arguments], env=self.cluster.environment, stdout=output, stderr=output
+                [PROGRAM, *arguments], env=self.cluster.environment, stdout=output, stderr=output, **OWN_GROUP
             )
         self.closing.enter_context(process)
         self.closing.callback(process.kill)

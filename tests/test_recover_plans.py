@@ -17,7 +17,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 from test_deleting import flip_a_byte
 
 IDS = np.arange(1000)
@@ -90,6 +90,7 @@ def recovering(
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
+        **OWN_GROUP,
     ) as process:
         try:
             yield process
@@ -643,3 +644,32 @@ def test_two_operators_at_once_do_not_block_each_other(start_cluster: StartClust
     with recovering(cluster, "--timeout", "30") as one, recovering(cluster, "--timeout", "30") as other:
         said = [it.communicate(timeout=PATIENCE_S)[0] for it in (one, other)]
     assert 0 in (one.returncode, other.returncode), said
+
+
+def test_a_plan_still_holds_after_an_empty_node_has_stopped(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=1, init_arguments=["--grace", "2s"])
+    survivor, lost, empty = cluster.nodes
+    add(cluster, 3)
+
+    def groups() -> list[dict]:
+        status = cluster.status()
+        return [*status["shards"], status["catalog"]]
+
+    # Two voters are left. The third node returns empty while there is no leader to invite it.
+    empty.wipe()
+    eventually(lambda: all(len(it["replicas"]) == 2 for it in groups()), "the voter's removal")
+    lost.wipe()
+    eventually(lambda: not any(it["leader"] for it in groups()), "the leaders to step down")
+    for node in (empty, lost):
+        node.start()
+        eventually(lambda: node.log.read_text().count("joined the cluster") == 2, "its map")  # noqa: B023
+
+    keyboard, terminal = pty.openpty()
+    with recovering(cluster, terminal=terminal) as recover:
+        assert str(survivor) in read_plan(recover)
+        empty.kill()
+        os.write(keyboard, b"yes\n")
+        said = recover.communicate(timeout=PATIENCE_S)[0]
+    os.close(keyboard)
+    os.close(terminal)
+    assert "the cluster has changed" not in said and values(cluster) == {3}, said

@@ -13,7 +13,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from snapshots import IDS, SHORT_LEASE, count, counters, counts, flip, remote, s3, stored_rows, ticket_option
 
 __all__ = ["remote", "s3"]  # fixtures
@@ -84,7 +84,7 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
 
         # The listing, the manifest, and the first table's files.
         s3.hang_after(2 + 4)
-        with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as stopped:
+        with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment, **OWN_GROUP) as stopped:
             try:
                 eventually(lambda: stored_rows(cluster) == 2 * len(IDS), "the first table to be loaded")
                 assert list(client.tables()) == [it["name"] for it in cluster.status()["tables"]] == ["t-0"]

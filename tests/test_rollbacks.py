@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually, reserve_port
+from cluster import OWN_GROUP, PATIENCE_S, Cluster, Node, StartCluster, eventually, reserve_port
 from wires import settled_leader, worker
 
 ONE = np.ones((1, 1), np.float32)
@@ -203,7 +203,7 @@ def test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one(
     cluster = start_cluster(shards=1)
     disks = save(cluster.nodes)
     command = [sys.executable, "-c", READER, cluster.address, str(PATIENCE_S)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **OWN_GROUP) as reader:
         try:
             state = os.waitid(os.P_PID, reader.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             assert state and state.si_code == os.CLD_STOPPED, "the reader failed"

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 import embedps
 import streams
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, Cluster, StartCluster, eventually
 from load import STALENESS_S
 
 IDS = np.arange(64)
@@ -44,7 +44,7 @@ class Job:
 
     def start(self, number: int) -> subprocess.Popen[bytes]:
         arguments = [self.cluster.address, str(number), str(self.folder)]
-        self.started.append(subprocess.Popen([sys.executable, streams.__file__, *arguments]))
+        self.started.append(subprocess.Popen([sys.executable, streams.__file__, *arguments], **OWN_GROUP))
         return self.started[-1]
 
     def record(self, pattern: str = "*") -> list[str]:

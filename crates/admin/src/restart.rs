@@ -1,6 +1,5 @@
 //! What `embedps recover` starts one group from, what that gives up, and the order that says so.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embedps_protocol::{
@@ -8,6 +7,7 @@ use embedps_protocol::{
     ReplicaId, ShardId, Source,
 };
 use embedps_table::Table;
+use indexmap::IndexSet;
 
 use crate::Reports;
 use crate::group::{Group, sorted};
@@ -36,7 +36,7 @@ pub struct Restart {
     /// The highest index of the group that anyone reports.
     pub above: u64,
     /// The histories that anyone reports, or knows of.
-    pub replaces: Vec<HistoryId>,
+    pub replaces: IndexSet<HistoryId>,
     /// The nodes of the newest voters.
     pub voters: Vec<Address>,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
@@ -106,11 +106,10 @@ impl Restart {
     /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
     pub(crate) fn is_covered_by(&self, accepted: &Self) -> bool {
         let pushes = |it: &Self| it.remains.first().map(|best| best.pushes);
-        let histories = |it: &Self| it.replaces.iter().copied().collect::<BTreeSet<_>>();
         let has_only_gone_on =
             matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
-                && (self.shard, &self.tables, histories(self))
-                    == (accepted.shard, &accepted.tables, histories(accepted))
+                && (self.shard, &self.tables, &self.replaces)
+                    == (accepted.shard, &accepted.tables, &accepted.replaces)
                 && (self.undoes.is_none() || self.undoes == accepted.undoes)
                 && (accepted.alive || !self.alive)
                 && (accepted.halted || !self.halted)

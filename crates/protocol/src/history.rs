@@ -18,7 +18,7 @@ use sha2::Sha256;
 use crate::{Address, ClusterId, Position, Reign, ShardId};
 
 /// Drawn at random by `embedps recover`. The history that `embedps init` begins has the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
 /// A group's time from `init` or one `recover` to the next.

@@ -1,23 +1,27 @@
-"""Fixtures for tests on real processes. A test that fails shows the logs of its clusters."""
+"""Fixtures for tests on real processes. A failure shows its cause, its seed and its clusters' logs."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
 import uuid
+import zlib
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
 import embedps
-from cluster import MEMORY, Cluster, Node, StartCluster
+from cluster import MEMORY, ROUTING, Cluster, Node, StartCluster
 from embedps import _exit_code
 from load import Load, StartLoad
 
 RUNNING: list[Cluster] = []
+SEED = os.environ.get("EMBEDPS_TEST_SEED", "1")
 
 # Tests must not reach a cluster of the developer's own.
 for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "TLS_CA", "TLS_CERT", "TLS_KEY"):
@@ -31,6 +35,20 @@ _exit_code.fail = lambda message, failure=None: _exit_code.warn(message)
 
 def pytest_unconfigure() -> None:
     _STATE.cleanup()
+
+
+def _seed(name: str) -> None:
+    """So no verdict depends on the luck of a run: which shard an ID has, or what a tensor holds."""
+    seed = zlib.crc32(f"{SEED} {name}".encode())
+    ROUTING.seed(seed)
+    np.random.seed(seed)
+    if torch := sys.modules.get("torch"):
+        torch.manual_seed(seed)
+
+
+@pytest.fixture(autouse=True)
+def seeded(request: pytest.FixtureRequest) -> None:
+    _seed(request.node.nodeid)
 
 
 def _clusters() -> Iterator[StartCluster]:
@@ -82,8 +100,9 @@ def start_load(start_cluster: StartCluster) -> Iterator[StartLoad]:
 
 
 @pytest.fixture(scope="module")
-def cluster() -> Iterator[Cluster]:
+def cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
     """Three nodes and four shards, shared by the tests of a file. They must leave it healthy."""
+    _seed(request.node.nodeid)
     for start in _clusters():
         yield start()
 
@@ -142,14 +161,17 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
         text=True,
     )
     if done.returncode:
-        pytest.fail(done.stdout + done.stderr, pytrace=False)
+        # The cause follows the heading with the test's name.
+        pytest.fail(re.split(r"(?m)^_+ .* _+\n", done.stdout + done.stderr, maxsplit=1)[-1], pytrace=False)
     if "SKIPPED" in done.stdout:
         pytest.skip(done.stdout.partition("SKIPPED")[2].splitlines()[0])
     return True
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+def pytest_runtest_makereport(
+    call: pytest.CallInfo[None],
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
     report = yield
     _forbid_skip(report)
     if report.when == "setup" and hasattr(report, "wasxfail"):
@@ -158,6 +180,10 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
         del report.wasxfail
     if report.failed:
         report.sections.extend(("node logs", cluster.logs()) for cluster in RUNNING)
+        replay = f"Replay: EMBEDPS_TEST_SEED={SEED} make test-python TESTS=\"'{report.nodeid}'\""
+        if call.excinfo and replay not in str(report.longrepr):
+            cause = "\n".join(call.excinfo.exconly().splitlines()[:20])
+            report.longrepr = f"{cause}\n{replay}\n\n{report.longrepr}"
     return report
 
 

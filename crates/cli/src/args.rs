@@ -217,6 +217,9 @@ pub(crate) struct Serve {
     /// Stop in good order when standard input closes, as after SIGTERM
     #[arg(long, hide = true, conflicts_with = "exit_with_stdin")]
     pub(crate) stop_with_stdin: bool,
+    /// Hash IDs to shards by this seed, and not a random one, in a cluster that this node begins; this replays a test
+    #[arg(long, hide = true, env = "EMBEDPS_ROUTING_SEED")]
+    pub(crate) routing_seed: Option<u64>,
 }
 
 #[derive(Args)]

@@ -45,5 +45,6 @@ pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
         http: args.http,
         credentials: Credentials::for_node(sources)?,
         insecure: args.insecure,
+        routing_seed: args.routing_seed,
     })?)
 }

@@ -97,6 +97,8 @@ pub struct Options {
     pub credentials: Credentials,
     /// Allows listening beyond loopback without a secret.
     pub insecure: bool,
+    /// See [`Limits::routing_seed`].
+    pub routing_seed: Option<u64>,
 }
 
 /// For all nodes of this machine or container.
@@ -213,7 +215,12 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     };
 
     let log_grows_with_rows = options.log_limit_bytes.is_none();
-    let limits = Limits { threads, log_grows_with_rows, ..budget.limits(log_bytes) };
+    let limits = Limits {
+        threads,
+        log_grows_with_rows,
+        routing_seed: options.routing_seed,
+        ..budget.limits(log_bytes)
+    };
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     embedps_store::serve_spools(&options.data, node.spools())?;

@@ -23,6 +23,8 @@ pub struct Config {
 pub struct Limits {
     /// Those that the node speaks. Only tests choose others than the program has.
     pub levels: Levels,
+    /// For a cluster that the node begins, in place of a random one. Only tests choose it, so that they can be replayed.
+    pub routing_seed: Option<u64>,
     /// The step of the node's timers. Each begins a round of the freshness proofs.
     pub tick: Duration,
     /// Silent ticks after which a follower may stand for election. The voters then stand one after another.
@@ -187,6 +189,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             levels: Levels::OURS,
+            routing_seed: None,
             tick: Duration::from_millis(25),
             election_ticks: 16,
             reigns: 1024,

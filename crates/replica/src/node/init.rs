@@ -41,8 +41,9 @@ impl Discovery {
         let nodes = self.lobby.enlist(cx, &self.seeds, nodes)?;
         let seeds = nodes.keys().filter(|node| self.seeds.lead_to(node)).cloned().collect();
         let level = cx.limits.levels.newest;
-        let map =
-            Arc::new(ClusterMap { level, ..first_map(cluster, nodes, &seeds, settings, || cx.nonce()) });
+        let map = first_map(cluster, nodes, &seeds, settings, || cx.nonce());
+        let seed = cx.limits.routing_seed.unwrap_or(map.seed);
+        let map = Arc::new(ClusterMap { level, ..map.with_seed(seed) });
         // The log keeps the floor before the map.
         cx.raise_floor(level);
         let write = cx.write(Record::Map(map.clone()));

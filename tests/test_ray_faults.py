@@ -209,3 +209,25 @@ def test_machines_that_ray_knows_by_name_find_their_data_among_other_folders(
         ).stop()
     with start(str(tmp_path), port=port, init_arguments=["--replicas", "1"]) as cluster:
         assert rows(cluster.address) == [1]
+
+
+@pytest.fixture
+def start_up_s(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Path:
+    """A file with the seconds that Python takes to start a node, as from a cold network file system."""
+    (file := tmp_path / "seconds").write_text("0")
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import sys, time\nif 'serve' in sys.orig_argv:\n    time.sleep(float(open({str(file)!r}).read()))\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    return file
+
+
+def test_a_job_whose_port_is_taken_does_not_get_the_other_jobs_cluster(
+    start_up_s: Path, machines: Any, tmp_path: Path, port: int
+) -> None:
+    ours, theirs = str(tmp_path / "ours"), str(tmp_path / "theirs")
+    start(ours, create=True, port=port, init_arguments=SHAPE).stop()
+    with start(theirs, create=True, port=port, init_arguments=SHAPE):
+        start_up_s.write_text("3")
+        with pytest.raises(embedps.Error, match="did not start"):
+            start(ours, port=port).stop()

@@ -92,12 +92,12 @@ class Connection:
         self._timeout = timeout
         self._closed = False
         self.batches = Batches()
-        self._first = _native.Client(addresses, timeout, max_unacknowledged)
-        self.cluster = self._first.cluster
+        self._latest = _native.Client(addresses, timeout, max_unacknowledged)
+        self.cluster = self._latest.cluster
         self._by_process: dict[tuple[int, int], _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
         self.tables: set[weakref.ref[Any]] = set()
-        self._adopt(self._first)
+        self._adopt(self._latest)
 
     @property
     def native(self) -> _native.Client:
@@ -174,7 +174,9 @@ class Connection:
         if self._closed:
             raise Error("the client is closed")
         deadline = time.monotonic() + timeout
-        own = self._adopt(self._first.reconnect(min(self._timeout, max(timeout, _MIN_RECONNECT_S))))
+        own = self._adopt(self._latest.reconnect(min(self._timeout, max(timeout, _MIN_RECONNECT_S))))
+        # Only this one follows the cluster's nodes from here on, for this process's own children.
+        self._latest = own.native
         return own, max(0.0, deadline - time.monotonic())
 
     def _adopt(self, native: _native.Client) -> _Own:

@@ -18,6 +18,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -28,6 +29,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from embedps import _ending
 from embedps._errors import Error
+from embedps._ports import session_listens
 
 __all__ = ["Cluster", "start"]
 
@@ -76,6 +78,10 @@ class _Server:
                 start_new_session=True,
             )
         return code
+
+    def is_listening(self, port: int) -> bool:
+        """Whether it is this actor's node that answers there, and not that of another job."""
+        return self._process is not None and session_listens(self._process.pid, port)
 
     def stop(self) -> None:
         if self._process:
@@ -300,6 +306,26 @@ class Cluster:
             except RayError as error:
                 _log.warning("the actor of the embedps node %s has failed: %s", calls[call], error)
 
+    def _listening(self) -> set[str]:
+        """The addresses at which this job's own nodes answer."""
+        calls = {
+            actor.is_listening.remote(self._port): address for address, (_, actor) in self._servers.items()
+        }
+        listening = set()
+        for call in ray.wait(list(calls), num_returns=len(calls), timeout=_CALL_TIMEOUT_S)[0]:
+            with suppress(RayError):
+                if ray.get(call):
+                    listening.add(calls[call])
+        return listening
+
+    def _await_new_nodes(self) -> None:
+        deadline = time.monotonic() + _START_TIMEOUT_S
+        while silent := self._ended(1) or self._servers.keys() - self._listening():
+            if self._ended(1) or time.monotonic() > deadline:
+                raise Error(_did_not_start(silent))
+            self._stopping.wait(_WATCH_PERIOD_S)
+            self._tend()
+
     def _watch(self) -> None:
         while not self._stopping.wait(_WATCH_PERIOD_S) and ray.is_initialized():
             try:
@@ -342,8 +368,8 @@ class Cluster:
             self._stopping.wait(_WATCH_PERIOD_S)
             self._fill_up()
         self._launch()
-        if is_new and (ended := self._ended(1)):
-            raise Error(_did_not_start(ended))
+        if is_new:
+            self._await_new_nodes()
         self._watcher.start()
         if is_new:
             done = _run("init", "--address", self.address, "--nodes", str(len(self._servers)), *arguments)
@@ -361,8 +387,7 @@ class Cluster:
             failing = self._ended(_FAILING_ENDS) - unused
             if unused | failing == holders.keys():
                 raise Error(_did_not_start(failing))
-            # Where a node has ended, what answers may be that of another driver.
-            for address in holders.keys() - unused - self._ended(1):
+            for address in self._listening() - unused:
                 done = _run("status", "--json", "--address", address)
                 said = done.stderr
                 if "belongs to no cluster" in said:
@@ -390,8 +415,8 @@ class Cluster:
 
 def _did_not_start(addresses: set[str]) -> str:
     return (
-        f"{', '.join(sorted(addresses))} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set, and "
-        "have the nodes of an earlier driver finished stopping?"
+        f"{', '.join(sorted(addresses))} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set, "
+        "is the port free, and have the nodes of an earlier driver finished stopping?"
     )
 
 

@@ -85,8 +85,7 @@ async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Targ
     if job.client.tables(job.patience).await?.iter().any(|table| table.name == *name) {
         bail!(Error::TableExists(name.clone()));
     }
-    let listed = job.admin.status().await?.tables;
-    let rows = listed.iter().find(|table| table.name == source.name).map_or(0, |table| table.rows);
+    let rows = job.usage(source).await?.rows;
     let notes = Notes { metadata: "{}".into(), dense: None };
     let ticket = cut(job, Some(slice::from_ref(&source.name)), notes).await?;
     ensure!(ticket.tables[0].0 == source.id, "table {:?} has just been replaced; try again", source.name);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use embedps_admin::Admin;
 use embedps_client::Client;
+use embedps_table::{Table, Usage};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,14 @@ pub struct Job<'a> {
     pub part: Part,
     /// How long a shard or the storage may fail to serve.
     pub patience: Duration,
+}
+
+impl Job<'_> {
+    /// Over all shards, with every push that was acknowledged before the call.
+    pub(crate) async fn usage(&self, table: &Table) -> Result<Usage, embedps_admin::Error> {
+        let shards = self.admin.usage(self.client.map(), table.id, self.patience).await;
+        shards.into_iter().map(|(_, usage)| usage).sum()
+    }
 }
 
 /// One of several machines' share of the work. It is written `I/N`, with I from 0.

@@ -31,7 +31,6 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 const ASKED_NODES: usize = 5;
 
 pub(crate) struct Clients {
-    config: Config,
     pub(crate) own: Client,
     /// By the tokens' hashes, so that the time of a comparison betrays nothing.
     by_token: Mutex<HashMap<[u8; 32], Entry>>,
@@ -45,8 +44,8 @@ struct Entry {
 impl Clients {
     pub(crate) async fn connect(mut config: Config) -> Result<Arc<Self>, embedps_client::Error> {
         config.limits.map_period = MAP_PERIOD;
-        let own = Client::connect(config.clone(), CONNECT_PATIENCE).await?;
-        Ok(Arc::new(Self { config, own, by_token: Mutex::default() }))
+        let own = Client::connect(config, CONNECT_PATIENCE).await?;
+        Ok(Arc::new(Self { own, by_token: Mutex::default() }))
     }
 
     pub(crate) async fn of(self: &Arc<Self>, token: &str) -> Result<Client, Status> {
@@ -55,7 +54,7 @@ impl Clients {
 
     /// Takes a moment, and says whether any node admits the gateway.
     pub(crate) async fn look_after_own(&self) -> bool {
-        let verdict = self.look_after(&self.own, &self.config.credentials).await;
+        let verdict = self.look_after(&self.own, &self.own.home().given().credentials).await;
         verdict.inspect_err(|status| tracing::warn!("{}", status.message())).is_ok()
     }
 
@@ -81,7 +80,7 @@ impl Clients {
         entries.insert(key, Entry { client: client.clone(), used_at });
         let sources = Sources {
             token: Some(token.into()),
-            tls_ca: self.config.credentials.tls_ca.clone(),
+            tls_ca: self.own.home().given().credentials.tls_ca.clone(),
             ..Sources::default()
         };
         // In a task of its own, or calls whose deadlines are shorter than a handshake would never get a client.
@@ -108,7 +107,7 @@ impl Clients {
 
     async fn connect_as(&self, sources: &Sources) -> Result<Client, Status> {
         let addresses = vec![self.find_admitting_node(sources).await?];
-        let config = Config { addresses, credentials: sources.clone(), ..self.config.clone() };
+        let config = Config { addresses, credentials: sources.clone(), ..self.own.home().config() };
         Client::connect(config, CONNECT_PATIENCE)
             .await
             .map_err(|error| Status::unavailable(error.to_string()))
@@ -119,6 +118,7 @@ impl Clients {
         match client.tables(LOOK_PATIENCE).await {
             Ok(_) => Ok(()),
             Err(error @ embedps_client::Error::Panicked(_)) => Err(Status::internal(error.to_string())),
+            Err(error @ embedps_client::Error::Connect(_)) => Err(Status::unavailable(error.to_string())),
             Err(_) => self.find_admitting_node(sources).await.map(drop),
         }
     }
@@ -128,15 +128,18 @@ impl Clients {
         let denied =
             || Status::unauthenticated("the cluster does not accept the token; get one from `embedps token`");
         let credentials = &Credentials::new(sources.clone()).map_err(|_| denied())?;
-        let mut nodes = Vec::from_iter(self.own.map().nodes.keys().cloned());
+        let map = self.own.map();
+        let (mut nodes, callee) = (Vec::from_iter(map.nodes.keys().cloned()), Callee::AnyOf(map.cluster));
         nodes.sort_by_cached_key(|_| embedps_net::random());
         let ask = |node: Address| async move {
-            let connecting = embedps_net::connect(&node, Callee::Seed, Purpose::Client, credentials);
+            let connecting = embedps_net::connect(&node, callee, Purpose::Client, credentials);
             timeout(CONNECT_PATIENCE, connecting).await.unwrap_or(Err(embedps_net::Error::TimedOut))?;
             Ok::<_, embedps_net::Error>(node)
         };
         let mut asks = FuturesUnordered::from_iter(nodes.into_iter().take(ASKED_NODES).map(ask));
-        let mut failure = Status::unavailable("the gateway reaches no node of the cluster");
+        let mut failure = Status::unavailable(
+            "the gateway reaches no node of the cluster; if that was made anew, restart the gateway",
+        );
         while let Some(answer) = asks.next().await {
             match answer {
                 Ok(node) => return Ok(node),

@@ -20,15 +20,19 @@ pub enum Callee {
     Member(Option<ClusterId>),
     /// Whichever node it leads to, as in `--join` and `--address`.
     Seed,
+    /// Whichever node of this cluster it leads to.
+    AnyOf(ClusterId),
 }
 
 impl Callee {
     /// Whether the node that was reached at this address is the one that was meant.
     pub fn check(self, address: &Address, reached: &Identity) -> Result<(), Error> {
-        let Self::Member(ours) = self else { return Ok(()) };
-        match ours.zip(reached.cluster) {
-            Some((ours, theirs)) if ours != theirs => Err(Error::WrongCluster(theirs)),
-            _ if reached.name != *address => Err(Error::WrongNode(reached.name.clone())),
+        match (self, reached.cluster) {
+            (Self::Member(Some(ours)) | Self::AnyOf(ours), Some(theirs)) if ours != theirs => {
+                Err(Error::WrongCluster(theirs))
+            }
+            (Self::AnyOf(_), None) => Err(Error::NoCluster),
+            (Self::Member(_), _) if reached.name != *address => Err(Error::WrongNode(reached.name.clone())),
             _ => Ok(()),
         }
     }

@@ -82,6 +82,8 @@ pub enum Error {
     WrongNode(Address),
     #[error("its name leads to a node of another cluster, {0}")]
     WrongCluster(ClusterId),
+    #[error("the node there belongs to no cluster")]
+    NoCluster,
     #[error("its secret has been withdrawn")]
     Withdrawn,
     #[error("the token has expired; get a new one from `embedps token`")]

@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use embedps_client::{
-    CallId, Config, Edit, GradientMatrix, Gradients, Keys, PushPlan, RowMatrix, Skip, abridge,
+    CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
 use embedps_table::{Alteration, Aspects, Rate, TableSpec};
@@ -16,7 +16,7 @@ use pyo3::prelude::*;
 
 use crate::callers::on_their_behalf;
 use crate::changes::Changes;
-use crate::errors::{self, exception};
+use crate::errors::exception;
 use crate::handles::{Ack, Pull};
 use crate::losses;
 use crate::matrices::{self, Layout, Pushed, Values, Wanted};
@@ -30,8 +30,7 @@ use crate::waits::{Wait, is_background};
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Client {
     client: Local<embedps_client::Client>,
-    /// With the nodes of the first map after the addresses given.
-    config: Config,
+    home: Arc<Home>,
     cluster: embedps_protocol::ClusterId,
     /// Made when changes are first read.
     reader: Local<OnceLock<Reader>>,
@@ -40,16 +39,13 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    fn connect(py: Python, mut config: Config, timeout: f64) -> PyResult<Self> {
-        let client = block_on(py, embedps_client::Client::connect(config.clone(), seconds(timeout)))?;
-        let client = client.map_err(exception)?;
-        let map = client.map();
-        let others: Vec<_> = map.nodes.keys().filter(|node| !config.addresses.contains(node)).collect();
-        config.addresses.extend(others.into_iter().cloned());
+    fn connect(py: Python, config: Config, timeout: f64) -> PyResult<Self> {
+        let client =
+            block_on(py, embedps_client::Client::connect(config, seconds(timeout)))?.map_err(exception)?;
         Ok(Self {
+            home: client.home().clone(),
+            cluster: client.map().cluster,
             client: Local::new(client),
-            config,
-            cluster: map.cluster,
             reader: Local::new(OnceLock::new()),
             pull_wait: Wait::default(),
             push_wait: Wait::default(),
@@ -75,7 +71,7 @@ impl Client {
         if let Some(reader) = reader.get() {
             return Ok(reader);
         }
-        let new = Reader::new(self.client.get()?.clone(), &self.config).map_err(exception)?;
+        let new = Reader::new(self.client.get()?.clone(), self.home.given()).map_err(exception)?;
         Ok(reader.get_or_init(|| new))
     }
 }
@@ -97,8 +93,7 @@ impl Client {
 
     /// A new client of the same cluster. It is the one method that a forked child may call.
     fn reconnect(&self, py: Python, timeout: f64) -> PyResult<Self> {
-        let new = Self::connect(py, self.config.clone(), timeout)?;
-        if new.cluster == self.cluster { Ok(new) } else { Err(errors::other_cluster()) }
+        Self::connect(py, self.home.config(), timeout)
     }
 
     fn create_table(&self, py: Python, name: &str, definition: Definition, timeout: f64) -> PyResult<Table> {
@@ -421,12 +416,12 @@ impl Client {
     }
 
     fn cut(&self, contents: Contents, timeout: f64) -> PyResult<Transfer> {
-        Transfer::cut(self.client.get()?.clone(), self.config.clone(), contents, seconds(timeout))
+        Transfer::cut(self.client.get()?.clone(), self.home.config(), contents, seconds(timeout))
     }
 
     fn snapshot(&self, location: String, part: &str, of: SnapshotOf, timeout: f64) -> PyResult<Transfer> {
         let target = (location, part.parse().map_err(PyValueError::new_err)?);
-        Transfer::snapshot(self.client.get()?.clone(), self.config.clone(), target, of, seconds(timeout))
+        Transfer::snapshot(self.client.get()?.clone(), self.home.config(), target, of, seconds(timeout))
     }
 
     fn restore(
@@ -439,7 +434,7 @@ impl Client {
     ) -> PyResult<Transfer> {
         let source = (location, part.parse().map_err(PyValueError::new_err)?);
         Transfer::restore(
-            self.config.clone(),
+            self.home.config(),
             source,
             embedps_export::RestoreOptions { tables, drop_first },
             seconds(timeout),
@@ -449,7 +444,8 @@ impl Client {
     /// Whether one more push might be more than `max_unacknowledged` for some shard and table.
     fn is_at_lag_bound(&self, py: Python) -> PyResult<bool> {
         let client = self.client.get()?;
-        Ok(py.detach(|| client.stats()).unacknowledged_pushes >= self.config.limits.max_unacknowledged as u64)
+        Ok(py.detach(|| client.stats()).unacknowledged_pushes
+            >= self.home.given().limits.max_unacknowledged as u64)
     }
 
     fn clone_table(
@@ -463,7 +459,7 @@ impl Client {
         let spec = TableSpec { altered: source.0.spec.altered, ..definition.spec()? };
         spec.validate().map_err(|why| PyValueError::new_err(format!("table {name:?}: {why}")))?;
         let target = embedps_export::Target { name, spec, keeps_rate };
-        Transfer::clone_table(self.config.clone(), source.0.clone(), target, seconds(timeout))
+        Transfer::clone_table(self.home.config(), source.0.clone(), target, seconds(timeout))
     }
 
     /// What the pushes that are unanswered wait for.

@@ -62,12 +62,6 @@ pub(crate) fn inherited() -> PyErr {
     )
 }
 
-pub(crate) fn other_cluster() -> PyErr {
-    python::ConnectError::new_err(
-        "the addresses now lead to another cluster than before the fork; connect anew",
-    )
-}
-
 /// The catalog has no number that a caller could use.
 pub(crate) fn shards(outages: &[Outage]) -> Vec<u32> {
     outages.iter().filter(|outage| outage.shard != ShardId::CATALOG).map(|outage| outage.shard.0).collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embedps_admin::{Admin, Purpose};
-use embedps_client::{Client, Config, Error};
+use embedps_client::{Client, Config, Error, Limits};
 use embedps_export::{Cloned, Job, Moment, Notes, Part, RestoreOptions, Restored, Target, Ticket};
 use embedps_net::Credentials;
 use pyo3::exceptions::PyValueError;
@@ -114,7 +114,7 @@ impl Transfer {
     ) -> PyResult<Self> {
         Self::spawn(async move |_| {
             let admin = admin(&config).context(purpose.nothing_done())?;
-            let config = Config { credentials: config.credentials, ..Config::new(config.addresses) };
+            let config = Config { limits: Limits::default(), ..config };
             let client = Client::connect(config, patience).await.context(purpose.nothing_done())?;
             let loaded =
                 work(&Job { client: &client, admin: &admin, location: "", part: Part::WHOLE, patience })
@@ -207,8 +207,9 @@ pub(crate) fn check_location(location: &str) -> PyResult<()> {
     embedps_export::check_location(location).map_err(|error| exception(&error))
 }
 
+/// It has no addresses of its own, so it can reach only the nodes in its job's map.
 fn admin(config: &Config) -> Result<Admin> {
-    Ok(Admin::new(config.addresses.clone(), Credentials::new(config.credentials.clone())?))
+    Ok(Admin::new(Vec::new(), Credentials::new(config.credentials.clone())?))
 }
 
 fn exception(error: &anyhow::Error) -> PyErr {

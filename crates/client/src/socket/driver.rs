@@ -18,6 +18,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::{Callers, Failures};
+use super::home::Home;
 use super::matrices::Rooms;
 use super::panics::{Unanswered, catch_panic, error_of};
 use super::{Config, Losses, link};
@@ -32,6 +33,7 @@ const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
     pub credentials: Credentials,
+    pub home: Arc<Home>,
     pub losses: Losses,
     state: Mutex<State>,
     runtime: Handle,
@@ -193,7 +195,7 @@ impl Driver {
     }
 
     pub(super) fn start(config: Config, credentials: Credentials) -> Arc<Self> {
-        let outbox_bytes = config.limits.total_window_bytes;
+        let (outbox_bytes, home) = (config.limits.total_window_bytes, Home::new(config.clone()).into());
         let state = State {
             seeds: config.addresses.iter().cloned().collect(),
             core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now())
@@ -210,6 +212,7 @@ impl Driver {
         };
         let driver = Arc::new(Self {
             credentials,
+            home,
             losses: Losses::default(),
             state: Mutex::new(state),
             runtime: Handle::current(),
@@ -275,6 +278,7 @@ impl Driver {
         }
         let new_map = state.core.map().filter(|map| old_map.is_none_or(|old| !Arc::ptr_eq(&old, map)));
         new_map.iter().for_each(|map| state.failures.reroute(map));
+        new_map.iter().for_each(|map| self.home.follow(map));
         if new_map.is_some() || state.core.is_closed() {
             self.changed.notify_waiters();
         }
@@ -408,8 +412,9 @@ impl Driver {
     fn outbox(self: &Arc<Self>, state: &mut State, node: Address) -> Outbox {
         let State { core, seeds, links, .. } = state;
         let is_seed = || seeds.contains(&node) && core.map().is_none_or(|map| !map.nodes.contains_key(&node));
+        let seed = self.home.given().cluster.map_or(Callee::Seed, Callee::AnyOf);
         // The address has turned out to be a member's name too. As a seed, it may have led to any node.
-        if let Some(link) = links.get(&node).filter(|link| link.callee == Callee::Seed && !is_seed()) {
+        if let Some(link) = links.get(&node).filter(|link| link.callee == seed && !is_seed()) {
             link.task.abort();
             links.swap_remove(&node);
         }
@@ -417,7 +422,7 @@ impl Driver {
             return link.outbox.clone();
         }
         let cluster = core.map().map(|map| map.cluster);
-        let callee = if is_seed() { Callee::Seed } else { Callee::Member(cluster) };
+        let callee = if is_seed() { seed } else { Callee::Member(cluster) };
         let (outbox, holds) = (Outbox::new(self.outbox_bytes), Arc::new(Notify::new()));
         let running = link::run(self.clone(), node.clone(), callee, outbox.clone(), holds.clone());
         let (task, held) = (self.spawn_in(state, running), Vec::new());

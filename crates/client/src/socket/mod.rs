@@ -7,6 +7,7 @@ mod driver;
 mod edits;
 mod failures;
 mod handles;
+mod home;
 mod link;
 mod matrices;
 mod panics;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
-use embedps_protocol::{Address, Batch, Decline, Refusal, WorkerMap, WriterTag};
+use embedps_protocol::{Address, Batch, ClusterId, Decline, Refusal, WorkerMap, WriterTag};
 use embedps_table::{Rate, Table, TableSpec};
 use tokio::time::Instant;
 
@@ -29,6 +30,7 @@ use self::driver::{Driver, State, Waiter};
 pub use self::failures::Caller;
 use self::failures::Callers;
 pub use self::handles::{Ack, Losses, Prefetch};
+pub use self::home::Home;
 pub use self::matrices::RowMatrix;
 use self::panics::Unanswered;
 pub use self::panics::catch_panic;
@@ -47,6 +49,8 @@ const GOODBYE: Duration = Duration::from_millis(250);
 pub struct Config {
     /// Any of its nodes.
     pub addresses: Vec<Address>,
+    /// If it is [known](Home), an address that leads elsewhere counts as out of reach.
+    pub cluster: Option<ClusterId>,
     /// Its secret or a token, and the authorities for TLS.
     pub credentials: Sources,
     /// The client's bounds and periods.
@@ -56,7 +60,7 @@ pub struct Config {
 impl Config {
     /// With the credentials that the environment names, and the default limits.
     pub fn new(addresses: Vec<Address>) -> Self {
-        Self { addresses, credentials: Sources::from_env(), limits: Limits::default() }
+        Self { addresses, cluster: None, credentials: Sources::from_env(), limits: Limits::default() }
     }
 }
 
@@ -113,6 +117,7 @@ impl Client {
                     (Some((_, why)), _) => {
                         (why.to_string(), *why == Decline::Uninitialized && started.elapsed() >= INIT_GRACE)
                     }
+                    (None, Some(error @ embedps_net::Error::WrongCluster(_))) => (error.to_string(), true),
                     (None, Some(error)) => (error.to_string(), error.is_permanent()),
                     (None, None) => ("does not respond".into(), false),
                 };
@@ -122,12 +127,19 @@ impl Client {
             (is_late || is_hopeless).then(|| Err(Error::Connect(reasons.join("; "))))
         };
         client.driver().wait_until(timeout, check).await?;
-
+        if client.home().given().cluster.is_some() {
+            return Ok(client);
+        }
         let verdict = seeds::start(client.driver(), seeds, &client.map());
         match tokio::time::timeout(timeout.saturating_sub(started.elapsed()), verdict).await {
             Ok(Ok(error)) => Err(Error::Connect(error.to_string())),
             _ => Ok(client),
         }
+    }
+
+    /// What other clients of its cluster are made from.
+    pub fn home(&self) -> &Arc<Home> {
+        &self.driver().home
     }
 
     /// The newest map that the client has seen.

@@ -32,6 +32,7 @@ async fn connect() -> Client {
     });
     let config = Config {
         addresses: vec![address],
+        cluster: None,
         credentials: Sources::default(),
         limits: Limits { max_unacknowledged: 1, ..Limits::default() },
     };

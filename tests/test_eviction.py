@@ -136,7 +136,10 @@ def test_a_load_that_would_evict_its_own_rows_is_refused(cluster: Cluster, tmp_p
         assert "evicted" not in cluster.run("import", "--table", "same", str(tmp_path / "own")).stdout
         assert client.table("same").stats(PATIENCE_S)["rows"] == rows > 2700
         train(small, range(5, 10))
-        assert "rows evicted" in cluster.run("import", str(tmp_path / "own")).stdout
+        before = small.stats(PATIENCE_S)
+        assert "other rows" in cluster.run("import", str(tmp_path / "own"), check=False).stderr
+        assert small.stats(PATIENCE_S)["evicted"] == before["evicted"]
+        cluster.run("import", "--table", "same", str(tmp_path / "own"))
 
 
 def test_a_bounded_table_of_a_full_cluster_fits_back_in(start_cluster: StartCluster, tmp_path: Path) -> None:

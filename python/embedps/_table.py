@@ -286,19 +286,26 @@ class Table:
             weight: An array or a tensor of floats, `[n, dim]`.
             ids: The ID of each row. The default is 0 to n - 1.
             timeout: For each wait on the way, not for the whole.
+
+        Raises:
+            ValueError: The table's `max_rows` would evict some of these rows. Nothing has been changed.
         """
         ids = np.arange(len(weight), dtype=np.uint64) if ids is None else as_ids(ids)
         if tuple(weight.shape) != (len(ids), self.dim):
             raise ValueError(f"weight must have the shape {(len(ids), self.dim)}, not {tuple(weight.shape)}")
-        if (max_rows := self.lifetime.max_rows) and len(ids) > 0.9 * max_rows:
-            raise ValueError(
-                f"{len(ids)} rows do not fit, since eviction begins at 90% of max_rows={max_rows}; raise it"
-            )
         step = LOAD_CHUNK_BYTES // (8 + 4 * self.dim)
-        for at in range(0, len(ids), step):
+
+        def rows_at(at: int) -> Rows:
             rows = weight[at : at + step]
             rows = rows.detach().float().cpu() if hasattr(rows, "detach") else rows
-            self.assign(ids[at : at + step], np.asarray(rows).astype(np.float32, copy=False), timeout=timeout)
+            return np.asarray(rows).astype(np.float32, copy=False)
+
+        if not all(np.isfinite(rows_at(at)).all() for at in range(0, len(ids), step)):
+            raise ValueError("nothing was loaded, since a value is NaN or infinite")
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        native.check_load(native.present_name(self._native), ids, left_s)
+        for at in range(0, len(ids), step):
+            self.assign(ids[at : at + step], rows_at(at), timeout=timeout)
         self._connection.flush(as_seconds(timeout))
 
     def changes(

@@ -115,6 +115,11 @@ impl Staged<'_> {
         self.map.tables.staged_by(self.key)
     }
 
+    /// Whether the nodes know assignments that [spare rows](embedps_table::batch::Section::spares_rows).
+    pub fn can_spare_rows(&self) -> bool {
+        self.map.level >= embedps_protocol::Level::SECOND
+    }
+
     /// The tables that these are to replace.
     pub fn replaced(&self) -> impl Iterator<Item = &Table> {
         self.tables().filter_map(|table| self.map.tables.named(&table.name))

@@ -4,6 +4,7 @@
 //! gives way if pushes need its memory.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +12,7 @@ use embedps_admin::{PageRun, Purpose};
 use embedps_client::{Edit, Error, PushPlan};
 use embedps_protocol::ShardId;
 use embedps_table::batch::Page;
-use embedps_table::{Conversion, Cursor, Rate, Table, TableSpec, USE_FLOATS};
+use embedps_table::{Conversion, Cursor, Rate, Table, TableId, TableSpec, USE_FLOATS};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::columns::Columns;
@@ -38,9 +39,9 @@ pub struct Target {
 pub struct Cloned {
     /// As it now is.
     pub table: Table,
-    /// That were read from the source.
+    /// That it has.
     pub rows: u64,
-    /// One for each writer that cannot go on in the clone.
+    /// One for each writer that cannot go on in the clone, and one if a lower capacity has evicted rows.
     pub warnings: Vec<String>,
 }
 
@@ -58,7 +59,9 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
     let (expected_rows, ticket) = prepare(job, source, &target).await.with_context(failed)?;
     let Target { name, spec, keeps_rate } = target;
     let rate = if keeps_rate { ticket.tables[0].1.rate() } else { Rate::chosen(spec.optimizer.lr()) };
-    let expected_rows = spec.capacity.map_or(expected_rows, |it| it.max_rows.min(expected_rows));
+    let max_rows = |spec: &TableSpec| spec.capacity.map_or(u64::MAX, |it| it.max_rows);
+    let lowers_capacity = max_rows(&spec) < max_rows(&ticket.tables[0].1.definition).max(expected_rows);
+    let expected_rows = expected_rows.min(max_rows(&spec));
     let shards = ticket.cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
     let cloning = Cloning { job, source, ticket, shards, rows: Cell::new(0) };
     let work = async {
@@ -70,10 +73,16 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
             is_own: true,
             positions: &Dealer::new(positions, Some(ticket.cuts.iter().map(|(range, _)| *range).collect())),
             rows: &|_| expected_rows,
+            lowers_capacity,
+            evicted: 0.into(),
             has_dropped: false.into(),
         };
         let (mut tables, warnings) = staging.run(vec![(name.clone(), spec, rate)], &cloning).await?;
-        Ok(Cloned { table: tables.remove(0), rows: cloning.rows.get(), warnings })
+        Ok(Cloned {
+            table: tables.remove(0),
+            rows: cloning.rows.get().saturating_sub(staging.evicted.get()),
+            warnings,
+        })
     };
     // Each caller would hold copies of this large future, which can overflow a thread's stack.
     hold(job, cloning.ticket.key, &cloning.shards, Box::pin(work)).await
@@ -93,7 +102,7 @@ async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Targ
 }
 
 impl Filler for Cloning<'_> {
-    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()> {
+    async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
         let (bar, table) = (progress_bar("Cloning", self.shards.len() as u64 * SHARD_HASHES), self.source.id);
         let copies = stream::iter(self.ticket.cuts.iter().zip(&self.shards)).map(
             async |((range, cut), (_, read_to))| {
@@ -104,7 +113,7 @@ impl Filler for Cloning<'_> {
                     for (_, page) in run.pages() {
                         let from = read_to
                             .replace(page.next_hash.map_or(Cursor::END, |hash| Cursor { table, hash }));
-                        self.assign(&run, &page, &tables[0]).await?;
+                        self.assign(&run, &page, &tables[0], !spared.is_empty()).await?;
                         bar.inc(page.next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(from.hash));
                     }
                 }
@@ -117,36 +126,34 @@ impl Filler for Cloning<'_> {
 }
 
 impl Cloning<'_> {
-    async fn assign(&self, run: &PageRun, page: &Page<'_>, clone: &Table) -> Result<()> {
+    async fn assign(&self, run: &PageRun, page: &Page<'_>, clone: &Table, is_spared: bool) -> Result<()> {
+        let Job { client, patience, .. } = self.job;
+        let plan = if is_spared { PushPlan::import_sparing } else { PushPlan::import };
+        let save = async |ids: &[u64], edit: Edit<'_>| {
+            await_saved(
+                self.job,
+                client.push_batch(plan(&client.map(), clone, ids, edit)?, None, *patience).await?,
+            )
+            .await
+        };
         let conversion = Conversion { from: &self.source.spec, to: &clone.spec };
         let max_rows = (push_bytes(&self.job.client.map()) / clone.spec.row_memory_bytes()).max(1) as usize;
         for first in (0..page.rows.ids.len()).step_by(max_rows) {
             let (ids, values) =
                 conversion.apply(&page.rows, first..page.rows.ids.len().min(first + max_rows));
-            let uses =
-                page.uses.iter().skip(first * USE_FLOATS as usize).take(ids.len() * USE_FLOATS as usize);
-            let uses = uses.copied().map(f32::from_le_bytes).collect();
+            let floats = first * USE_FLOATS as usize..(first + ids.len()) * USE_FLOATS as usize;
+            let uses = conversion.uses(page.uses.get(floats).unwrap_or_default());
             let (mut rows, mut buffer) =
                 (Columns { ids, vectors: values, uses, ..Columns::default() }, Vec::new());
             rows.retain(0, |id| run.is_wanted(id));
             let edit =
                 if rows.uses.is_empty() { Edit::WholeRows(&rows.vectors) } else { rows.edit(&mut buffer) };
-            self.save(clone, &rows.ids, edit).await?;
+            save(&rows.ids, edit).await?;
             self.rows.update(|count| count + rows.ids.len() as u64);
         }
         let mut counts = Columns::default();
         counts.add_counts(page);
         counts.retain(0, |id| run.is_wanted(id));
-        if counts.ids.is_empty() {
-            Ok(())
-        } else {
-            self.save(clone, &counts.ids, Edit::Counts(&counts.pushes)).await
-        }
-    }
-
-    async fn save(&self, clone: &Table, ids: &[u64], edit: Edit<'_>) -> Result<()> {
-        let Job { client, patience, .. } = self.job;
-        let plan = PushPlan::import(&client.map(), clone, ids, edit)?;
-        await_saved(self.job, client.push_batch(plan, None, *patience).await?).await
+        if counts.ids.is_empty() { Ok(()) } else { save(&counts.ids, Edit::Counts(&counts.pushes)).await }
     }
 }

@@ -14,6 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::capacity::{Demand, Keep};
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
 use crate::job::{Job, PARALLEL_LOADS, Part, progress_bar};
@@ -71,7 +72,15 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     // Of plain files, only this part's rows have been counted.
     let listed_rows = sources.iter().try_fold(0, |sum, source| Some(source.rows?.saturating_add(sum)));
     let (map, least_rows) = (job.client.map(), listed_rows.unwrap_or(rows.saturating_sub(superseded)));
-    check_capacity(&spec, exported, least_rows).context("nothing was imported")?;
+    if let Some(demand) = Demand::new(&map, &spec) {
+        let checking = async {
+            read_ids(&folder, &sources, &layout.names, demand)
+                .await?
+                .check(job, existing.as_ref(), Keep::All)
+                .await
+        };
+        checking.await.context("nothing was imported")?;
+    }
     let room = job.admin.check_room_for_import(&map, existing.as_ref().map(|it| it.id), &spec, least_rows);
     room.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
@@ -91,8 +100,11 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let loading = async {
         let histories = job.admin.histories(job.client.map(), job.patience).await?;
         let evicted_before = count_evictions(job, &table).await?;
-        let targets =
-            Targets { names: layout.names.clone(), tables: vec![(layout.widths, Some(table.clone()))] };
+        let targets = Targets {
+            names: layout.names.clone(),
+            tables: vec![(layout.widths, Some(table.clone()))],
+            spared: [].into(),
+        };
         Arc::new(targets).load(job, &folder, &own, &progress_bar("Importing", rows)).await?;
         histories.check(job.admin, job.patience).await?;
         let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
@@ -115,28 +127,30 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let repeats = (superseded > 0).then(|| {
         format!(" In all files, {superseded} rows gave way to a later one of their file with the same ID.")
     });
-    let evictions = (evicted > 0).then(|| format!(" Meanwhile its max_rows had {evicted} rows evicted."));
+    let evictions = (evicted > 0).then(|| format!(" Meanwhile other pushes had {evicted} rows evicted."));
     let remarks = String::from_iter(rate.into_iter().chain(repeats).chain(evictions));
     Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{remarks}", job.part))
 }
 
-/// Eviction begins before a table is full. But what a table held fits into its like.
-fn check_capacity(spec: &TableSpec, exported: Option<TableSpec>, rows: u64) -> Result<()> {
-    let Some(max_rows) = spec.capacity.map(|it| it.max_rows) else { return Ok(()) };
-    let has_fitted = exported.and_then(|it| it.capacity).is_some_and(|it| it.max_rows <= max_rows);
-    ensure!(
-        has_fitted || rows <= max_rows * 9 / 10,
-        "{rows} rows do not fit into a table whose max_rows is {max_rows}, since eviction begins at 90% of that; raise it"
-    );
-    Ok(())
+/// Those of all parts.
+async fn read_ids(
+    folder: &Folder,
+    sources: &[Source],
+    names: &ColumnNames,
+    mut demand: Demand,
+) -> Result<Demand> {
+    let readers = stream::iter(sources).map(|source| open_column(folder, source, &names.id));
+    let mut readers = readers.buffer_unordered(PARALLEL_LOADS);
+    while let Some(reader) = readers.try_next().await? {
+        let layout = Layout { names: names.clone(), widths: Widths::NONE };
+        let read = move || reader.read(&layout, usize::MAX, |chunk| demand.add(&chunk.ids)).map(|()| demand);
+        demand = spawn_blocking(read).await??;
+    }
+    Ok(demand)
 }
 
 async fn count_evictions(job: &Job<'_>, table: &Table) -> Result<u64> {
-    if table.spec.capacity.is_none() {
-        return Ok(0);
-    }
-    let shards = job.admin.usage(job.client.map(), table.id, job.patience).await;
-    shards.into_iter().map(|(_, usage)| Ok(usage?.tally.evicted)).sum()
+    Ok(if table.spec.capacity.is_some() { job.usage(table).await?.tally.evicted } else { 0 })
 }
 
 async fn find_sources(folder: &mut Folder) -> Result<(Option<Described>, Vec<Source>)> {
@@ -222,7 +236,7 @@ async fn check_plain(folder: &Folder, sources: &[Source], part: Part, layout: &L
     let rows = checks.buffer_unordered(PARALLEL_LOADS).try_fold(0, async |sum, rows| Ok(sum + rows)).await?;
 
     let search = std::mem::take(&mut *search.lock().expect("nothing panics under it"));
-    match spawn_blocking(|| search.finish()).await?? {
+    match spawn_blocking(|| search.finish(&mut drop)).await?? {
         Repeats::WithinFiles(superseded) => Ok((rows, superseded)),
         Repeats::AcrossFiles { id, files } => {
             let [one, other] = files.map(|nth| &sources[nth as usize].name);

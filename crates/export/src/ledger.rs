@@ -96,7 +96,7 @@ pub(crate) async fn run_part(
         sleep(MAX_STALENESS).await;
         ledger.own.set(ledger.read().await?[job.part.index as usize]);
         beside(ledger.take_steps(staging, &staged, &tables, filler, &mut warnings), ledger.pulse()).await?;
-        staging.review(&staged, &tables).await?;
+        warnings.extend(staging.review(&staged, &tables).await?);
         anyhow::Ok(staged.drop_table(table.id).await?)
     };
     let loaded = beside(loading, staged.keep()).await;
@@ -171,7 +171,7 @@ impl Ledger<'_> {
         }
         self.await_parts(1, Step::Prepared).await?;
         if lacks(Step::Loaded) {
-            filler.fill(&self.job, tables).await?;
+            filler.fill(&self.job, tables, &staging.spared(staged, tables)).await?;
             self.reach(Step::Loaded).await?;
         }
         self.await_parts(all, Step::Loaded).await.map(drop)

@@ -7,6 +7,7 @@
 //! `embedps snapshot` and `embedps restore` use the same files, for several tables as they were at one moment.
 
 mod backup;
+mod capacity;
 mod claim;
 mod clone;
 mod columns;
@@ -35,6 +36,7 @@ mod staging;
 mod subject;
 
 pub use self::backup::SnapshotBackup;
+pub use self::capacity::check_load;
 pub use self::clone::{Cloned, Target, clone_table};
 pub use self::cut::{Ticket, cut};
 pub use self::export::export;

@@ -1,5 +1,6 @@
 //! Opens files of rows, and assigns their rows to tables. An import and a restore both do that.
 
+use std::collections::BTreeSet;
 use std::io::Seek;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use embedps_client::{Ack, Error, PushPlan};
 use embedps_protocol::WorkerMap;
-use embedps_table::Table;
+use embedps_table::{Table, TableId};
 use futures_util::future::try_join;
 use futures_util::stream::LocalBoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -103,6 +104,8 @@ pub(crate) struct Targets {
     pub(crate) names: ColumnNames,
     /// For each position that the files know: what to read, and the table unless its rows are passed over.
     pub(crate) tables: Vec<(Widths, Option<Table>)>,
+    /// Those that are to evict no row.
+    pub(crate) spared: BTreeSet<TableId>,
 }
 
 impl Targets {
@@ -128,7 +131,9 @@ impl Targets {
                 send(std::mem::take(&mut plans), std::mem::take(&mut rows))?;
                 bytes = 0;
             }
-            plans.push(PushPlan::import(map, table, &chunk.ids, chunk.edit(&mut Vec::new()))?);
+            let plan =
+                if self.spared.contains(&table.id) { PushPlan::import_sparing } else { PushPlan::import };
+            plans.push(plan(map, table, &chunk.ids, chunk.edit(&mut Vec::new()))?);
             (rows, bytes) = (rows + (chunk.ids.len() - chunk.pushes.len()) as u64, bytes + own_bytes);
             Ok(())
         })?;

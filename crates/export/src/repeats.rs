@@ -80,7 +80,9 @@ impl Search {
             .context(NO_ROOM)
     }
 
-    pub(crate) fn finish(mut self) -> Result<Repeats> {
+    /// Unless an ID is in two files, `visit` is given each one once.
+    pub(crate) fn finish(mut self, visit: &mut impl FnMut(u64)) -> Result<Repeats> {
+        self.held.keys().for_each(|id| visit(*id));
         while let (Repeats::WithinFiles(_), Some(bucket)) = (self.found, self.buckets.pop()) {
             let mut bucket = BufReader::new(bucket.into_inner().context(NO_ROOM)?);
             bucket.rewind()?;
@@ -90,7 +92,7 @@ impl Search {
                 bucket.read_exact(&mut file)?;
                 search.add(&[u64::from_le_bytes(id)], u32::from_le_bytes(file))?;
             }
-            self.found = self.found.and(search.finish()?);
+            self.found = self.found.and(search.finish(visit)?);
         }
         Ok(self.found)
     }
@@ -110,7 +112,7 @@ mod tests {
                     search.add(&ids, file).unwrap();
                     assert!(search.held.len() <= max_held_ids);
                 }
-                search.finish().unwrap()
+                search.finish(&mut drop).unwrap()
             };
             assert_eq!(search(&[u64::MAX; 3001]), Repeats::WithinFiles(3100));
             assert_eq!(search(&[5000, 3]), Repeats::AcrossFiles { id: 3, files: [0, 2] });

@@ -2,13 +2,13 @@
 //!
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
-use embedps_table::Table;
+use embedps_table::{Table, TableId};
 use indicatif::ProgressBar;
 
 use crate::columns::Widths;
@@ -67,6 +67,8 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
         is_own: snapshot.is_of(before.cluster),
         positions: &snapshot.dealer(before.cluster, names.clone()),
         rows: &rows,
+        lowers_capacity: false,
+        evicted: 0.into(),
         has_dropped: false.into(),
     };
     let tables = chosen.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
@@ -81,7 +83,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));
     Ok(Restored {
         metadata: first.about.notes.metadata.clone(),
-        rows: tables.iter().map(rows).sum(),
+        rows: tables.iter().map(rows).sum::<u64>().saturating_sub(staging.evicted.get()),
         tables,
         warnings,
     })
@@ -89,7 +91,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
 
 impl Restoring<'_> {
     /// Where the rows go, and this part's files in the groups that are loaded one after another.
-    fn work(&self, tables: &[Table], verb: &'static str) -> (Arc<Targets>, Vec<Vec<Source>>, ProgressBar) {
+    fn work(&self, tables: &[Table], verb: &'static str) -> (Targets, Vec<Vec<Source>>, ProgressBar) {
         let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
         let target =
             |it: &Described| (Widths::whole(&it.definition), by_name.get(&it.table).copied().cloned());
@@ -102,7 +104,11 @@ impl Restoring<'_> {
         let mut shares = (0..).map(|nth| self.job.part.takes(nth));
         groups.iter_mut().for_each(|group| group.retain(|_| shares.next() == Some(true)));
         let rows = groups.iter().flatten().filter_map(|source| source.rows).fold(0, u64::saturating_add);
-        (Targets { names: ColumnNames::default(), tables }.into(), groups, progress_bar(verb, rows))
+        (
+            Targets { names: ColumnNames::default(), tables, spared: BTreeSet::new() },
+            groups,
+            progress_bar(verb, rows),
+        )
     }
 }
 
@@ -113,11 +119,12 @@ impl Filler for Restoring<'_> {
 
     async fn check(&self, tables: &[Table]) -> Result<()> {
         let (targets, groups, bar) = self.work(tables, "Checking");
-        targets.check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await
+        Arc::new(targets).check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await
     }
 
-    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()> {
+    async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
         let (targets, groups, bar) = self.work(tables, "Restoring");
+        let targets = Arc::new(Targets { spared: spared.clone(), ..targets });
         for sources in groups {
             targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
         }

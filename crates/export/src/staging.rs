@@ -3,6 +3,7 @@
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -11,11 +12,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use embedps_admin::{Error as AdminError, Owner, Purpose, Staged};
 use embedps_client::{Error, Outcome};
 use embedps_protocol::{Refusal, WriterState};
-use embedps_table::{Rate, Table, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSpec};
 use futures_util::future::{Either, select};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
-use crate::job::Job;
+use crate::job::{Job, PARALLEL_LOADS};
 use crate::positions::Dealer;
 
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
@@ -30,6 +32,10 @@ pub(crate) struct Staging<'a> {
     pub(crate) positions: &'a Dealer,
     /// How many a table will get.
     pub(crate) rows: &'a dyn Fn(&Table) -> u64,
+    /// Whether the caller has asked for a lower capacity than the rows come from.
+    pub(crate) lowers_capacity: bool,
+    /// The rows that such a capacity has left out.
+    pub(crate) evicted: Cell<u64>,
     /// Whether the tables that these replace have been dropped to make room.
     pub(crate) has_dropped: Cell<bool>,
 }
@@ -44,8 +50,8 @@ pub(crate) trait Filler {
     async fn check(&self, _tables: &[Table]) -> Result<()> {
         Ok(())
     }
-    /// Assigns the rows, through this job's client.
-    async fn fill(&self, job: &Job<'_>, tables: &[Table]) -> Result<()>;
+    /// Assigns the rows, through this job's client. The `spared` tables are to evict none.
+    async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()>;
 }
 
 /// How the tables fit.
@@ -75,8 +81,11 @@ impl Staging<'_> {
                     return self.drop_old(&staged).await.map(|()| None);
                 }
                 let warnings = self.set_positions(&staged, &tables, fit).await?;
-                filler.fill(job, &tables).await.map_err(|error| explain(purpose, error))?;
-                self.review(&staged, &tables).await.map(|()| Some(warnings))
+                filler
+                    .fill(job, &tables, &self.spared(&staged, &tables))
+                    .await
+                    .map_err(|error| explain(purpose, error))?;
+                self.review(&staged, &tables).await.map(|more| Some([warnings, more].concat()))
             };
             match beside(loading, staged.keep()).await {
                 Ok(None) => wanted = tables.into_iter().map(|it| (it.name, it.spec, it.rate)).collect(),
@@ -202,13 +211,44 @@ impl Staging<'_> {
         Ok(self.positions.warnings(&Vec::from_iter(unlisted)))
     }
 
-    /// Fails unless the filled tables may be put in place.
-    pub(crate) async fn review(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<()> {
+    /// Only a capacity that was lowered may: by the caller, or in a source that had yet to shrink to it.
+    fn may_evict(&self, table: &Table) -> bool {
+        self.lowers_capacity || table.spec.capacity.is_some_and(|it| (self.rows)(table) > it.max_rows)
+    }
+
+    /// With another seed, other shards or wider rows, some pools get more than their part of a table that fits as a whole.
+    pub(crate) fn spared(&self, staged: &Staged<'_>, tables: &[Table]) -> BTreeSet<TableId> {
+        let bounded = tables.iter().filter(|it| it.spec.capacity.is_some() && staged.can_spare_rows());
+        bounded.filter(|table| !self.may_evict(table)).map(|table| table.id).collect()
+    }
+
+    /// Fails if a table has evicted rows that it was to keep. Returns a warning for each other one that has.
+    async fn check_evictions(&self, tables: &[Table]) -> Result<Vec<String>> {
+        let bounded = stream::iter(tables.iter().filter(|table| table.spec.capacity.is_some()));
+        let counts =
+            bounded.map(async |table| anyhow::Ok((table, self.job.usage(table).await?.tally.evicted)));
+        let counts: Vec<_> = counts.buffered(PARALLEL_LOADS).try_collect().await?;
+        self.evicted.set(counts.iter().map(|(_, rows)| rows).sum());
+        let judge = |(table, rows): (&Table, u64)| {
+            let fact = format!("the max_rows of table {:?} has evicted {rows} rows", table.name);
+            ensure!(
+                self.may_evict(table),
+                "{fact}; run `embedps upgrade finalize` first, or raise the source's max_rows"
+            );
+            Ok(fact)
+        };
+        counts.into_iter().filter(|(_, rows)| *rows > 0).map(judge).collect()
+    }
+
+    /// Fails unless the filled tables may be put in place. Returns warnings about their rows.
+    pub(crate) async fn review(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<Vec<String>> {
+        let warnings = self.check_evictions(tables).await?;
         // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
         sleep(MEASURING_TIME).await;
         let after_drop = self.has_dropped.get();
         check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), after_drop).await?;
-        Ok(staged.check_histories().await?)
+        staged.check_histories().await?;
+        Ok(warnings)
     }
 
     pub(crate) async fn place(&self, mut staged: Staged<'_>) -> Result<Vec<Table>> {

@@ -212,6 +212,11 @@ impl Client {
         block_on(py, asking)?.map_err(exception)
     }
 
+    fn check_load(&self, py: Python, name: &str, ids: PyReadonlyArray1<u64>, timeout: f64) -> PyResult<()> {
+        let (client, admin) = (self.client.get()?, self.reader()?.admin());
+        block_on(py, crate::loads::check(client, admin, name, ids.as_slice()?, seconds(timeout)))?
+    }
+
     fn shard_of<'py>(
         &self,
         py: Python<'py>,

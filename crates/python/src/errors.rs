@@ -56,6 +56,10 @@ pub(crate) fn snapshot(message: String) -> PyErr {
     python::SnapshotError::new_err(message)
 }
 
+pub(crate) fn unavailable(message: String) -> PyErr {
+    python::ShardUnavailable::new_err((message, Vec::<u32>::new()))
+}
+
 pub(crate) fn inherited() -> PyErr {
     python::Error::new_err(
         "this handle was inherited through a fork; only the process that made it can wait for it",

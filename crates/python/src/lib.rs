@@ -13,6 +13,7 @@ mod errors;
 mod exit_code;
 mod handles;
 mod ids;
+mod loads;
 mod losses;
 mod matrices;
 mod process;

@@ -28,6 +28,8 @@ pub const HEADER_BYTES: usize = 16;
 const SCHEDULED_UPDATE: u32 = 4;
 /// The action of an [assignment](Action::Assign) that [is part of an import](is_import).
 const IMPORT: u32 = 5;
+/// The action of one that is part of an import, and [evicts nothing](Section::spares_rows).
+const SPARING_IMPORT: u32 = 7;
 /// Added to the action of an update that [refits the state](Section::refits_state).
 const REFITS_STATE: u32 = 8;
 /// The bits of an action that are not flags.
@@ -84,6 +86,8 @@ pub struct Section<'a> {
     pub named_wire: Option<Wire>,
     /// Whether these keys ask for [`ABSENT`] in place of initial values.
     pub is_lookup: bool,
+    /// Whether this assignment lets pools pass their parts of a capacity, as far as chance can make them. It needs level 2.
+    pub spares_rows: bool,
 }
 
 /// Whether a learning rate may be multiplied by this.
@@ -189,9 +193,15 @@ pub fn import_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES]
     header(table, dim | IMPORT << 16, count)
 }
 
+/// The same for one that [evicts nothing](Section::spares_rows).
+pub fn sparing_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
+    header(table, dim | SPARING_IMPORT << 16, count)
+}
+
 /// Whether its rows may go into the last of a full node's room. They are applied like any others.
 pub fn is_import(batch: &[u8]) -> bool {
-    batch.first_chunk().is_some_and(|header| u32::from((links::unlinked(*header) >> 80) as u16) == IMPORT)
+    let action = batch.first_chunk().map(|header| u32::from((links::unlinked(*header) >> 80) as u16));
+    matches!(action, Some(IMPORT | SPARING_IMPORT))
 }
 
 /// The sections of a batch. Nothing follows an error.
@@ -320,7 +330,7 @@ pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let named_wire = *WIRES.get((flags & !LOOKUP) as usize >> WIRE_SHIFT)?;
     let action = match code {
         SCHEDULED_UPDATE => Action::Update,
-        IMPORT => Action::Assign,
+        IMPORT | SPARING_IMPORT => Action::Assign,
         _ if code == Action::Count as u32 => Action::Count,
         _ => *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(code as usize)?,
     };
@@ -333,8 +343,18 @@ pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
         _ => (None, rest),
     };
     let (ids, values) = (ids.as_chunks().0, values.as_chunks().0);
-    let section =
-        Section { table, action, dim, ids, values, rate_factor, refits_state, named_wire, is_lookup };
+    let section = Section {
+        table,
+        action,
+        dim,
+        ids,
+        values,
+        rate_factor,
+        refits_state,
+        named_wire,
+        is_lookup,
+        spares_rows: code == SPARING_IMPORT,
+    };
     (action == Action::Update || flags == code).then_some((section, rest))
 }
 

@@ -7,6 +7,7 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use crate::batch::Section;
+use crate::store::rank_by_age;
 use crate::{TableSpec, initial_row};
 
 /// From one valid definition to another.
@@ -18,6 +19,15 @@ pub struct Conversion<'a> {
 }
 
 impl Conversion<'_> {
+    /// Of the [uses](crate::USE_FLOATS) of some rows.
+    pub fn uses(&self, uses: &[[u8; 4]]) -> Vec<f32> {
+        let mut uses = Vec::from_iter(uses.iter().copied().map(f32::from_le_bytes));
+        if self.from.capacity.is_none() {
+            uses.as_chunks_mut().0.iter_mut().for_each(rank_by_age);
+        }
+        uses
+    }
+
     /// The IDs at these positions among [whole rows](TableSpec::whole_row_floats), and the whole rows to assign to them.
     pub fn apply(&self, rows: &Section, positions: Range<usize>) -> (Vec<u64>, Vec<f32>) {
         let (old_dim, dim) = (self.from.dim as usize, self.to.dim as usize);

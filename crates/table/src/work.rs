@@ -5,7 +5,7 @@
 use crate::batch::{Action, Section};
 use crate::cut::Unread;
 use crate::hash::{Order, stripe_of};
-use crate::store::{Moment, Run, Store, Window};
+use crate::store::{Moment, Run, Store, Trim, Window};
 use crate::stripes::Stripes;
 
 /// A deletion of more IDs gets no list of them, which would take about as much memory again, and a full node must take it.
@@ -165,7 +165,11 @@ impl<'a> Work<'a> {
             if section.action == Action::Assign {
                 let mut store = table.store(stripe);
                 some.for_each(|position| store.assign(id(position), section.row(position), at.age_s));
-                store.settle(at, &sieve.cuts);
+                store.settle(
+                    at,
+                    &sieve.cuts,
+                    if section.spares_rows { Trim::BeyondChance } else { Trim::ForMore },
+                );
             } else {
                 let (positions, mut alone) = (Vec::from_iter(some), Window::default());
                 let stores = &table.stores()[stripe..=stripe];

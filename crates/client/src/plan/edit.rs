@@ -3,7 +3,7 @@
 use bytemuck::cast_slice;
 use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
-use embedps_table::{Table, TableSpec, USE_FLOATS};
+use embedps_table::{Table, TableId, TableSpec, USE_FLOATS};
 
 use super::{Payload, PushPlan, check_size};
 use crate::Error;
@@ -39,20 +39,25 @@ impl<'a> Edit<'a> {
 impl PushPlan {
     /// Checks the edit, and splits it by shard. Of a repeated ID's values the last holds.
     pub fn edit(map: &WorkerMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
-        Self::edit_or_import(map, table, ids, edit, false)
+        Self::with_header(map, table, ids, edit, |table, dim, count| Action::Assign.header(table, dim, count))
     }
 
     /// As [`Self::edit`], for the rows of an [import](batch::is_import).
     pub fn import(map: &WorkerMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
-        Self::edit_or_import(map, table, ids, edit, true)
+        Self::with_header(map, table, ids, edit, batch::import_header)
     }
 
-    fn edit_or_import(
+    /// As [`Self::import`], into a staged table that is to [evict none](Section::spares_rows) of them.
+    pub fn import_sparing(map: &WorkerMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+        Self::with_header(map, table, ids, edit, batch::sparing_header)
+    }
+
+    fn with_header(
         map: &WorkerMap,
         table: &Table,
         ids: &[u64],
         edit: Edit,
-        is_import: bool,
+        assignment: fn(TableId, u32, u32) -> [u8; HEADER_BYTES],
     ) -> Result<Self, Error> {
         let (action, dim, values) = edit.section(&table.spec);
         let invalid =
@@ -69,6 +74,7 @@ impl PushPlan {
                 refits_state: false,
                 named_wire: None,
                 is_lookup: false,
+                spares_rows: false,
             },
         );
         if values.len() != ids.len() * width {
@@ -93,7 +99,7 @@ impl PushPlan {
             let batch = &mut batches[shard];
             batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
             batch.extend(match action {
-                Action::Assign if is_import => batch::import_header(table.id, dim, positions.len() as u32),
+                Action::Assign => assignment(table.id, dim, positions.len() as u32),
                 _ => action.header(table.id, dim, positions.len() as u32),
             });
             batch.extend(positions.iter().flat_map(|(_, id)| id.to_le_bytes()));

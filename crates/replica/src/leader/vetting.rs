@@ -169,6 +169,7 @@ impl Vetting {
         self.next_sequences.insert(tag.session, tag.sequence + 1);
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
+        let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {
             Some(writer) => check_write(view, tables, writer, &batch, fit),
             None => check_memory(fit),

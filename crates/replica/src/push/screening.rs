@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
 use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{Batch, ClusterMap, HashRange, Op, Refusal, routing_hash};
+use embedps_protocol::{Batch, ClusterMap, HashRange, Level, Op, Refusal, routing_hash};
 use embedps_table::{Table, TableSet, batch, most_crowding};
 
 /// Those that a shard owns: the cluster's seed, and a range of their hashes.
@@ -111,6 +111,16 @@ pub(crate) fn check(
         }
     }
     if screened.is_some() { Ok(()) } else { check_ids(batch, ids) }
+}
+
+/// A node of level 1 cannot apply an assignment that spares rows, and only a staged table has its rows' memory counted.
+pub(crate) fn check_sparing(batch: &[u8], tables: &TableSet, level: Level) -> Result<(), Refusal> {
+    let is_allowed =
+        |table| level >= Level::SECOND && tables.get(table).is_some_and(|it| it.staged.is_some());
+    if batch::sections(batch).flatten().all(|section| !section.spares_rows || is_allowed(section.table)) {
+        return Ok(());
+    }
+    Err(Refusal::Invalid("only a restore or a clone in a cluster of level 2 may put off evictions".into()))
 }
 
 /// A numbered push moves its writer's position even in a table that it has no rows for.

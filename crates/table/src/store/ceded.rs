@@ -5,7 +5,7 @@
 //!
 //! That entry must know how many rows leave each pool. They are counted beforehand, a few at a time, so it takes no pause.
 
-use super::{Division, Moment, Store};
+use super::{Division, Moment, Store, Trim};
 use crate::cut::Unread;
 use crate::{Portion, mix};
 
@@ -165,7 +165,7 @@ impl Store {
             .iter_mut()
             .flat_map(|marks| &mut marks.pools)
             .for_each(|pools| pools.divide_anew(division, stripe));
-        self.evict(at, cuts, false);
+        self.evict(at, cuts, Trim::Surplus);
     }
 
     /// Frees about `max_rows` of the ceded rows. Returns its effort, in rows freed.

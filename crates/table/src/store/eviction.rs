@@ -2,7 +2,7 @@
 
 use super::heat::rank;
 use super::marks::Marks;
-use super::pools::Division;
+use super::pools::{Division, Trim};
 use super::{Moment, Store};
 use crate::admission::Counts;
 use crate::crowds::Crowds;
@@ -21,10 +21,10 @@ impl Store {
 
     /// Ends a [stride](Division::stride) of a section.
     #[inline(always)]
-    pub(crate) fn settle(&mut self, at: Moment, cuts: &[Unread]) {
+    pub(crate) fn settle(&mut self, at: Moment, cuts: &[Unread], trim: Trim) {
         if let Some(marks) = &mut self.marks {
             marks.warm_used();
-            self.evict(at, cuts, true);
+            self.evict(at, cuts, trim);
         }
     }
 
@@ -36,9 +36,9 @@ impl Store {
     }
 
     /// Leaves holes, which new rows are usually about to fill.
-    pub(super) fn evict(&mut self, at: Moment, cuts: &[Unread], makes_room: bool) {
+    pub(super) fn evict(&mut self, at: Moment, cuts: &[Unread], trim: Trim) {
         while let (Some(marks), Some(capacity)) = (&mut self.marks, self.spec.capacity)
-            && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(makes_room))
+            && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(trim))
         {
             let mut slots = self.index.within(excess.cursor_hashes);
             if let Some(owned) = self.cession.as_ref().and_then(|it| it.sieve()) {
@@ -90,7 +90,7 @@ impl Store {
         self.marks = marks;
         self.forget_forecast();
         let before = self.len();
-        self.evict(at, cuts, false);
+        self.evict(at, cuts, Trim::Surplus);
         self.tidy_after(before - self.len());
     }
 }

@@ -70,6 +70,11 @@ impl Mark {
     }
 }
 
+/// Gives the use of a row that had only an age the heat that a [`Ranking`] would.
+pub(crate) fn rank_by_age([idle_s, heat @ ..]: &mut Use) {
+    *heat = heat::to_floats(heat::of_idle_time(*idle_s as u32));
+}
+
 /// Those of one stripe, by the numbers of the rows' records.
 pub(super) struct Marks {
     /// Less the next field, so that all start as zeros.

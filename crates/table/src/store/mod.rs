@@ -29,7 +29,7 @@ pub(crate) use self::frozen::Clocks;
 pub(crate) use self::inflow::Chunk;
 pub(crate) use self::marks::Mark;
 use self::marks::Marks;
-pub(crate) use self::pools::Division;
+pub(crate) use self::pools::{Division, Trim, kept_rows, most_by_chance};
 pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes, slot_state_bytes};
 pub(crate) use self::window::{Run, Window};
 use crate::admission::Counts;
@@ -39,6 +39,7 @@ use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
 use crate::slab::Slab;
 use crate::{TableSpec, Tally};
+pub(crate) use marks::rank_by_age;
 
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
@@ -261,6 +262,7 @@ mod tests {
             refits_state: false,
             named_wire: None,
             is_lookup: false,
+            spares_rows: false,
         };
         window.add(Run { section, stores: table.stores(), positions: None, row_bytes: 0 });
         window.update(Moment { index: 1, age_s: 0 }, &[]);

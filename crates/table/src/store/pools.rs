@@ -4,6 +4,9 @@
 //! passes that gives up its coldest rows. It depends on no ID outside its own range of hashes, and pieces and stripes end only
 //! where pools do. So all replicas evict the same rows at the same entry, and no leader need count or wait.
 //!
+//! A restore or a clone may leave a pool above its part, since the IDs have been dealt out anew. So it is the arrival of a new row
+//! that makes a pool give rows up, and not its size alone.
+//!
 //! Each pool has a clock for its rows' [heats](super::heat). Only times relative to it mean anything, so pieces need not carry it.
 
 use std::ops::RangeInclusive;
@@ -22,6 +25,27 @@ const MAX_POOL_CANDIDATES: u32 = 1 << 18;
 const MAX_POOLS: u64 = 1 << 16;
 /// A full pool gives up this part of its rows at once, so each eviction reads this many heats.
 const ROWS_PER_EVICTED_ROW: u32 = 16;
+
+/// What a full pool is left with.
+pub(crate) fn kept_rows(max_rows: u32) -> u32 {
+    max_rows - max_rows / ROWS_PER_EVICTED_ROW
+}
+
+/// Chance gives no pool more rows than this, if they have so many on average.
+pub(crate) fn most_by_chance(rows: u32) -> u32 {
+    rows.saturating_add(8 * rows.isqrt() + 16)
+}
+
+/// Which rows go from a pool that is above its part.
+#[derive(Clone, Copy)]
+pub(crate) enum Trim {
+    /// Just those.
+    Surplus,
+    /// Those, and some more to make room.
+    ForMore,
+    /// Only those that chance cannot explain.
+    BeyondChance,
+}
 
 /// How one shard's part of a capacity is divided.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,12 +86,12 @@ impl Division {
     }
 
     #[inline(always)]
-    fn number(self, cursor_hash: u32) -> usize {
+    pub(crate) fn number(self, cursor_hash: u32) -> usize {
         (u64::from(cursor_hash) >> (u32::BITS - self.bits)) as usize
     }
 
     /// Those of all pools add up to the shard's.
-    fn rows_of(self, number: usize) -> u32 {
+    pub(crate) fn rows_of(self, number: usize) -> u32 {
         let (former_rows, from_hash) = self.former;
         let max_rows = if number < self.number(from_hash) { self.max_rows } else { former_rows };
         let before = |number: usize| (u128::from(max_rows) * number as u128) >> self.bits;
@@ -255,7 +279,7 @@ impl Pools {
 
     pub(super) fn add(&mut self, id: u64) {
         let at = self.position(id);
-        if self.pools[at].rows == self.pools[at].max_rows {
+        if self.pools[at].rows >= self.pools[at].max_rows {
             self.overfull.push(at);
         }
         self.pools[at].rows += 1;
@@ -271,12 +295,20 @@ impl Pools {
         self.division.number(self.order.cursor_hash(id)) - self.first_number
     }
 
-    /// The next pool that has too many rows. Unless it `makes_room`, it gives up just those.
-    pub(super) fn next_excess(&mut self, makes_room: bool) -> Option<Excess> {
+    /// Rows that come with a piece are not new, and evict none.
+    pub(super) fn forget_arrivals(&mut self) {
+        self.overfull = Vec::new();
+    }
+
+    /// The next pool that has got too many rows.
+    pub(super) fn next_excess(&mut self, trim: Trim) -> Option<Excess> {
+        let limit =
+            |max_rows| if matches!(trim, Trim::BeyondChance) { most_by_chance(max_rows) } else { max_rows };
         let at = std::iter::from_fn(|| self.overfull.pop())
-            .find(|at| self.pools[*at].rows > self.pools[*at].max_rows)?;
+            .find(|at| self.pools[*at].rows > limit(self.pools[*at].max_rows))?;
         let (Pool { max_rows, clock, .. }, cursor_hashes) = (self.pools[at], self.cursor_hashes(at));
-        let kept_rows = max_rows - if makes_room { max_rows / ROWS_PER_EVICTED_ROW } else { 0 };
+        let max_rows = limit(max_rows);
+        let kept_rows = if matches!(trim, Trim::ForMore) { kept_rows(max_rows) } else { max_rows };
         Some(Excess {
             cursor_hashes,
             position: at,

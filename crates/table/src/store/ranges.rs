@@ -179,6 +179,8 @@ impl<'a> Whole<'a> {
         for counts in self.stores.iter_mut().filter_map(|store| store.counts.as_mut()) {
             counts.insert_encoded(buckets, counts.number(below));
         }
+        let pools = self.stores.iter_mut().filter_map(|store| store.marks.as_mut()?.pools.as_mut());
+        pools.for_each(|pools| pools.forget_arrivals());
     }
 
     /// A sum over the rows, which depends on every bit of each and on where in its row the bit is.

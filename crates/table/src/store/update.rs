@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 
-use super::Moment;
 use super::block::{Block, Stretch};
 use super::window::Window;
+use super::{Moment, Trim};
 use crate::batch::Section;
 use crate::cpu::{Spot, known, prefetch_near, unrolled};
 use crate::cut::Unread;
@@ -88,7 +88,7 @@ impl Window<'_> {
                 }
             }
         }
-        stores.iter_mut().for_each(|store| store.settle(at, cuts));
+        stores.iter_mut().for_each(|store| store.settle(at, cuts, Trim::ForMore));
     }
 }
 

@@ -161,3 +161,35 @@ fn portions_add_up_and_endless_new_ids_stay_within_what_is_reserved() {
         push(&mut rows, step << 20..(step << 20) + if step % 20 == 0 { 200_000 } else { 3000 });
     }
 }
+
+#[test]
+fn spared_rows_stay_until_their_pool_gets_a_new_one_in_a_copy_too() {
+    // Many candidates make for many pools, and so for stripes.
+    let admission = Some(Admission { pushes: 2, candidates: 1 << 23 });
+    let spec = TableSpec { admission, ..bounded(3000, Eviction::Lru) };
+    let spare = |ids: std::ops::Range<u64>| {
+        let header = batch::sparing_header(TABLE, 1, (ids.end - ids.start) as u32);
+        [&header, &act(Action::Assign, ids)[batch::HEADER_BYTES..]].concat()
+    };
+    let mut source = shard(spec);
+    source.apply(1, &spare(0..3000));
+    let (mut copy, mut from) =
+        (Rows::hollow(SEED).striped(Striping { stripes: 8, min_rows: 300 }), Cursor::START);
+    copy.set_tables(&tables(spec));
+    while from != Cursor::END {
+        let piece = source.cut(from, 1, 5000);
+        copy.install(&piece).unwrap();
+        from = piece.to;
+    }
+    let mut index = 1;
+    let mut apply = |batch: Vec<u8>| {
+        index += 1;
+        [&mut source, &mut copy].into_iter().for_each(|rows| rows.apply(index, &batch));
+        assert_eq!(digests(&copy), digests(&source));
+        usage(&source).rows
+    };
+    assert_eq!(apply(act(Action::Update, 0..3000)), 3000);
+    (3000..3020).for_each(|id| _ = apply(act(Action::Assign, [id])));
+    assert!(apply(act(Action::Assign, 4000..5000)) <= 3000);
+    assert!(apply(spare(10_000..100_000)) < 6000);
+}

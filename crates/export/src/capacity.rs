@@ -1,0 +1,111 @@
+//! Whether the rows of an import or of `Table.load` fit into a table's `max_rows`. It is asked before the first is written.
+//!
+//! A table evicts pool by pool, so it goes by the very IDs and not by their number. Rows that workers add meanwhile may still
+//! evict some, as they would just after the load.
+
+use std::slice;
+
+use anyhow::{Result, bail};
+use embedps_admin::Owner;
+use embedps_client::Error;
+use embedps_protocol::{Routing, ShardId, WorkerMap};
+use embedps_table::{Occupancy, Portion, Table, TableSpec};
+
+use crate::job::Job;
+use crate::repeats::Search;
+
+/// Which rows a load must not evict.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Keep {
+    Own,
+    All,
+}
+
+/// The IDs of a load.
+pub(crate) struct Demand {
+    routing: Routing,
+    max_rows: u64,
+    own: Distinct,
+    /// It gets the table's IDs too, if their number does not settle the question.
+    all: Distinct,
+}
+
+/// Counts each ID once, however often it comes.
+struct Distinct {
+    search: Search,
+    /// By shard number.
+    shards: Vec<Occupancy>,
+}
+
+impl Distinct {
+    fn new(map: &WorkerMap, spec: &TableSpec) -> Option<Self> {
+        let portion = |number| map.ranges.of(ShardId(number)).map_or(Portion::NONE, Portion::from);
+        let shards =
+            (0..map.shards.len() as u32).map(|number| Occupancy::new(spec, map.seed, portion(number)));
+        Some(Self { search: Search::default(), shards: shards.collect::<Option<_>>()? })
+    }
+
+    /// Returns their number too.
+    fn finish(self, routing: &Routing) -> Result<(u64, Vec<Occupancy>)> {
+        let (Self { search, mut shards }, mut rows) = (self, 0);
+        search.finish(&mut |id| {
+            shards[routing.shard_of(id).0 as usize].add(id);
+            rows += 1;
+        })?;
+        Ok((rows, shards))
+    }
+}
+
+impl Demand {
+    /// `None` for a table without a capacity.
+    pub(crate) fn new(map: &WorkerMap, spec: &TableSpec) -> Option<Self> {
+        let (max_rows, own, all) =
+            (spec.capacity?.max_rows, Distinct::new(map, spec)?, Distinct::new(map, spec)?);
+        Some(Self { routing: map.routing.clone(), max_rows, own, all })
+    }
+
+    pub(crate) fn add(&mut self, ids: &[u64]) -> Result<()> {
+        self.own.search.add(ids, 0).and_then(|()| self.all.search.add(ids, 0))
+    }
+
+    /// Fails unless they fit into the table, or into a new one.
+    pub(crate) async fn check(self, job: &Job<'_>, table: Option<&Table>, keep: Keep) -> Result<()> {
+        let Self { routing, max_rows, own, mut all } = self;
+        let (rows, own) = own.finish(&routing)?;
+        let fit_beside = |shards: &[Occupancy], others| shards.iter().all(|it| it.fits_beside(others));
+        let refusal = |beside: &str| {
+            Error::Invalid(format!(
+                "{rows} rows do not fit into a table whose max_rows is {max_rows}{beside}, since eviction begins before a table is full; raise it"
+            ))
+        };
+        if !fit_beside(&own, 0) {
+            bail!(refusal(""));
+        }
+        let is_safe = keep == Keep::Own && own.iter().all(Occupancy::displaces_only_others);
+        let Some(table) = table.filter(|_| !is_safe) else { return Ok(()) };
+        let others = job.usage(table).await?.rows;
+        if fit_beside(&own, others) {
+            return Ok(());
+        }
+        for owner in Owner::all(&job.client.map()) {
+            let mut pages = job.admin.pages(owner, None, slice::from_ref(table), job.patience);
+            while let Some(run) = pages.next().await? {
+                let ids = run.pages().into_iter().flat_map(|(_, page)| page.rows.ids);
+                all.search.add(&Vec::from_iter(ids.map(|id| u64::from_le_bytes(*id))), 0)?;
+            }
+        }
+        let (all_rows, all) = all.finish(&routing)?;
+        if all_rows > others && !fit_beside(&all, 0) {
+            bail!(refusal(&format!(" beside its {} other rows", all_rows - rows)));
+        }
+        Ok(())
+    }
+}
+
+/// Fails with [`Error::Invalid`] if rows for these IDs would evict each other. The job's location and part are ignored.
+pub async fn check_load(job: &Job<'_>, table: &Table, ids: &[u64]) -> Result<()> {
+    let Some(mut demand) = Demand::new(&job.client.map(), &table.spec) else { return Ok(()) };
+    demand.add(ids)?;
+    job.client.settle(job.patience).await?;
+    demand.check(job, Some(table), Keep::Own).await
+}

@@ -1,0 +1,31 @@
+//! What `Table.load` checks before it assigns a row.
+
+use std::time::Duration;
+
+use embedps_admin::Admin;
+use embedps_client::{Client, Error};
+use embedps_export::{Job, Part};
+use pyo3::PyResult;
+
+use crate::errors::{exception, unavailable};
+
+/// A scan adds its patience to the time.
+const MAX_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// It goes by the table's present definition, which another client may have altered.
+pub(crate) async fn check(
+    client: &Client,
+    admin: &Admin,
+    name: &str,
+    ids: &[u64],
+    patience: Duration,
+) -> PyResult<()> {
+    let table = client.open_table(name, patience).await.map_err(exception)?;
+    let job = Job { client, admin, location: "", part: Part::WHOLE, patience: patience.min(MAX_PATIENCE) };
+    embedps_export::check_load(&job, &table, ids).await.map_err(|error| match error.downcast::<Error>() {
+        Ok(error) => exception(error),
+        Err(error) => {
+            unavailable(format!("nothing was loaded, since it is not known whether the rows fit: {error:#}"))
+        }
+    })
+}

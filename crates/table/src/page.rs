@@ -101,7 +101,9 @@ impl<'a> Page<'a> {
         let mut tail = Action::Count.header(table, 1, counts.len() as u32).to_vec();
         tail.extend(counts.iter().flat_map(|(id, _)| id.to_le_bytes()));
         tail.extend(counts.iter().flat_map(|(_, count)| count.to_le_bytes()));
-        let has_uses = is_at_cut && Mark::encoded_bytes(spec) > 0;
+        // The table may have lost its lifetime since the cut.
+        let had_marks = || rows.iter().flat_map(|row| row.mark).any(|float| float != 0.0);
+        let has_uses = is_at_cut && (Mark::encoded_bytes(spec) > 0 || had_marks());
         if has_uses {
             tail.extend(rows.iter().flat_map(|row| row.mark).flat_map(f32::to_le_bytes));
         }

@@ -68,6 +68,10 @@ impl Store {
         are_counted: bool,
         (at, cuts): (Moment, &[Unread]),
     ) {
+        let loses_ages = self.spec.expire_after_s.is_some() && spec.expire_after_s.is_none();
+        if loses_ages || (self.spec.capacity.is_some() && spec.capacity.is_none()) {
+            self.preserve_rows(cuts);
+        }
         let old = std::mem::replace(&mut self.spec, spec);
         if old.admission.map(|rule| rule.candidates) != spec.admission.map(|rule| rule.candidates) {
             self.preserve_counts(cuts);

@@ -144,7 +144,7 @@ impl Store {
 
     /// Must come before other stores take its place. It adds its clocks to those that each cut has so far.
     pub(crate) fn preserve_all(&mut self, cuts: &[Unread], clocks: &mut [Clocks]) {
-        self.preserve(Vec::from_iter(self.index.ids()).into_iter(), cuts);
+        self.preserve_rows(cuts);
         self.preserve_counts(cuts);
         for (cut, all) in cuts.iter().zip(clocks) {
             self.frozen.get(cut).inspect(|frozen| all.add(&frozen.clocks));
@@ -155,6 +155,13 @@ impl Store {
     pub(crate) fn mark_all(&mut self, cuts: &[Unread], clocks: &[Clocks]) {
         let frozen = |(cut, clocks)| Frozen::new(cut, Bits::default(), Bits::default(), clocks);
         self.frozen = Frozens(cuts.iter().zip(clocks.iter().cloned()).map(frozen).collect());
+    }
+
+    /// Must come before the rows' ages or heats are discarded.
+    pub(super) fn preserve_rows(&mut self, cuts: &[Unread]) {
+        if !cuts.is_empty() {
+            self.put_aside(self.index.ids().collect(), cuts);
+        }
     }
 
     /// Must come before the counts are replaced as a whole.

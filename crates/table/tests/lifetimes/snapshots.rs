@@ -1,6 +1,6 @@
 //! A cut's pages carry ages, heats and counts as they were, in a form that a cluster with another seed takes back.
 
-use super::eviction::bounded;
+use super::eviction::{bounded, redefinition};
 use super::*;
 
 /// A new shard with what the cut at index 1 holds.
@@ -72,5 +72,27 @@ fn restored_rows_are_evicted_in_the_order_that_they_had() {
         let mut both = [restored(&source, bounded(2000, evict)), source];
         both.iter_mut().for_each(|rows| rows.apply(2, &act(Action::Update, 5000..5900)));
         assert!(contents(&both[0]) == contents(&both[1]), "{evict}");
+    }
+}
+
+#[test]
+fn no_later_lifetime_and_no_flood_of_new_ids_takes_ages_heats_or_counts_out_of_a_cut() {
+    let admission = Some(Admission { pushes: 2, candidates: CANDIDATES });
+    let spec = TableSpec { admission, expire_after_s: Some(100), ..bounded(20_000, Eviction::Lfu) };
+    for later in
+        [spec, PLAIN, TableSpec { capacity: None, ..spec }, TableSpec { expire_after_s: None, ..spec }]
+    {
+        let mut source = shard(spec).striped(Striping { stripes: 4, min_rows: 4000 });
+        for step in 0..10 {
+            source.set_age(step as u32);
+            source.apply(1, &act(Action::Update, step * 1000..step * 1000 + 2000));
+        }
+        source.freeze(1, &[TABLE], Spools::default().open());
+        let expected = digests(&restored(&source, spec));
+        for (index, later) in [(2, later), (4, spec)] {
+            source.change_tables(index, &redefinition(later));
+            source.apply(index + 1, &act(Action::Update, (50_000..90_000).chain(89_000..90_000)));
+            assert_eq!(digests(&restored(&source, spec)), expected, "{later:?}");
+        }
     }
 }

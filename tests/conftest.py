@@ -24,7 +24,7 @@ RUNNING: list[Cluster] = []
 SEED = os.environ.get("EMBEDPS_TEST_SEED", "1")
 
 # Tests must not reach a cluster of the developer's own.
-for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "TLS_CA", "TLS_CERT", "TLS_KEY"):
+for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "INSECURE", "TLS_CA", "TLS_CERT", "TLS_KEY"):
     os.environ.pop(f"EMBEDPS_{variable}", None)
 # Nor may they read or create the developer's default secret.
 _STATE = tempfile.TemporaryDirectory(prefix="embedps-test-")

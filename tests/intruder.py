@@ -1,6 +1,8 @@
 """What a test needs to pose as somebody: the handshake by hand, and certificates."""
 
+import hashlib
 import hmac
+import os
 import re
 import select
 import shutil
@@ -18,6 +20,8 @@ _PROTOCOL = (Path(__file__).parent.parent / "crates/protocol/src/lib.rs").read_t
 WIRE_VERSION = int(re.findall(r"pub const WIRE_VERSION: u32 = (\d+);", _PROTOCOL)[0])
 # The claims of crates/net/src/handshake.rs.
 AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5
+# The magic, version, nonce and levels of either side. A caller's claim follows.
+OPENING_BYTES = 54
 
 
 def token(cluster: Cluster, role: str) -> str:
@@ -31,15 +35,51 @@ def prove(connection: socket.socket, secret: str, claim: int) -> bool:
     hello = (
         b"embedps\0" + struct.pack("<I32x5HBH", WIRE_VERSION, 1, 999, 0, 1, 999, claim, len(terms)) + terms
     )
-    connection.sendall(hello)
-    with connection.makefile("rb") as replies:
-        greeting = replies.read(54)
-        connection.sendall(hmac.digest(secret.encode(), b"caller" + hello + greeting, "sha256"))
-        if replies.read(32) != hmac.digest(secret.encode(), b"node" + hello + greeting, "sha256"):
-            return False
-        # The node then says who it is, which may come later than its proof.
-        replies.read(int.from_bytes(replies.read(11)[9:], "little"))
-        return True
+    if not call(connection, hello, secret):
+        return False
+    # The node then says who it is, which may come later than its proof.
+    receive(connection, int.from_bytes(receive(connection, 11)[9:], "little"))
+    return True
+
+
+def receive(connection: socket.socket, count: int) -> bytes:
+    """So many bytes, unless the other side hangs up first."""
+    data = b""
+    while len(data) < count and (more := connection.recv(count - len(data))):
+        data += more
+    return data
+
+
+def sign(secret: str, *parts: bytes) -> bytes:
+    return hmac.digest(secret.encode(), b"".join(parts), "sha256")
+
+
+def hear_hello(caller: socket.socket) -> bytes:
+    start = receive(caller, OPENING_BYTES + 3)
+    return start + receive(caller, int.from_bytes(start[OPENING_BYTES + 1 :], "little"))
+
+
+def route_of(caller: socket.socket) -> bytes:
+    """What a node in our place would say of this local connection: see crates/net/src/route.rs."""
+    ends = "{}:{} {}:{} ".format(*caller.getpeername(), *caller.getsockname())
+    place = Path("/proc/sys/kernel/random/boot_id").read_text() + os.readlink("/proc/self/ns/net")
+    return hashlib.sha256((ends + place).encode()).digest()
+
+
+def call(node: socket.socket, hello: bytes, secret: str) -> bool:
+    """The caller's side of a handshake."""
+    node.sendall(hello)
+    said = hello + receive(node, OPENING_BYTES + 32)
+    node.sendall(b"\0" + sign(secret, b"caller", said))
+    return receive(node, 32) == sign(secret, b"node", said)
+
+
+def answer(caller: socket.socket, hello: bytes, secret: str) -> None:
+    """The side of a node that speaks what its caller does."""
+    greeting = hello[:OPENING_BYTES] + route_of(caller)
+    caller.sendall(greeting)
+    receive(caller, 33)
+    caller.sendall(sign(secret, b"node", hello, greeting))
 
 
 def is_closed(connection: socket.socket) -> bool:

@@ -31,6 +31,8 @@ class Network:
         assert "EMBEDPS_TEST_ISOLATED" in os.environ, "mark the test `isolated`"
         if not shutil.which("nft"):
             pytest.skip("needs nftables")
+        # This process runs no other test.
+        os.environ["EMBEDPS_INSECURE"] = "1"
         # Each keeps a namespace alive through its node's restarts, and ends with this process.
         self.holders: dict[Node, subprocess.Popen[bytes]] = {}
         shell(f"ip link add hub type bridge; ip address add {SUBNET}.254/24 dev hub; ip link set hub up")

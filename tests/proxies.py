@@ -9,18 +9,30 @@ from typing import Any
 
 import pytest
 
-from cluster import Node, StartCluster, reserve_port
+from cluster import Cluster, Node, StartCluster, reserve_port
+from intruder import AS_OWNER, AS_READER, AS_TRAINER, OPENING_BYTES, answer, call, hear_hello, sign
 
 # See crates/net/src/handshake.rs: the last of so many bytes from a caller says what the connection is for.
-GREETING_BYTES = 55
-CLIENTS = 0, 4, 5
+GREETING_BYTES = OPENING_BYTES + 1
+CLIENTS = AS_OWNER, AS_TRAINER, AS_READER
+TOKENS = {AS_TRAINER: "embedps-train-", AS_READER: "embedps-read-"}
+
+
+def secret_behind(hello: bytes, secret: str) -> str:
+    """The cluster's secret, or the token that this caller claims to have."""
+    label, terms = TOKENS.get(hello[OPENING_BYTES]), hello[OPENING_BYTES + 3 :]
+    return label + sign(secret, label.encode(), terms).hex() + terms.decode() if label else secret
 
 
 class Proxies:
-    """One at each node's address. They leave the connections between nodes alone."""
+    """One at each node's address. They leave the connections between nodes alone.
+
+    They use the cluster's secret to pass for the node. A client would encrypt what is merely forwarded.
+    """
 
     def __init__(self) -> None:
         self.closing = contextlib.ExitStack()
+        self.clusters: dict[tuple[str, int], Cluster] = {}
         # Each way.
         self.delay_s = 0.0
         # Sees what a client sends, before the node does. What it returns is called ahead of the answer.
@@ -29,6 +41,7 @@ class Proxies:
     def attach(self, node: Node) -> None:
         behind = self.closing.enter_context(reserve_port()).getsockname()
         node.listen = f"127.0.0.1:{behind[1]}"
+        self.clusters[behind] = node.cluster
         node.reservation.listen()
         self.closing.callback(node.reservation.shutdown, socket.SHUT_RDWR)
         threading.Thread(target=self._accept, args=(node.reservation, behind), daemon=True).start()
@@ -42,11 +55,16 @@ class Proxies:
         with contextlib.suppress(OSError, IndexError), caller, socket.create_connection(behind) as node:
             for end in (caller, node):
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            greeting = caller.recv(GREETING_BYTES, socket.MSG_WAITALL)
-            is_client, hooks = greeting[GREETING_BYTES - 1] in CLIENTS, list[Any]()
-            # The round trip in which TCP connects, and the greeting's own way.
-            time.sleep(3 * self.delay_s * is_client)
-            node.sendall(greeting)
+            hello = hear_hello(caller)
+            is_client, hooks = hello[OPENING_BYTES] in CLIENTS, list[Any]()
+            if is_client:
+                # The round trips of TCP, the greetings and the proofs. The node's name makes the last way.
+                time.sleep(5 * self.delay_s)
+                if not call(node, hello, secret := secret_behind(hello, self.clusters[behind].secret)):
+                    return
+                answer(caller, hello, secret)
+            else:
+                node.sendall(hello)
 
             def pass_on(source: socket.socket, sink: socket.socket) -> None:
                 with contextlib.suppress(OSError):

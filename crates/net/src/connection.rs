@@ -21,9 +21,12 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
+use crate::handshake::{Greetings, Versions};
 use crate::read_ahead::ReadAhead;
+use crate::route::Route;
+use crate::secret::Secret;
 use crate::traffic::{Packets, tcp_info};
-use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls};
+use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls, tunnel};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
@@ -176,24 +179,9 @@ async fn try_each_secret(
 ) -> Result<Connection, Error> {
     let mut failure = Error::WrongSecret;
     for secret in &credentials.secrets_for(held, candidate.ip()) {
-        let mut stream = dial(candidate, purpose).await?;
+        let stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
-        let socket = stream.as_raw_fd();
-        let calling = async {
-            let Some(connector) = &held.connector else {
-                let pass = handshake::call(&mut stream, purpose, secret, credentials.versions(), &[]).await?;
-                let reached = identity::hear(&mut stream).await?;
-                let (input, output) = stream.into_split();
-                return Ok(join(socket, (ReadAhead::new(input), output), pass, reached));
-            };
-            let mut stream = tls::connect(connector, address, stream).await?;
-            let binding = tls::binding(stream.get_ref().1)?;
-            let pass =
-                handshake::call(&mut stream, purpose, secret, credentials.versions(), &binding).await?;
-            let reached = identity::hear(&mut stream).await?;
-            Ok(join(socket, split(stream), pass, reached))
-        };
-        match in_time(calling).await {
+        match in_time(enter(stream, address, purpose, secret, credentials.versions(), held)).await {
             Err(Error::WrongSecret) => {}
             Err(Error::Expired) => failure = Error::Expired,
             Err(error) => return Err(error),
@@ -206,6 +194,36 @@ async fn try_each_secret(
     Err(failure)
 }
 
+/// The caller's side of [`accept`].
+async fn enter(
+    mut stream: TcpStream,
+    address: &Address,
+    purpose: Purpose,
+    secret: &Secret,
+    ours: Versions,
+    held: &Held,
+) -> Result<Connection, Error> {
+    let socket = stream.as_raw_fd();
+    let (greetings, mut stream) = if let Some(connector) = &held.connector {
+        let mut stream = tls::connect(connector, tls::server_name(address)?, stream).await?;
+        (Greetings::call(&mut stream, purpose, secret, ours).await?, stream)
+    } else {
+        let greetings = Greetings::call(&mut stream, purpose, secret, ours).await?;
+        let route = if greetings.know_routes() { Route::choose(&mut stream).await? } else { Route::UNKNOWN };
+        if let Route::Direct(binding) = route {
+            let pass = greetings.prove(&mut stream, secret, &binding).await?;
+            let reached = identity::hear(&mut stream).await?;
+            let (input, output) = stream.into_split();
+            return Ok(join(socket, (ReadAhead::new(input), output), pass, reached));
+        }
+        (greetings, tls::connect(&tunnel::connector(), tls::any_name(), stream).await?)
+    };
+    let binding = tls::binding(stream.get_ref().1)?;
+    let pass = greetings.prove(&mut stream, secret, &binding).await?;
+    let reached = identity::hear(&mut stream).await?;
+    Ok(join(socket, split(stream), pass, reached))
+}
+
 /// Has the caller prove a secret or a token, and tells it whom it has reached. It gives up by itself, within seconds.
 pub async fn accept(
     mut stream: TcpStream,
@@ -213,18 +231,24 @@ pub async fn accept(
     credentials: &Credentials,
 ) -> Result<(Purpose, Connection), Error> {
     tune(&stream, DEAD_AFTER)?;
-    let (held, socket) = (credentials.held(), stream.as_raw_fd());
+    let (held, ours, socket) = (credentials.held(), credentials.versions(), stream.as_raw_fd());
     in_time(async {
-        let Some(acceptor) = &held.acceptor else {
-            let (purpose, pass) =
-                handshake::answer(&mut stream, held.secrets(), credentials.versions(), &[]).await?;
-            identity::say(&mut stream, &own).await?;
-            return Ok((purpose, join(socket, stream.into_split(), pass, own)));
+        let (greetings, mut stream) = if let Some(acceptor) = &held.acceptor {
+            let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
+            (Greetings::answer(&mut stream, ours).await?, stream)
+        } else {
+            let greetings = Greetings::answer(&mut stream, ours).await?;
+            let route =
+                if greetings.know_routes() { Route::offer(&mut stream).await? } else { Route::UNKNOWN };
+            if let Route::Direct(binding) = route {
+                let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;
+                identity::say(&mut stream, &own).await?;
+                return Ok((purpose, join(socket, stream.into_split(), pass, own)));
+            }
+            (greetings, tls::accept(&tunnel::acceptor(), stream).await?)
         };
-        let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
         let binding = tls::binding(stream.get_ref().1)?;
-        let (purpose, pass) =
-            handshake::answer(&mut stream, held.secrets(), credentials.versions(), &binding).await?;
+        let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;
         identity::say(&mut stream, &own).await?;
         tls::trust(&mut stream);
         Ok((purpose, join(socket, split(stream), pass, own)))
@@ -251,11 +275,7 @@ async fn insist_on_tls(
     mut stream: TcpStream,
     refusal: &[u8],
 ) -> Result<tls::Accepted, Error> {
-    let mut first = [0];
-    if stream.peek(&mut first).await? == 0 {
-        return Err(Error::Closed);
-    }
-    if first != [tls::FIRST_BYTE] {
+    if !tls::begins(&stream).await? {
         handshake::turn_away(&mut stream, refusal).await;
         return Err(Error::TheyLackTls);
     }

@@ -14,7 +14,7 @@ use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Prefix, R
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::Versions;
+use crate::handshake::{Versions, nonce};
 use crate::secret::Secret;
 use crate::sources::{Certificates, MIN_LINE_BYTES, lines};
 use crate::{Error, SettingError, Sources, Terms, tls};
@@ -239,12 +239,17 @@ impl Credentials {
 
     /// What a caller tries at that address, the likeliest first.
     ///
-    /// A client that was given no secret may be meant for nodes that have none, because they were started with
-    /// `--insecure`. Only such nodes listen beyond loopback.
+    /// Until a node has made the default secret, it tries one that nobody knows, and so learns whether a node is there.
     pub(crate) fn secrets_for(&self, held: &Held, address: IpAddr) -> Vec<Secret> {
         let mut secrets = held.secrets.clone();
-        if !self.0.is_node && !self.has_given_secret() && !secrets.contains(&Secret::default()) {
-            secrets.insert(if address.is_loopback() { secrets.len() } else { 0 }, Secret::default());
+        if !self.0.is_node && self.0.sources.default_in_use().is_some() {
+            secrets.retain(|it| *it != Secret::default());
+            if self.0.sources.insecure {
+                // Nodes with the default secret listen only on loopback.
+                secrets.insert(if address.is_loopback() { secrets.len() } else { 0 }, Secret::default());
+            } else if secrets.is_empty() {
+                secrets.push(Secret::new(nonce()));
+            }
         }
         secrets
     }

@@ -3,12 +3,13 @@
 //! ```text
 //! caller:  magic | version | nonce | levels | claim | length: u16 | the token's terms
 //! node:    magic | version | nonce | levels
-//! caller:  HMAC("caller", both lines above, binding)
+//! both:    without certificates, the comparison of their routes
+//! caller:  HMAC("caller", the first two lines, binding)
 //! node:    HMAC("node" or "expired", the same), or zeros if the caller's proof was wrong
 //! ```
 //!
-//! Fresh nonces keep a proof from being replayed, the labels from being reflected, and the binding, which is
-//! empty without TLS, from being relayed. The caller proves first, so a stranger who calls gets nothing to
+//! Fresh nonces keep a proof from being replayed, the labels from being reflected, and the binding to
+//! TLS or to the [route](crate::route) from being relayed. The caller proves first, so a stranger who calls gets nothing to
 //! guess the secret against. Every read is small, so a stranger cannot make a node allocate. The magic and
 //! the version keep their place in every release. The levels are judged only after the proofs, which cover them, so
 //! nobody on the way can talk two sides down to an older one.
@@ -99,73 +100,107 @@ impl Versions {
     }
 }
 
-/// The side that connected.
-pub(crate) async fn call(
-    stream: &mut impl Stream,
-    purpose: Purpose,
-    secret: &Secret,
+/// The first two lines. Nothing in them is to be believed before the proofs.
+pub(crate) struct Greetings {
+    hello: Vec<u8>,
+    greeting: Vec<u8>,
     ours: Versions,
-    binding: &[u8],
-) -> Result<Pass, Error> {
-    let (role, terms) = (secret.role(), secret.terms_text());
-    let claim = CLAIMS.iter().position(|&known| known == (purpose, role)).ok_or(Error::WrongSecret)? as u8;
-    let hello =
-        [&ours.greeting()[..], &[claim], &(terms.len() as u16).to_le_bytes(), terms.as_bytes()].concat();
-    write(stream, &hello).await?;
-    let (theirs, greeting) = Versions::hear(stream).await?;
-    write(stream, &secret.prove(&[b"caller", &hello, &greeting, binding])).await?;
-    let proof: [u8; 32] = read(stream).await?;
-    let says = |label: &[u8]| secret.accepts(&[label, &hello, &greeting, binding], &proof);
-    if !says(b"node") {
-        return Err(if says(b"expired") { Error::Expired } else { Error::WrongSecret });
-    }
-    ours.agree(theirs, purpose)?;
-    Ok(pass(role, Terms::parse(terms).unwrap_or_default(), theirs, secret))
+    theirs: Versions,
+    purpose: Purpose,
+    role: Role,
+    terms: String,
 }
 
-/// The side that listened, with all of the cluster's secrets.
-pub(crate) async fn answer(
-    stream: &mut impl Stream,
-    secrets: &[Secret],
-    ours: Versions,
-    binding: &[u8],
-) -> Result<(Purpose, Pass), Error> {
-    let greeting = ours.greeting();
-    let (theirs, start) = match Versions::hear(stream).await {
-        Err(error @ (Error::WrongVersion { .. } | Error::WeLackTls)) => {
-            turn_away(stream, &greeting).await;
-            return Err(error);
-        }
-        other => other?,
-    };
-    let fields @ [claim, length @ ..]: [u8; 3] = read(stream).await?;
-    let (purpose, role) = *CLAIMS.get(usize::from(claim)).ok_or(Error::Stranger)?;
-    let mut room = [0; Terms::MAX_BYTES];
-    let text = room.get_mut(..u16::from_le_bytes(length).into()).ok_or(Error::Stranger)?;
-    stream.read_exact(text).await?;
-    let (hello, text) =
-        ([&start, &fields[..], text].concat(), str::from_utf8(text).map_err(|_| Error::Stranger)?);
-    write(stream, &greeting).await?;
-
-    let proof: [u8; 32] = read(stream).await?;
-    for secret in secrets {
-        let held = secret.held_by(role, text);
-        if held.accepts(&[b"caller", &hello, &greeting, binding], &proof)
-            && let Some(terms) = Terms::parse(text)
-        {
-            let has_expired = terms.has_expired();
-            let label: &[u8] = if has_expired { b"expired" } else { b"node" };
-            write(stream, &held.prove(&[label, &hello, &greeting, binding])).await?;
-            ours.agree(theirs, purpose)?;
-            return if has_expired {
-                Err(Error::Expired)
-            } else {
-                Ok((purpose, pass(role, terms, theirs, secret)))
-            };
-        }
+impl Greetings {
+    /// The side that connected.
+    pub(crate) async fn call(
+        stream: &mut impl Stream,
+        purpose: Purpose,
+        secret: &Secret,
+        ours: Versions,
+    ) -> Result<Self, Error> {
+        let (role, terms) = (secret.role(), secret.terms_text());
+        let claim =
+            CLAIMS.iter().position(|&known| known == (purpose, role)).ok_or(Error::WrongSecret)? as u8;
+        let hello =
+            [&ours.greeting()[..], &[claim], &(terms.len() as u16).to_le_bytes(), terms.as_bytes()].concat();
+        write(stream, &hello).await?;
+        let (theirs, greeting) = Versions::hear(stream).await?;
+        Ok(Self { hello, greeting, ours, theirs, purpose, role, terms: terms.into() })
     }
-    write(stream, &[0; 32]).await?;
-    Err(Error::WrongSecret)
+
+    /// The side that listened.
+    pub(crate) async fn answer(stream: &mut impl Stream, ours: Versions) -> Result<Self, Error> {
+        let greeting = ours.greeting();
+        let (theirs, start) = match Versions::hear(stream).await {
+            Err(error @ (Error::WrongVersion { .. } | Error::WeLackTls)) => {
+                turn_away(stream, &greeting).await;
+                return Err(error);
+            }
+            other => other?,
+        };
+        let fields @ [claim, length @ ..]: [u8; 3] = read(stream).await?;
+        let (purpose, role) = *CLAIMS.get(usize::from(claim)).ok_or(Error::Stranger)?;
+        let mut room = [0; Terms::MAX_BYTES];
+        let text = room.get_mut(..u16::from_le_bytes(length).into()).ok_or(Error::Stranger)?;
+        stream.read_exact(text).await?;
+        let (hello, text) =
+            ([&start, &fields[..], text].concat(), str::from_utf8(text).map_err(|_| Error::Stranger)?);
+        write(stream, &greeting).await?;
+        Ok(Self { hello, greeting, ours, theirs, purpose, role, terms: text.into() })
+    }
+
+    /// Whether both sides compare their [routes](crate::route). A relay that makes either seem older fails the proofs.
+    pub(crate) fn know_routes(&self) -> bool {
+        self.ours.levels.speaks.newest.min(self.theirs.levels.speaks.newest) >= Level::SECOND
+    }
+
+    /// Follows [`Self::call`].
+    pub(crate) async fn prove(
+        self,
+        stream: &mut impl Stream,
+        secret: &Secret,
+        binding: &[u8],
+    ) -> Result<Pass, Error> {
+        let Self { hello, greeting, ours, theirs, purpose, role, terms } = self;
+        write(stream, &secret.prove(&[b"caller", &hello, &greeting, binding])).await?;
+        let proof: [u8; 32] = read(stream).await?;
+        let says = |label: &[u8]| secret.accepts(&[label, &hello, &greeting, binding], &proof);
+        if !says(b"node") {
+            return Err(if says(b"expired") { Error::Expired } else { Error::WrongSecret });
+        }
+        ours.agree(theirs, purpose)?;
+        Ok(pass(role, Terms::parse(&terms).unwrap_or_default(), theirs, secret))
+    }
+
+    /// Follows [`Self::answer`], with all of the cluster's secrets.
+    pub(crate) async fn check(
+        self,
+        stream: &mut impl Stream,
+        secrets: &[Secret],
+        binding: &[u8],
+    ) -> Result<(Purpose, Pass), Error> {
+        let Self { hello, greeting, ours, theirs, purpose, role, terms: ref text } = self;
+        let proof: [u8; 32] = read(stream).await?;
+        for secret in secrets {
+            let held = secret.held_by(role, text);
+            if held.accepts(&[b"caller", &hello, &greeting, binding], &proof)
+                && let Some(terms) = Terms::parse(text)
+            {
+                let has_expired = terms.has_expired();
+                let label: &[u8] = if has_expired { b"expired" } else { b"node" };
+                write(stream, &held.prove(&[label, &hello, &greeting, binding])).await?;
+                ours.agree(theirs, purpose)?;
+                return if has_expired {
+                    Err(Error::Expired)
+                } else {
+                    Ok((purpose, pass(role, terms, theirs, secret)))
+                };
+            }
+        }
+        write(stream, &[0; 32]).await?;
+        Err(Error::WrongSecret)
+    }
 }
 
 fn pass(role: Role, terms: Terms, theirs: Versions, secret: &Secret) -> Pass {

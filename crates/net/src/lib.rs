@@ -19,12 +19,14 @@ mod life;
 mod outbox;
 mod read_ahead;
 mod reader;
+mod route;
 mod secret;
 mod sources;
 mod striped;
 mod terms;
 mod tls;
 mod traffic;
+mod tunnel;
 mod writer;
 
 use std::io;
@@ -75,7 +77,7 @@ pub enum Error {
     #[error(
         "the two sides have different secrets; set EMBEDPS_TOKEN or EMBEDPS_TOKEN_FILE to the \
          cluster's secret, or to a token made from it. A node that was given no secret admits only the user \
-         who started it"
+         who started it. If it runs with --insecure, set EMBEDPS_INSECURE=1"
     )]
     WrongSecret,
     #[error("its name leads to another node, {0}; if that lasts, check DNS and that node's --advertise")]

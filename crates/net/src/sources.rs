@@ -22,6 +22,8 @@ pub struct Sources {
     pub token_file: Option<PathBuf>,
     /// Holds the user's default secret, which counts if neither of those is given. A node creates it.
     pub default_file: Option<PathBuf>,
+    /// Whether a caller with only the default secret also accepts nodes that have none. Anybody can run such a node.
+    pub insecure: bool,
     /// The authorities that sign the nodes' certificates, in PEM. It turns TLS on.
     pub tls_ca: Option<PathBuf>,
     /// A node's certificate and any intermediate ones, in PEM.
@@ -64,6 +66,7 @@ impl Certificates {
 impl Sources {
     pub const TOKEN: &str = "EMBEDPS_TOKEN";
     pub(crate) const TOKEN_FILE: &str = "EMBEDPS_TOKEN_FILE";
+    const INSECURE: &str = "EMBEDPS_INSECURE";
     pub(crate) const TLS_CA: &str = "EMBEDPS_TLS_CA";
     pub(crate) const TLS_CERT: &str = "EMBEDPS_TLS_CERT";
     pub(crate) const TLS_KEY: &str = "EMBEDPS_TLS_KEY";
@@ -78,6 +81,7 @@ impl Sources {
             token: text(Self::TOKEN),
             token_file: path(Self::TOKEN_FILE),
             default_file: None,
+            insecure: text(Self::INSECURE).is_some_and(|it| it == "1" || it.eq_ignore_ascii_case("true")),
             tls_ca: path(Self::TLS_CA),
             tls_cert: path(Self::TLS_CERT),
             tls_key: path(Self::TLS_KEY),

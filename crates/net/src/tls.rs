@@ -16,9 +16,11 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WantsServerCert;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError as Fault, ClientConfig, ConnectionCommon, InvalidMessage, RootCertStore, ServerConfig,
+    CertificateError as Fault, ClientConfig, ConfigBuilder, ConnectionCommon, InvalidMessage, RootCertStore,
+    ServerConfig, WantsVerifier,
 };
 use tokio::io::{AsyncReadExt, BufReader, Join, Take, join};
 use tokio::net::TcpStream;
@@ -54,8 +56,7 @@ fn roots(authorities: &[u8]) -> Result<RootCertStore, SettingError> {
 
 pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError> {
     let roots = roots(authorities)?;
-    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
-    let mut config = builder.expect("ring has TLS 1.3").with_root_certificates(roots).with_no_client_auth();
+    let mut config = client_builder().with_root_certificates(roots).with_no_client_auth();
     // Every connection checks the certificate anew.
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config).into())
@@ -67,8 +68,7 @@ pub fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
     // The parser's own error may quote the file.
     let key = PrivateKeyDer::from_pem_slice(key)
         .map_err(|_| SettingError::new(Sources::TLS_KEY, "the file holds no unencrypted key in PEM"))?;
-    let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
-    let config = builder.expect("ring has TLS 1.3").with_no_client_auth().with_single_cert(chain, key);
+    let config = server_builder().with_single_cert(chain, key);
     let mut config = config.map_err(|error| {
         SettingError::new(Sources::TLS_KEY, format!("it does not go with {}: {error}", Sources::TLS_CERT))
     })?;
@@ -101,7 +101,7 @@ pub(crate) fn check(authorities: &[u8], chain: &[u8], address: &Address) -> Resu
 ///
 /// The verifier names the end of whichever has expired, so it is asked about ever earlier times. That spares a parser.
 pub(crate) fn expiry_s(authorities: &[u8], chain: &[u8]) -> Option<u64> {
-    let (anybody, mut end) = (ServerName::from(Ipv4Addr::UNSPECIFIED), None);
+    let (anybody, mut end) = (any_name(), None);
     loop {
         let time = end.unwrap_or(UnixTime::since_unix_epoch(LAST_TIME));
         match verify(authorities, chain, &anybody, time).ok()? {
@@ -126,14 +126,29 @@ fn verify(
     Ok(verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], time).map(drop))
 }
 
-fn server_name(address: &Address) -> io::Result<ServerName<'static>> {
+pub(crate) fn any_name() -> ServerName<'static> {
+    Ipv4Addr::UNSPECIFIED.into()
+}
+
+pub(crate) fn server_name(address: &Address) -> io::Result<ServerName<'static>> {
     let host = address.as_str().rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
+pub(crate) fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring has TLS 1.3")
+}
+
+pub(crate) fn server_builder() -> ConfigBuilder<ServerConfig, WantsServerCert> {
+    let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+    builder.expect("ring has TLS 1.3").with_no_client_auth()
+}
+
 // It is deprecated for lack of a post-quantum key exchange. SECURITY.md says so.
 #[allow(deprecated)]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
     // The quicker one first.
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
@@ -148,14 +163,20 @@ fn certificates(variable: &'static str, pem: &[u8]) -> Result<Vec<CertificateDer
 
 pub(crate) async fn connect(
     connector: &TlsConnector,
-    address: &Address,
+    name: ServerName<'static>,
     stream: TcpStream,
 ) -> Result<client::TlsStream<Join<ReadAhead<OwnedReadHalf>, OwnedWriteHalf>>, Error> {
     let (input, output) = stream.into_split();
     let socket = join(ReadAhead::new(input), output);
-    let mut stream = connector.connect(server_name(address)?, socket).await.map_err(explain)?;
+    let mut stream = connector.connect(name, socket).await.map_err(explain)?;
     stream.get_mut().1.set_buffer_limit(Some(CALLER_WRITE_BYTES));
     Ok(stream)
+}
+
+/// Whether TLS is what the caller sends next.
+pub(crate) async fn begins(stream: &TcpStream) -> Result<bool, Error> {
+    let mut first = [0];
+    if stream.peek(&mut first).await? == 0 { Err(Error::Closed) } else { Ok(first == [FIRST_BYTE]) }
 }
 
 /// The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].

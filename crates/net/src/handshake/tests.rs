@@ -8,6 +8,25 @@ const GREETING_BYTES: usize = 54;
 
 type Met = (Result<Pass, Error>, Result<(Purpose, Pass), Error>);
 
+async fn call(
+    stream: &mut DuplexStream,
+    purpose: Purpose,
+    secret: &Secret,
+    ours: Versions,
+    binding: &[u8],
+) -> Result<Pass, Error> {
+    Greetings::call(stream, purpose, secret, ours).await?.prove(stream, secret, binding).await
+}
+
+async fn answer(
+    stream: &mut DuplexStream,
+    secrets: &[Secret],
+    ours: Versions,
+    binding: &[u8],
+) -> Result<(Purpose, Pass), Error> {
+    Greetings::answer(stream, ours).await?.check(stream, secrets, binding).await
+}
+
 async fn shake(caller: &Secret, versions: [Versions; 2], bindings: [&[u8]; 2], node: &[Secret]) -> Met {
     let (mut a, mut b) = duplex(1024);
     let purpose = if caller.role() == Role::Owner { PEER } else { Purpose::Client };

@@ -139,7 +139,6 @@ def test_callers_that_start_before_the_first_node_get_in(start_cluster: StartClu
 def test_insecure_nodes_admit_users_with_and_without_a_default_secret(
     start_cluster: StartCluster, file: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setenv("EMBEDPS_INSECURE", "1")
     cluster = start_cluster(serve_arguments=["--insecure"])
     assert train(cluster) == 1 and not file.exists()
     start_cluster(1, replicas=1)
@@ -151,20 +150,19 @@ def test_insecure_nodes_admit_users_with_and_without_a_default_secret(
         cluster.connect()
 
 
+@as_root
 @pytest.mark.parametrize("has_default_secret", [False, True])
-def test_no_caller_takes_a_node_without_a_secret_unasked(
-    start_cluster: StartCluster, has_default_secret: bool
+def test_no_caller_takes_another_users_open_node_unasked(
+    start_cluster: StartCluster, stranger: dict[str, Any], has_default_secret: bool
 ) -> None:
-    """Another user could run one on the port of a node that is down."""
+    """That user may have started it on the port of the caller's own node, which is down."""
     if has_default_secret:
-        start_cluster(1, init_arguments=None)
-    cluster = start_cluster(1, serve_arguments=["--insecure"], init_arguments=None)
-    cluster.environment["EMBEDPS_INSECURE"] = "1"
-    cluster.init(replicas=1)
-    cluster.environment["EMBEDPS_INSECURE"] = "0"
-    assert "EMBEDPS_INSECURE=1" in cluster.run("status", check=False).stderr
-    with pytest.raises(embedps.ConnectError, match="EMBEDPS_INSECURE=1"):
-        cluster.connect()
+        with up("embedps", **stranger):
+            pass
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--insecure"])
+    assert "EMBEDPS_INSECURE=1" in run(stranger, cluster.address, "status").stderr
+    stranger["env"]["EMBEDPS_INSECURE"] = "1"
+    assert run(stranger, cluster.address, "verify").returncode == 0
 
 
 def test_the_status_page_shows_ids_only_for_the_link_that_up_prints(file: Path) -> None:

@@ -20,11 +20,12 @@ The comparison needs no trust: the proofs cover its outcome. Local addresses als
 have the same pair of loopback addresses on two machines whose owner shares a home between them. The greetings' levels say whether both sides
 compare, and the proofs cover those too, so a relay cannot pass for an older release.
 
-A client now tries the empty secret only with `EMBEDPS_INSECURE=1`.
+A client now takes a node without a secret only with `EMBEDPS_INSECURE=1`, or if it knows the node otherwise: by a certificate, or because the kernel
+says that its own user holds the other end of a direct connection. The first fix lacked the last, and so locked users out of their own open nodes.
 
-**Cost.** A forwarded connection takes one round trip more, and what TLS costs. Users of `serve --insecure` must set the variable.
+**Cost.** A forwarded connection takes one round trip more, and what TLS costs. Callers of `serve --insecure` nodes from other machines or users must set the variable.
 
 **What stays.** A program of 0.3.0 binds nothing, so its handshakes can be relayed until it is upgraded.
 
-**Tests.** `test_relays.py`, and `test_no_caller_takes_a_node_without_a_secret_unasked`. The proxies that stage faults at a request could no longer
+**Tests.** `test_relays.py`, and `test_no_caller_takes_another_users_open_node_unasked`. The proxies that stage faults at a request could no longer
 read it, so they now answer the handshake themselves, with the cluster's secret.

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
-use crate::handshake::{Greetings, Versions};
+use crate::handshake::Greetings;
 use crate::read_ahead::ReadAhead;
 use crate::route::Route;
 use crate::secret::Secret;
@@ -181,7 +181,7 @@ async fn try_each_secret(
     for secret in &credentials.secrets_for(held, candidate.ip()) {
         let stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
-        match in_time(enter(stream, address, purpose, secret, credentials.versions(), held)).await {
+        match in_time(enter(stream, address, purpose, secret, credentials, held)).await {
             Err(Error::WrongSecret) => {}
             Err(Error::Expired) => failure = Error::Expired,
             Err(error) => return Err(error),
@@ -200,16 +200,19 @@ async fn enter(
     address: &Address,
     purpose: Purpose,
     secret: &Secret,
-    ours: Versions,
+    credentials: &Credentials,
     held: &Held,
 ) -> Result<Connection, Error> {
-    let socket = stream.as_raw_fd();
+    let (ours, socket) = (credentials.versions(), stream.as_raw_fd());
     let (greetings, mut stream) = if let Some(connector) = &held.connector {
         let mut stream = tls::connect(connector, tls::server_name(address)?, stream).await?;
         (Greetings::call(&mut stream, purpose, secret, ours).await?, stream)
     } else {
         let greetings = Greetings::call(&mut stream, purpose, secret, ours).await?;
         let route = if greetings.know_routes() { Route::choose(&mut stream).await? } else { Route::UNKNOWN };
+        if !credentials.trusts(secret) && !route.ends_at_own_user(&stream).await? {
+            return Err(Error::WrongSecret);
+        }
         if let Route::Direct(binding) = route {
             let pass = greetings.prove(&mut stream, secret, &binding).await?;
             let reached = identity::hear(&mut stream).await?;

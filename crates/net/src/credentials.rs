@@ -14,7 +14,7 @@ use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Prefix, R
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::{Versions, nonce};
+use crate::handshake::Versions;
 use crate::secret::Secret;
 use crate::sources::{Certificates, MIN_LINE_BYTES, lines};
 use crate::{Error, SettingError, Sources, Terms, tls};
@@ -239,19 +239,19 @@ impl Credentials {
 
     /// What a caller tries at that address, the likeliest first.
     ///
-    /// Until a node has made the default secret, it tries one that nobody knows, and so learns whether a node is there.
+    /// A client that was given no secret may be meant for nodes that have none, because they were started with
+    /// `--insecure`. Only such nodes listen beyond loopback.
     pub(crate) fn secrets_for(&self, held: &Held, address: IpAddr) -> Vec<Secret> {
         let mut secrets = held.secrets.clone();
-        if !self.0.is_node && self.0.sources.default_in_use().is_some() {
-            secrets.retain(|it| *it != Secret::default());
-            if self.0.sources.insecure {
-                // Nodes with the default secret listen only on loopback.
-                secrets.insert(if address.is_loopback() { secrets.len() } else { 0 }, Secret::default());
-            } else if secrets.is_empty() {
-                secrets.push(Secret::new(nonce()));
-            }
+        if !self.0.is_node && !self.has_given_secret() && !secrets.contains(&Secret::default()) {
+            secrets.insert(if address.is_loopback() { secrets.len() } else { 0 }, Secret::default());
         }
         secrets
+    }
+
+    /// Whether a node is trusted for proving this. Anybody can prove the empty secret, so the user must have asked for that.
+    pub(crate) fn trusts(&self, secret: &Secret) -> bool {
+        *secret != Secret::default() || self.0.sources.insecure || self.0.sources.default_in_use().is_none()
     }
 
     /// What to warn of, if a secret is so short that it can be guessed.

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::handshake::nonce;
-use crate::{Error, tls};
+use crate::{Error, is_own_user, tls};
 
 /// What a caller sends in place of the first byte of TLS.
 const DIRECT: u8 = 0;
@@ -40,6 +40,12 @@ impl Route {
         }
         stream.write_u8(DIRECT).await?;
         Ok(Self::Direct(ours.into()))
+    }
+
+    /// Behind the user's own forwarder there may be anybody.
+    pub(crate) async fn ends_at_own_user(&self, stream: &TcpStream) -> Result<bool, Error> {
+        let is_direct = matches!(self, Self::Direct(binding) if !binding.is_empty());
+        Ok(is_direct && is_own_user(stream.peer_addr()?, stream.local_addr()?).await)
     }
 
     /// The node's side.

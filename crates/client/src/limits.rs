@@ -5,7 +5,7 @@ use std::time::Duration;
 pub struct Limits {
     /// The shortest pause before trying again. It doubles with each failure.
     pub min_backoff: Duration,
-    /// The longest such pause, and so roughly how long a recovery goes unnoticed.
+    /// The longest such pause among few clients, and so roughly how long a recovery goes unnoticed.
     pub max_backoff: Duration,
     /// How long to wait for an answer from a responsive node before taking it for lost.
     pub resend: Duration,

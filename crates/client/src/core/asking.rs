@@ -2,6 +2,7 @@
 
 use embedps_protocol::{Op, ShardId, Time};
 
+use super::backoff::Backoff;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Topic};
 use super::routes::Way;
@@ -13,12 +14,12 @@ pub(super) struct Asking {
     /// The node, its connection, and when the request counts as lost.
     sent: Option<(Way, u32, Time)>,
     failures: u32,
-    paused_until: Time,
+    backoff: Backoff,
 }
 
 impl Asking {
     pub(super) fn new(shard: ShardId, now: Time) -> Self {
-        Self { shard, started: now, attempt: 0, sent: None, failures: 0, paused_until: now }
+        Self { shard, started: now, attempt: 0, sent: None, failures: 0, backoff: Backoff::default() }
     }
 
     /// Sends the request if that is due, and says when to come again.
@@ -26,8 +27,8 @@ impl Asking {
         let Some(way) = cx.way_to_leader(self.shard) else {
             return cx.search_leader(self.shard, self.started);
         };
-        if cx.now < self.paused_until {
-            return self.paused_until;
+        if let Some(until) = self.backoff.wait(cx) {
+            return until;
         }
         let connection = cx.nodes.connection(way.first_stop());
         self.sent.take_if(|(old, connection, lost_at)| {
@@ -48,7 +49,7 @@ impl Asking {
 
     pub(super) fn declined(&mut self, cx: &mut Context, attempt: Attempt) {
         if attempt == self.attempt && self.sent.take().is_some() {
-            self.paused_until = cx.backoff(self.failures);
+            self.backoff.declined(cx, self.failures, self.started);
             self.failures += 1;
         }
     }

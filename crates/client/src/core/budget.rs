@@ -1,12 +1,14 @@
-//! The retry budget: what a client may send without having had an answer.
+//! The retry budget: what a client may send beyond its first tries.
 //!
-//! First tries are free, and so is one more try for each answer, since neither can outgrow the work. All else is sent
-//! because something is late, which under overload is everything, and would keep it so after the load has gone. So it
+//! A first try is free, and if it is declined, so is one at each other replica, since those cannot outgrow the work. All else is sent
+//! because something is late or keeps failing, which under overload is everything, and would keep it so after the load has gone. So it
 //! is borrowed here, and must be earned back:
 //!
 //! - A copy of a pull that may yet be answered is a bet. First tries earn those back, so they stay a small share.
 //! - Probes, resends and new connections are repairs. Prompt answers earn those back, since they show that the way is
 //!   clear. A client that nobody answers in time soon has only a trickle, and then speeds up as TCP's slow start does.
+//! - A request that all have declined is a repair too. It [backs off](super::backoff), and tests the way with little. If that is served,
+//!   however late, it earns as a prompt answer does.
 
 use std::time::Duration;
 
@@ -34,6 +36,8 @@ pub(super) enum Retry {
     AroundSilence,
     /// A request is taken for lost.
     Resend,
+    /// A request has been declined wherever it could go, and has paused.
+    Declined,
     /// A node has not answered the last probe, or its connection has failed.
     Probe,
     /// The map may be out of date.
@@ -49,8 +53,8 @@ pub(super) struct Budget {
     crowding: f64,
     has_refused_resend: bool,
     last_prompt_answer: Option<Time>,
-    /// When the trickle next allows a resend, a probe and a map. Each has its own, so that none starves another.
-    next_trickle: [Time; 3],
+    /// When the trickle next allows each kind of repair. Each has its own, so that none starves another.
+    next_trickle: [Time; 4],
 }
 
 impl Budget {
@@ -70,8 +74,13 @@ impl Budget {
         if took > limits.prompt {
             return false;
         }
-        self.repairs = (self.repairs - EARNED_BY_PROMPT_ANSWER).max(0.0);
         self.last_prompt_answer = Some(now);
+        self.earn_repairs()
+    }
+
+    /// Says whether a resend has been waiting for that.
+    pub(super) fn earn_repairs(&mut self) -> bool {
+        self.repairs = (self.repairs - EARNED_BY_PROMPT_ANSWER).max(0.0);
         std::mem::take(&mut self.has_refused_resend)
     }
 
@@ -90,11 +99,11 @@ impl Budget {
                 (&mut self.bets, 1.0, hedges + self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE * share))
             }
             Retry::Resend => (&mut self.repairs, 1.0, MAX_REPAIRS),
-            Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),
+            Retry::Declined | Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),
         };
         let fits = *debt + price <= limit;
         *debt += if fits { price } else { 0.0 };
-        self.has_refused_resend |= !fits && retry == Retry::Resend;
+        self.has_refused_resend |= !fits && matches!(retry, Retry::Resend | Retry::Declined);
         fits
     }
 
@@ -105,6 +114,7 @@ impl Budget {
             Retry::Resend => (0, limits.resend / TRICKLE),
             Retry::Probe => (1, limits.resend / TRICKLE),
             Retry::Map => (2, limits.outage),
+            Retry::Declined => (3, limits.resend / TRICKLE),
         };
         let is_due = now >= self.next_trickle[kind];
         if is_due {

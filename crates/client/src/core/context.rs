@@ -141,12 +141,6 @@ impl Context {
         self.entries.patience(&self.limits).max(self.crowd.period(&self.limits))
     }
 
-    /// When to try again after this many failures in a row.
-    pub(super) fn backoff(&mut self, failures: u32) -> Time {
-        let pause = self.limits.min_backoff.saturating_mul(1 << failures.min(16));
-        self.jittered(pause.min(self.limits.max_backoff))
-    }
-
     /// Between half the span and all of it from now, so that many clients do not act in step.
     pub(super) fn jittered(&mut self, span: Duration) -> Time {
         self.now + span.mul_f64(self.rng.random_range(0.5..=1.0))

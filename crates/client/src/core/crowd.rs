@@ -14,6 +14,8 @@ use crate::Limits;
 const MAX_PERIOD: Duration = Duration::from_secs(8);
 /// While a job starts, some nodes have met few of its workers. So the highest number counts, for this long.
 const MEMORY: Duration = Duration::from_secs(30);
+/// A copy of each of a node's shards' parts costs it more than one probe does.
+const PERIODS_PER_RESEND: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Crowd {
@@ -31,6 +33,11 @@ impl Crowd {
     /// The least time between two probes of one node.
     pub(super) fn period(&self, limits: &Limits) -> Duration {
         (limits.probe_spacing * self.clients.saturating_sub(1)).min(MAX_PERIOD)
+    }
+
+    /// The time between two copies of a request that keeps failing.
+    pub(super) fn resend_period(&self, limits: &Limits) -> Duration {
+        self.period(limits) * PERIODS_PER_RESEND
     }
 
     /// What is left to each client of an allowance that a few may all use.

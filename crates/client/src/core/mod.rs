@@ -5,6 +5,7 @@
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
 mod asking;
+mod backoff;
 mod backpressure;
 mod budget;
 mod claims;

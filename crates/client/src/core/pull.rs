@@ -4,6 +4,9 @@
 //! connection. If it is merely late it is *hedged*, as far as the retry budget allows. That allows more once a probe
 //! has shown the node to be silent, and more again when the silence has lasted.
 //!
+//! Once all replicas have declined, a part [backs off](super::backoff). It then asks for one key as a *trial*, and sends the rest only
+//! to a node that has served that.
+//!
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
@@ -30,6 +33,8 @@ use crate::{Error, Outage, PullPlan, Pulled};
 
 /// A node hangs up on a read token that sends much more than this at once.
 const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
+/// Keys that take no more than a packet's headers need no trial.
+const MAX_TRIAL_BYTES: usize = 128;
 /// The copies of a part whose answers are still accepted.
 const MAX_COPIES: usize = 8;
 /// A part is taken for lost when its node has had so many times as long as it needs to answer a probe.
@@ -88,7 +93,7 @@ struct Part {
     copies: Vec<Sent>,
     first_asked: Option<Address>,
     attempts: Attempt,
-    /// A copy has been declined since the last was sent, which pays for the next.
+    /// A copy has been declined since the last was sent, so the next is no bet.
     is_answered: bool,
     /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
@@ -103,6 +108,7 @@ struct Sent {
     connection: u32,
     attempt: Attempt,
     at: Time,
+    is_trial: bool,
 }
 
 impl Pulls {
@@ -157,7 +163,7 @@ impl Pulls {
             match message
                 .filter(|_| cx.now < deadline && part.is_routed(cx) && cx.route(shard).is_untroubled())
             {
-                Some(message) => part.send(cx, serial, message.node.clone()),
+                Some(message) => part.send(cx, serial, message.node.clone(), false),
                 None => cx.wake(Task::Pull(serial)),
             }
             self.parts.insert(serial, part);
@@ -258,7 +264,17 @@ impl Pulls {
         let due_bytes = if part.landing == Some(attempt) { 0 } else { part.answer_bytes };
         part.is_answered = true;
         cx.note_round_trip(cx.now - part.copies[at].at);
+        if part.pauses > 0 && result.is_ok() {
+            cx.note_recovery();
+        }
         match result {
+            Ok(Answer::Rows(_) | Answer::Refused(_)) if part.copies[at].is_trial => {
+                let trial = part.forget_copy(cx, at);
+                if part.is_routed(cx) {
+                    part.send(cx, serial, trial.node, false);
+                }
+                cx.wake(Task::Pull(serial));
+            }
             Ok(Answer::Rows(rows)) if rows.len() == due_bytes || call.is_none() => {
                 if part.is_timed {
                     // The copies that were overtaken have taken at least this long.
@@ -367,9 +383,7 @@ impl Pulls {
         if cx.route(part.shard).unavailable_at.is_none() || self.canaries.contains_key(&part.shard) {
             return drop(self.remove(cx, serial));
         }
-        if let Some(Ok(first)) = batch::sections(&part.keys.clone()).next() {
-            part.keys = [&first.like_keys_header(first.table, 1)[..], &first.ids[0]].concat().into();
-        }
+        part.keys = first_key(&part.keys);
         (part.call, part.answer_bytes, part.skip, part.deadline) =
             (None, 0, Skip::Nothing, cx.now + Duration::MAX);
         part.slices = Slices::default();
@@ -386,6 +400,11 @@ impl Pulls {
         cx.timers.remove(Task::Pull(serial));
         Some(part)
     }
+}
+
+fn first_key(keys: &Bytes) -> Bytes {
+    let cut = |it: batch::Section| Some([&it.like_keys_header(it.table, 1)[..], it.ids.first()?].concat());
+    batch::sections(keys).flatten().find_map(cut).map_or_else(|| keys.clone(), Bytes::from)
 }
 
 /// Members that owe the answer to a probe are passed over, and probed again if it is time.
@@ -460,16 +479,18 @@ impl Part {
             true if now < last.at + lost_after.min(patience * SILENCES_UNTIL_LOST) => Retry::AroundSilence,
             true => Retry::Resend,
         });
+        let is_after_pause = self.pauses > 0;
+        let retry = retry.or(is_after_pause.then_some(Retry::Declined));
         match self.quickest(cx, free) {
             Some(node) if retry.is_none_or(|retry| cx.may_retry(retry)) => {
-                self.send(cx, serial, node);
+                self.send(cx, serial, node, is_after_pause && self.keys.len() > MAX_TRIAL_BYTES);
                 now + late_after
             }
             None if live.is_empty() => self.paused_until.unwrap_or_else(|| {
                 cx.all_failed(shard);
                 cx.doubt_map();
                 self.pauses += 1;
-                *self.paused_until.insert(cx.backoff(self.pauses - 1))
+                *self.paused_until.insert(cx.backoff(self.pauses - 1, self.started))
             }),
             _ => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
         }
@@ -487,7 +508,7 @@ impl Part {
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
     }
 
-    fn send(&mut self, cx: &mut Context, serial: u64, node: Address) {
+    fn send(&mut self, cx: &mut Context, serial: u64, node: Address, is_trial: bool) {
         let hedge = !self.copies.is_empty();
         self.first_asked.get_or_insert_with(|| node.clone());
         if let Some(late) = self.copies.last() {
@@ -501,12 +522,18 @@ impl Part {
         }
         (self.attempts, self.is_answered) = (self.attempts.wrapping_add(1), false);
         let Self { shard, tables_version, attempts: attempt, .. } = *self;
-        let op =
-            Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys: self.keys.clone() };
+        let keys = if is_trial { first_key(&self.keys) } else { self.keys.clone() };
+        let op = Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys };
         cx.send(&node, Topic::Pull(serial), attempt, op);
         if self.is_timed {
             cx.nodes.pull_sent(&node);
         }
-        self.copies.push(Sent { connection: cx.nodes.connection(&node), node, attempt, at: cx.now });
+        self.copies.push(Sent {
+            connection: cx.nodes.connection(&node),
+            node,
+            attempt,
+            at: cx.now,
+            is_trial,
+        });
     }
 }

@@ -18,6 +18,7 @@ use std::time::Duration;
 use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId, ShardId, Time, WriterTag};
 
 use super::CallId;
+use super::backoff::Backoff;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Calls;
@@ -39,8 +40,6 @@ const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 const SHORT_TURN_PARTS: usize = 4;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
-/// A copy of each of a node's shards' parts costs it more than one probe does.
-const CROWD_PERIODS_PER_RESEND: u32 = 5;
 
 #[derive(Clone)]
 pub(super) struct Part {
@@ -132,7 +131,7 @@ pub(super) struct Window {
     offer: Offer,
     /// Attempts that have failed since the last progress. After one, a single part or an offer tests the way.
     failures: u32,
-    paused_until: Time,
+    backoff: Backoff,
 }
 
 impl Part {
@@ -229,7 +228,7 @@ impl Window {
             credit_bytes: FIRST_CREDIT_BYTES,
             offer: Offer::None,
             failures: 0,
-            paused_until: Time::default(),
+            backoff: Backoff::default(),
             recovered: Recovered::default(),
         }
     }
@@ -319,11 +318,11 @@ impl Window {
                 self.new_attempt();
             }
         }
-        if cx.now < self.paused_until {
+        if let Some(until) = self.backoff.wait(cx) {
             // Nothing else would tell a client that only pushes of a new leader.
-            let is_long = self.paused_until - cx.now > cx.limits.resend;
+            let is_long = until - cx.now > cx.limits.resend;
             let search = is_long.then(|| cx.search_leader(self.shard, self.waiting_since));
-            return Some(search.map_or(self.paused_until, |at| at.min(self.paused_until)));
+            return Some(search.map_or(until, |at| at.min(until)));
         }
         self.send(cx, way);
         let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits);
@@ -346,7 +345,7 @@ impl Window {
         let longest = doubled(if self.is_overtaken { 0 } else { MAX_RESEND_DOUBLINGS });
         (3 * self.longest_wait).max(doubled(self.failures)).min(longest)
             + 2 * cx.queue_time(self.shard)
-            + cx.crowd.period(&cx.limits) * CROWD_PERIODS_PER_RESEND
+            + cx.crowd.resend_period(&cx.limits)
     }
 
     /// The entry node for the next part. Whatever has gone wrong is retried directly.
@@ -575,10 +574,13 @@ impl Window {
         true
     }
 
-    /// Only the first decline of an attempt counts: the rest are its echoes.
+    /// Only the first decline of an attempt counts: the rest are its echoes. After a second, a large part is only offered.
     fn declined(&mut self, cx: &mut Context, attempt: Attempt) -> Ended {
         if attempt == self.attempt {
-            self.paused_until = cx.backoff(self.failures);
+            self.backoff.declined(cx, self.failures, self.waiting_since);
+            if self.failures > 0 {
+                self.credit_bytes = self.credit_bytes.min(FIRST_CREDIT_BYTES);
+            }
             self.failures += 1;
             self.new_attempt();
         }
@@ -591,14 +593,15 @@ impl Window {
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
         let pause = (cx.now - since).min(cx.max_queue_backoff()).max(cx.crowd.period(&cx.limits));
-        (self.credit_bytes, self.paused_until) = (0, self.paused_until.max(cx.jittered(pause)));
+        self.credit_bytes = 0;
+        self.backoff.prolong_to(cx.jittered(pause));
         ended
     }
 
     /// It may have room. But all its clients turn to it at once, and it has granted them nothing yet.
     pub(super) fn meet_new_leader(&mut self, cx: &Context) {
         (self.busy_since, self.credit_bytes) = (None, FIRST_CREDIT_BYTES);
-        self.paused_until = self.paused_until.min(cx.now + cx.limits.max_backoff);
+        self.backoff.end_by(cx.now + cx.limits.max_backoff);
     }
 
     fn new_attempt(&mut self) {
@@ -606,7 +609,10 @@ impl Window {
         (self.flight, self.offer, self.in_flight, self.in_flight_bytes) = (None, Offer::None, 0, 0);
     }
 
-    fn progress(&mut self, cx: &Context) {
+    fn progress(&mut self, cx: &mut Context) {
+        if self.failures > 1 {
+            cx.note_recovery();
+        }
         self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
         (self.waiting_since, self.failures, self.busy_since) = (cx.now, 0, None);
         self.flight.iter_mut().for_each(|flight| (flight.delivery, flight.is_repeat) = (None, false));

@@ -243,7 +243,7 @@ impl WriterCalls {
             WriterCall::Take(_) | WriterCall::TakeAside(_) | WriterCall::Forget(_)
                 if !is_held_by(call.holder) =>
             {
-                (call.is_changing, call.starts_at) = (false, Some(cx.backoff(call.failures)));
+                (call.is_changing, call.starts_at) = (false, Some(cx.backoff(call.failures, cx.now)));
                 call.failures += 1;
                 return cx.wake(Task::Writers(id));
             }

@@ -87,3 +87,72 @@ fn shards_that_stay_without_a_leader_do_not_use_up_the_probes_of_another() {
         assert!(took_ms <= 8 * (PERIOD_MS + SLACK_MS), "{took_ms} ms");
     }
 }
+
+/// Of a thousand keys for each shard.
+fn pull_many(story: &mut Story) {
+    let ids = &Vec::from_iter(0..1000 * story.map.shards.len() as u64);
+    let plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids }]).unwrap();
+    story.core.pull(story.now, &plan, Skip::Nothing, FOREVER);
+    story.settle();
+}
+
+/// Declines all that is sent for so long, each after `delay_ms`, and returns it.
+fn decline_for(story: &mut Story, ms: u64, delay_ms: u64) -> Vec<Sent> {
+    let mut declined = Vec::new();
+    for _ in 0..ms / delay_ms {
+        let sent = story.take();
+        story.wait_ms(delay_ms);
+        sent.iter().for_each(|sent| story.reply(sent, Err(Decline::Behind)));
+        declined.extend(sent);
+    }
+    declined
+}
+
+fn keys_in((_, request): &Sent) -> usize {
+    let Op::Pull { keys, .. } = &request.op else { panic!("{request:?}") };
+    embedps_table::batch::sections(keys).flatten().map(|section| section.ids.len()).sum()
+}
+
+#[test]
+fn a_pull_that_all_have_declined_asks_for_one_key_until_that_is_served() {
+    let mut story = Story::new(1, Limits::default());
+    pull_many(&mut story);
+    let keys = Vec::from_iter(decline_for(&mut story, 3000, 1).iter().map(keys_in));
+    assert!(keys[..3] == [1000; 3] && keys.len() > 30 && keys[3..].iter().all(|it| *it == 1), "{keys:?}");
+    while story.sent.is_empty() {
+        story.wait_ms(1);
+    }
+    for keys in [1, 1000] {
+        let [sent] = story.expect();
+        assert!(story.ended.is_empty() && keys_in(&sent) == keys);
+        story.reply(&sent, Ok(Answer::Rows(vec![0; 4 * keys].into())));
+    }
+    assert!(matches!(&story.ended[..], [Output::Pulled(_, Ok(it))] if it.rows[&ShardId(0)].len() == 4000));
+}
+
+#[test]
+fn a_crowd_backs_off_from_a_shard_that_declines() {
+    for (is_pull, most) in [(true, 3 * 15), (false, 15)] {
+        let mut story = Story::new(1, Limits::default());
+        story.clients = 400;
+        if is_pull {
+            pull_many(&mut story);
+        } else {
+            story.push(&[0], Skip::Nothing).unwrap();
+        }
+        decline_for(&mut story, 10_000, 1);
+        let tries = decline_for(&mut story, 30_000, 1).len();
+        assert!((most / 4..=most).contains(&tries), "{tries} tries, where {most} are allowed");
+    }
+}
+
+#[test]
+fn while_declines_come_late_the_tries_of_a_wide_pull_are_a_trickle() {
+    let mut story = Story::new(48, Limits::default());
+    pull_many(&mut story);
+    decline_for(&mut story, 10_000, 250);
+    story.running.clear();
+    decline_for(&mut story, 10_000, 250);
+    let tries = decline_for(&mut story, 10_000, 250).len();
+    assert!((10..=60).contains(&tries), "{tries} tries");
+}

@@ -21,7 +21,7 @@ BUGS = [
     Bug(
         "ages-while-pushes-wait",
         "A shard grows older while it leaves pushes unanswered.",
-        [Edit(AGING, "it >= self.second_ends", "@ || true")],
+        [Edit(AGING, "since >= self.second_ends", "true")],
         story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
     ),
     Bug(
@@ -33,13 +33,17 @@ BUGS = [
     Bug(
         "ages-while-pushes-are-declined",
         "A leader forgets the pushes that it has turned away.",
-        [Edit(AGING, "!self.awaited.is_empty()", "@ && false")],
-        RustTest(AGING, "a_push_that_is_turned_away_stops_the_age_unless_others_get_through", "turned away"),
+        [Edit(AGING, "self.awaited.review(now, shard.is_in_line)", "@.filter(|_| false)")],
+        RustTest(
+            AGING,
+            "a_push_that_is_turned_away_holds_back_sweeps_whether_or_not_others_get_through",
+            "turned away",
+        ),
     ),
     Bug(
         "ages-while-disks-are-full",
         "A leader that can commit nothing piles up sweeps.",
-        [Edit(AGING, "last.age_s <= age_s", "@ || true")],
+        [Edit(AGING, "last.age_s <= shard.age_s", "@ || true")],
         RustTest(AGING, "a_second_is_counted_once_the_one_before_is_applied", "sweeps pile up"),
     ),
     Bug(
@@ -55,7 +59,7 @@ BUGS = [
     Bug(
         "new-leader-ages-at-once",
         "A new leader does not wait for the clients that the last one has declined.",
-        [Edit(AGING, "now < self.elected + RETRY_PATIENCE", "@ && false")],
+        [Edit(AGING, "(now < self.all_back).then", "false.then")],
         story("expiry", "a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined", EXPIRED),
     ),
     Bug(
@@ -67,7 +71,7 @@ BUGS = [
     Bug(
         "unread-ids-expire",
         "A push whose IDs were too many to read keeps only the first.",
-        [Edit(f"{REPLICA}/machine/apply.rs", "sweep.age_s < self.state.kept_until_s", "@ && false")],
+        [Edit(f"{REPLICA}/machine/expiry.rs", "grace_s: u32::MAX", "grace_s: 0")],
         story("expiry", "a_row_outlives_a_push_whose_ids_were_not_read", EXPIRED),
     ),
     Bug(

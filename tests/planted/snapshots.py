@@ -115,7 +115,7 @@ BUGS = [
     Bug(
         "staged-rows-expire",
         "Rows expire while a restore is still loading their table.",
-        [Edit(f"{REPLICA}/leader/admission.rs", "it.staged.is_some()", "@ && false")],
+        [Edit(f"{REPLICA}/machine/expiry.rs", "it.staged.is_some()", "@ && false")],
         PythonTest(
             "tests/test_restore.py",
             "test_no_row_expires_while_its_table_is_being_restored",

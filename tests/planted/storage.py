@@ -60,9 +60,9 @@ BUGS = [
         "Each replica reads the shard's age off its own clock, and not from the log.",
         [
             Edit(
-                f"{REPLICA}/machine/apply.rs",
-                "sweep: *sweep",
-                "sweep: embedps_table::Sweep { age_s: (step.env.now.as_nanos() >> 30) as u32, ..*sweep }",
+                f"{REPLICA}/machine/expiry.rs",
+                "sweep, grace",
+                "sweep: Sweep { age_s: (step.env.now.as_nanos() >> 30) as u32, ..sweep }, grace",
             )
         ],
         Seeds("replicas differ"),

@@ -166,27 +166,33 @@ pub fn decode_without_payloads<M: Message>(mut bytes: Bytes) -> Result<M, Decode
 
 /// If the payload was left out, the limit that it was over.
 pub fn left_out(payload: &[u8]) -> Option<u64> {
-    split_left_out(payload).map(|(max_bytes, _)| max_bytes)
+    split_stand_in(LEFT_OUT, payload).map(|(max_bytes, _)| max_bytes)
 }
 
 /// What stands for a push to a table that its token may not change. It is refused in its turn, as if that had been dropped.
-pub fn bar(table: TableId) -> Bytes {
-    [&BARRED[..], &table.0.to_le_bytes()].concat().into()
+/// The batch `kept` names its rows in other tables.
+pub fn bar(table: TableId, kept: &[u8]) -> Bytes {
+    [&BARRED[..], &table.0.to_le_bytes(), kept].concat().into()
 }
 
 /// If the payload is [barred](bar), the table.
 pub fn barred(payload: &[u8]) -> Option<TableId> {
-    payload.strip_prefix(BARRED)?.try_into().ok().map(|id| TableId(u64::from_le_bytes(id)))
+    split_stand_in(BARRED, payload).map(|(id, _)| TableId(id))
+}
+
+/// If the payload was left out or barred, what was kept of it.
+pub fn kept_ids(payload: &[u8]) -> Option<&[u8]> {
+    split_stand_in(LEFT_OUT, payload).or_else(|| split_stand_in(BARRED, payload)).map(|(_, kept)| kept)
 }
 
 /// The batch that names a push's rows: its payload, or what was kept of that.
 pub fn named_rows(payload: &[u8]) -> &[u8] {
-    split_left_out(payload).map_or(payload, |(_, kept)| kept)
+    kept_ids(payload).unwrap_or(payload)
 }
 
-fn split_left_out(payload: &[u8]) -> Option<(u64, &[u8])> {
-    let (max_bytes, kept) = payload.strip_prefix(LEFT_OUT)?.split_first_chunk()?;
-    kept.len().is_multiple_of(4).then_some((u64::from_le_bytes(*max_bytes), kept))
+fn split_stand_in<'a>(mark: &[u8], payload: &'a [u8]) -> Option<(u64, &'a [u8])> {
+    let (number, kept) = payload.strip_prefix(mark)?.split_first_chunk()?;
+    kept.len().is_multiple_of(4).then_some((u64::from_le_bytes(*number), kept))
 }
 
 /// The message without its payloads, and their lengths.

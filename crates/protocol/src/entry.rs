@@ -139,6 +139,13 @@ pub enum Command {
     Split(Box<SplitStep>),
     /// Takes a large table a step towards a lower capacity.
     Shrink(TableId, ShrinkStep),
+    /// As [`Command::Sweep`], but it deletes only the rows that had expired so long ago, since pushes have waited for that long.
+    LaggingSweep {
+        sweep: Sweep,
+        lag_s: u32,
+    },
+    /// As [`Command::KeepAll`], for these tables alone.
+    KeepTables(Vec<TableId>),
 }
 
 /// One entry of a log.
@@ -160,6 +167,7 @@ impl Command {
             Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
             Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
             Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) | Self::Shrink(..) => false,
+            Self::LaggingSweep { .. } => false,
             _ => true,
         }
     }
@@ -174,7 +182,7 @@ impl Command {
             Self::Members { history, voters, learners } => {
                 list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
             }
-            Self::Cut(CutStep::Take { tables, .. }) => list_bytes(tables),
+            Self::Cut(CutStep::Take { tables, .. }) | Self::KeepTables(tables) => list_bytes(tables),
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),

@@ -114,6 +114,7 @@ pub enum Op {
     /// As [`Op::Pull`], for [`Answer::Changes`].
     Changes { shard: ShardId, claims: Claims, queries: Vec<ChangeQuery> },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's standing grant, or before several.
+    /// The tag's sequence number is that of the last push which the client has queued.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
     SetRepairs { paused: Option<bool>, grace: Option<Duration> },

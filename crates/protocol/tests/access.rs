@@ -74,14 +74,23 @@ fn pushed(batch: impl Into<Bytes>, numbered: TableId) -> Option<Bytes> {
 #[test]
 fn a_push_that_names_any_table_outside_reaches_the_log_without_its_rows() {
     assert_eq!(pushed(keys(&[OWN]), OWN), Some(keys(&[OWN]).into()));
-    for (table, expected) in
-        [(FOREIGN, Some(codec::bar(FOREIGN))), (DROPPED, Some(codec::bar(DROPPED))), (FUTURE, None)]
-    {
-        assert_eq!(pushed(keys(&[OWN, table]), OWN), expected);
-        assert_eq!(pushed(keys(&[OWN]), table), expected);
-        assert_eq!(pushed(codec::leave_out(&[], 9, keys(&[table])), OWN), expected);
+    let named = |table| [&batch::Action::Keep.header(table, 0, 1)[..], &[7; 8]].concat();
+    for table in [FOREIGN, DROPPED, FUTURE] {
+        let barred = |kept: &[u8]| (table != FUTURE).then(|| codec::bar(table, kept));
+        assert_eq!(pushed([named(OWN), named(table)].concat(), OWN), barred(&named(OWN)));
+        assert_eq!(pushed(named(OWN), table), barred(&named(OWN)));
+        assert_eq!(pushed(codec::leave_out(&[], 9, named(table)), OWN), barred(&[]));
+        assert_eq!(pushed(codec::bar(OWN, &named(table)), OWN), barred(&[]));
     }
-    assert_eq!(pushed(codec::leave_out(&[], 9, vec![0; 4]), OWN), Some(codec::leave_out(&[], 9, Vec::new())));
+}
+
+#[test]
+fn a_push_whose_tables_are_unknown_keeps_those_of_its_team_and_no_others() {
+    for payload in [codec::leave_out(&[], 9, vec![0; 4]), codec::bar(OWN, &[0; 4])] {
+        let payload = pushed(payload, OWN).unwrap();
+        let unread = batch::unread_tables(codec::named_rows(&payload), &Default::default());
+        assert!(unread.contains(&OWN) && !unread.contains(&FOREIGN), "{unread:?}");
+    }
 }
 
 #[test]

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{
-    ChangePage, ChangeQuery, Cursor, Digest, Loss, PageDraft, Piece, Portion, ShrinkStep, Spool, Sweep,
-    TableChanges, TableId, TableSet, Usage,
+    ChangePage, ChangeQuery, Cursor, Digest, Grace, Loss, PageDraft, Piece, Portion, ShrinkStep, Spool,
+    Sweep, TableChanges, TableId, TableSet, Usage,
 };
 
 use crate::ReadPermit;
@@ -67,6 +67,7 @@ pub enum RowJob {
         ticket: Ticket,
         index: u64,
         sweep: Sweep,
+        grace: Grace,
     },
     /// Likewise.
     Shrink {

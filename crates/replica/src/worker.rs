@@ -145,8 +145,8 @@ impl RowWorker {
                 rows.shrink(index, table, step);
                 Some((ticket, RowResult::Applied))
             }
-            RowJob::Sweep { ticket, index, sweep } => {
-                rows.sweep(index, &sweep);
+            RowJob::Sweep { ticket, index, sweep, grace } => {
+                rows.sweep_with_grace(index, &sweep, &grace);
                 Some((ticket, RowResult::Applied))
             }
             RowJob::Scan { ticket, from, then, frozen_at: None, max_bytes } => {

@@ -16,6 +16,7 @@
 //! The action's upper nine bits are a [link](Linker) to a later section, which changes no result.
 
 pub use crate::division::divide;
+pub use crate::keeper::{Keeper, keeping_only, unread_tables};
 use crate::links;
 pub use crate::links::Linker;
 pub use crate::page::Page;
@@ -25,7 +26,7 @@ use crate::{Optimizer, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire};
 pub const HEADER_BYTES: usize = 16;
 
 /// The action of an [update](Action::Update) that ends in a factor for the learning rate.
-const SCHEDULED_UPDATE: u32 = 4;
+pub(crate) const SCHEDULED_UPDATE: u32 = 4;
 /// The action of an [assignment](Action::Assign) that [is part of an import](is_import).
 const IMPORT: u32 = 5;
 /// The action of one that is part of an import, and [evicts nothing](Section::spares_rows).
@@ -33,7 +34,7 @@ const SPARING_IMPORT: u32 = 7;
 /// Added to the action of an update that [refits the state](Section::refits_state).
 const REFITS_STATE: u32 = 8;
 /// The bits of an action that are not flags.
-const CODE_MASK: u32 = 7;
+pub(crate) const CODE_MASK: u32 = 7;
 /// Where an action has two bits that pick one of [`WIRES`].
 const WIRE_SHIFT: u32 = 4;
 const WIRES: [Option<Wire>; 4] = [None, Some(Wire::Float32), Some(Wire::Bfloat16), Some(Wire::Int8)];
@@ -252,73 +253,6 @@ pub(crate) fn located_sections(batch: &[u8]) -> impl Iterator<Item = (usize, Sec
         .scan(0, |next, section| Some((std::mem::replace(next, *next + section.byte_len()), section)))
 }
 
-/// Collects the IDs of a batch that is too large to hold while its bytes go by, as a batch that [keeps](Action::Keep) them.
-///
-/// If it could not collect them all, that batch ends in a [`Malformed`] section.
-#[derive(Debug, Default)]
-pub struct Keeper {
-    kept: Vec<u8>,
-    max_bytes: usize,
-    header: Vec<u8>,
-    /// What is left of the present section: first to copy, and then to pass over.
-    copy_bytes: usize,
-    skip_bytes: u64,
-    is_full: bool,
-}
-
-impl Keeper {
-    /// The result stays within `max_bytes`, but for a few at its end.
-    pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, ..Self::default() }
-    }
-
-    /// Takes the next bytes of the batch.
-    pub fn feed(&mut self, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            let taken_bytes;
-            if self.copy_bytes > 0 {
-                taken_bytes = self.copy_bytes.min(bytes.len());
-                self.kept.extend_from_slice(&bytes[..taken_bytes]);
-                self.copy_bytes -= taken_bytes;
-            } else if self.is_full {
-                return;
-            } else if self.skip_bytes > 0 {
-                taken_bytes = self.skip_bytes.min(bytes.len() as u64) as usize;
-                self.skip_bytes -= taken_bytes as u64;
-            } else {
-                taken_bytes = (HEADER_BYTES - self.header.len()).min(bytes.len());
-                self.header.extend_from_slice(&bytes[..taken_bytes]);
-                if let Ok(header) = self.header[..].try_into() {
-                    self.header.clear();
-                    self.begin_section(u128::from_le_bytes(header));
-                }
-            }
-            bytes = &bytes[taken_bytes..];
-        }
-    }
-
-    fn begin_section(&mut self, header: u128) {
-        let (table, dim, count) = (TableId(header as u64), (header >> 64) as u16, (header >> 96) as usize);
-        let room_ids = self.max_bytes.checked_sub(self.kept.len() + HEADER_BYTES).map(|bytes| bytes / 8);
-        self.is_full = room_ids < Some(count);
-        if let Some(kept_ids) = room_ids.map(|room_ids| room_ids.min(count)) {
-            self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
-            let has_factor = u32::from((header >> 80) as u16) & CODE_MASK == SCHEDULED_UPDATE;
-            let words = count as u64 * u64::from(dim) + u64::from(has_factor);
-            (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, words * 4);
-        }
-    }
-
-    /// Like every batch, it is made of whole words.
-    pub fn finish(mut self) -> Vec<u8> {
-        self.kept.truncate(self.kept.len() / 4 * 4);
-        if self.is_full {
-            self.kept.extend([0; 4]);
-        }
-        self.kept
-    }
-}
-
 #[inline(always)]
 pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
@@ -376,25 +310,5 @@ mod tests {
         batch.chunks(3).for_each(|bytes| keeper.feed(bytes));
         let keep = |table| [&Action::Keep.header(TableId(table), 0, 1)[..], &[7; 8]].concat();
         assert_eq!(keeper.finish(), [keep(1), keep(2)].concat());
-    }
-
-    #[test]
-    fn the_ids_of_a_batch_are_collected_however_its_bytes_arrive() {
-        let section = |action: Action, table, dim: usize, ids: &[u64]| {
-            let header = action.header(TableId(table), dim as u32, ids.len() as u32);
-            let values = vec![7; ids.len() * dim * 4];
-            [&header[..], &ids.iter().flat_map(|id| id.to_le_bytes()).collect::<Vec<_>>(), &values].concat()
-        };
-        let batch = [section(Action::Update, 1, 3, &[5, 6]), section(Action::Assign, 2, 1, &[7, 8])].concat();
-        let keep = |ids| [section(Action::Keep, 1, 0, &[5, 6]), section(Action::Keep, 2, 0, ids)].concat();
-        for step in 1..=batch.len() {
-            let [all, some] = [64, 63].map(|max_bytes| {
-                let mut keeper = Keeper::new(max_bytes);
-                batch.chunks(step).for_each(|bytes| keeper.feed(bytes));
-                keeper.finish()
-            });
-            assert_eq!(all, keep(&[7, 8]));
-            assert!(some.starts_with(&keep(&[7])) && sections(&some).last().unwrap().is_err());
-        }
     }
 }

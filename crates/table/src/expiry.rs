@@ -4,9 +4,12 @@
 //! the age at its last push. Each second has its own slice of the hashes to sweep, so a pass over a table needs
 //! no state but the age, and no entry takes long.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+use crate::TableId;
 
 /// A table is swept this many times in the life of a row. A row may be an eighth late, and the rest is for the seconds, each of
 /// which waits for its leader's next tick.
@@ -23,6 +26,21 @@ pub struct Sweep {
     pub part: u8,
     /// Into how many parts the slice is cut, in the lower seven bits.
     pub parts: u8,
+}
+
+/// How much longer than their tables' lifetimes one sweep lets rows live.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Grace {
+    /// In every table.
+    pub all_s: u32,
+    /// On top of that.
+    pub more_s: BTreeMap<TableId, u32>,
+}
+
+impl Grace {
+    pub(crate) fn of(&self, table: TableId) -> u32 {
+        self.more_s.get(&table).map_or(self.all_s, |more_s| more_s.saturating_add(self.all_s))
+    }
 }
 
 impl Sweep {

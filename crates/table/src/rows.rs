@@ -30,7 +30,7 @@ use crate::stripes::{Stripes, Striping};
 use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
 use crate::{
-    BadPiece, Cursor, Loss, PageDraft, Piece, Portion, ShrinkStep, Shrinkings, Spool, Sweep, Table,
+    BadPiece, Cursor, Grace, Loss, PageDraft, Piece, Portion, ShrinkStep, Shrinkings, Spool, Sweep, Table,
     TableChanges, TableId, TableSet, TableSpec, Tally,
 };
 
@@ -263,6 +263,11 @@ impl Rows {
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.
     pub fn sweep(&mut self, index: u64, sweep: &Sweep) {
+        self.sweep_with_grace(index, sweep, &Grace::default());
+    }
+
+    /// As [`Rows::sweep`], while some rows must be kept for longer.
+    pub fn sweep_with_grace(&mut self, index: u64, sweep: &Sweep, grace: &Grace) {
         self.reach(index);
         self.age_s = sweep.age_s;
         for (table, store) in self.tables.range_mut(..=self.live_to.table) {
@@ -272,6 +277,7 @@ impl Rows {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
             }
             let at = Moment { index, age_s: self.age_s };
+            let after_s = after_s.saturating_add(grace.of(*table));
             let expired = store.whole().expire(at, after_s, hashes, &unread(&self.frozen, *table));
             self.changes.note(index, *table, &expired);
             Outflow::note(&mut self.outflow, (*table, store.spec()), &expired);

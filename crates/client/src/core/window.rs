@@ -405,10 +405,13 @@ impl Window {
                         Offer::Granted(_) => self.offer = Offer::None,
                         _ if fits => self.offer = Offer::None,
                         Offer::None if self.in_flight == 0 => {
-                            let tag = PushTag { session: *id, sequence: answered_below, answered_below };
                             let serial = part.serial;
-                            let room_bytes = MAX_JOINT_OFFER_BYTES.min(cx.limits.in_flight_bytes);
                             let is_short = self.credit_bytes < part.cost_bytes();
+                            // It names the last part, so that the leader keeps the rows of the whole backlog alive.
+                            let unsent = self.parts.iter().rev().take_while(|it| it.sent.is_none()).count();
+                            let sequence = *next_sequence + unsent as u64 - 1;
+                            let tag = PushTag { session: *id, sequence, answered_below };
+                            let room_bytes = MAX_JOINT_OFFER_BYTES.min(cx.limits.in_flight_bytes);
                             let most = if is_short { SHORT_TURN_PARTS } else { usize::MAX };
                             let (parts, bytes) =
                                 joint_offer(&self.parts, most, size_of_val(&*claims), room_bytes);

@@ -267,6 +267,7 @@ mod tests {
                     ticket,
                     index,
                     sweep: Sweep { age_s: index as u32 / 20, part: 0, parts: 1 },
+                    grace: Default::default(),
                 },
                 4 => RowJob::Apply { ticket, index, batch: batch(Action::Delete, 0) },
                 5 => RowJob::Apply { ticket, index, batch: batch(Action::Keep, 0) },

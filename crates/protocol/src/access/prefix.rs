@@ -150,14 +150,21 @@ impl Within<'_> {
         let rows = codec::named_rows(payload);
         let numbered = writer.iter().flat_map(|it| &it.batch).flat_map(|it| &it.tables).map(|(id, _)| *id);
         let barred = tables_in(rows).chain(numbered).find(|id| !self.prefix.has(*id, self.tables));
+        // It keeps its own rows alive, and nobody else's.
+        let own = || {
+            let unread = codec::kept_ids(payload)
+                .map_or_else(BTreeSet::new, |it| batch::unread_tables(it, self.tables));
+            batch::keeping_only(rows, &unread, |id| self.prefix.has(id, self.tables))
+        };
         if let Some(id) = barred {
             self.await_version(id.0)?;
-            *payload = codec::bar(id);
+            *payload = codec::bar(id, &own());
+        } else if let Some(id) = codec::barred(payload) {
+            *payload = codec::bar(id, &own());
         } else if let Some(max_bytes) = codec::left_out(payload)
             && batch::sections(rows).any(|section| section.is_err())
         {
-            // With only some of its IDs known, it would keep the rows of all tables from expiring.
-            *payload = codec::leave_out(&[], max_bytes as usize, Vec::new());
+            *payload = codec::leave_out(&[], max_bytes as usize, own());
         }
         Continue(())
     }

@@ -47,6 +47,8 @@ pub(crate) struct Offer<A> {
     pub(crate) asker: A,
     pub(crate) tag: PushTag,
     pub(crate) bytes: usize,
+    /// Since when its client has tried in vain.
+    pub(crate) first_tried: Time,
 }
 
 struct WaitingOffer<A> {
@@ -151,23 +153,32 @@ impl<A: Copy, R> Inbox<A, R> {
         loan
     }
 
-    /// Says whether it may wait. A session has one offer, which keeps its place when it is repeated.
-    pub(crate) fn offer(&mut self, now: Time, offer: Offer<A>, bounds: InboxBounds) -> bool {
+    /// A session has one offer, which keeps its place when it is repeated.
+    ///
+    /// If the line is full, returns the offer that must stay out: the one whose client has tried for the shortest time. Otherwise
+    /// each free place would go to whoever has just been served, and the rest would starve.
+    pub(crate) fn offer(&mut self, now: Time, offer: Offer<A>, bounds: InboxBounds) -> Option<Offer<A>> {
         let session = offer.tag.session;
         self.granted_bytes -= self.grants.remove(&session).map_or(0, |unused| unused.bytes);
-        let (bytes, sequence) = (offer.bytes, offer.tag.sequence);
+        let (bytes, first) = (offer.bytes, offer.tag.answered_below);
         let waiting = WaitingOffer { offer, since: now, is_doubted: false, answers: 0 };
         if let Some(earlier) = self.offers.last_of(session) {
-            if earlier.offer.tag.sequence <= sequence {
+            if earlier.offer.tag.answered_below <= first {
                 *earlier =
                     WaitingOffer { answers: earlier.answers + u32::from(earlier.is_doubted), ..waiting };
             }
         } else if self.offers.askers() < (bounds.half_bytes() / OFFER_BYTES).max(MIN_OFFERS) {
             self.offers.join(now, session, bytes, waiting);
         } else {
-            return false;
+            let tries = self.offers.iter_mut().map(|it| (it.offer.first_tried, it.offer.tag.session));
+            let Some((_, newest)) = tries.max().filter(|(tried, _)| *tried > waiting.offer.first_tried)
+            else {
+                return Some(waiting.offer);
+            };
+            self.offers.join(now, session, bytes, waiting);
+            return self.offers.take_only(newest).map(|displaced| displaced.offer);
         }
-        true
+        None
     }
 
     /// Returns the askers who are to offer again.
@@ -182,6 +193,10 @@ impl<A: Copy, R> Inbox<A, R> {
             waiting.offer.asker
         })
         .collect()
+    }
+
+    pub(crate) fn doubted(&mut self) -> impl Iterator<Item = SessionId> {
+        self.offers.iter_mut().filter(|it| it.is_doubted).map(|it| it.offer.tag.session)
     }
 
     /// The next offer that there is room for. One that is doubted has as long to be made again as a grant has to be used.
@@ -292,7 +307,7 @@ mod tests {
 
     fn offer_at(inbox: &mut Inbox<u64, u64>, now: Time, asker: u64, bytes: usize) {
         let tag = PushTag { session: session(asker), sequence: 0, answered_below: 0 };
-        assert!(inbox.offer(now, Offer { asker, tag, bytes }, BOUNDS));
+        assert!(inbox.offer(now, Offer { asker, tag, bytes, first_tried: now }, BOUNDS).is_none());
     }
 
     #[test]
@@ -316,6 +331,20 @@ mod tests {
 
         assert!(inbox.take_in(now, (Some(session(5000)), 1000, 5000), BOUNDS, &reserve));
         assert_eq!(inbox.pop().unwrap().0, 5000);
+    }
+
+    #[test]
+    fn a_full_line_turns_away_whoever_has_tried_for_the_shortest_time() {
+        let (mut inbox, bounds) = (Inbox::<u64, ()>::default(), InboxBounds { bytes: 1, ..BOUNDS });
+        let (at, places) = (|s| Time::default() + Duration::from_secs(s), MIN_OFFERS as u64);
+        let mut turned_away = |asker, tried_s| {
+            let tag = PushTag { session: session(asker), sequence: 0, answered_below: 0 };
+            let offer = Offer { asker, tag, bytes: PUSH_BYTES, first_tried: at(tried_s) };
+            inbox.offer(at(99), offer, bounds).map(|offer| offer.asker)
+        };
+        assert!((0..places).all(|asker| turned_away(asker, 10 + asker).is_none()));
+        assert_eq!([turned_away(100, 99), turned_away(101, 5)], [Some(100), Some(places - 1)]);
+        assert!(inbox.is_waiting(session(101)) && inbox.offers.askers() == MIN_OFFERS);
     }
 
     #[test]

@@ -54,6 +54,15 @@ impl<K: Copy + Ord, T> Line<K, T> {
         Some(item)
     }
 
+    /// For an asker that has one item.
+    pub(super) fn take_only(&mut self, asker: K) -> Option<T> {
+        let place = self.tails.remove(&asker)?;
+        let (_, bytes, item) = self.items.remove(&place)?;
+        self.bytes -= bytes;
+        self.arrivals.remove(&place.1);
+        Some(item)
+    }
+
     pub(super) fn has(&self, asker: K) -> bool {
         self.tails.contains_key(&asker)
     }

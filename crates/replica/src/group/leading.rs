@@ -35,8 +35,10 @@ impl Replica {
         let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
             self.leader.as_mut().ok_or(Decline::NotLeader)?.take_offer(view!(self, cx), asker, tag, bytes)
         });
-        if let Err(decline) = taken {
-            self.put_off(cx, asker, Some(tag.into()), decline);
+        match taken {
+            Ok(None) => {}
+            Ok(Some((asker, tag))) => self.put_off(cx, asker, Some(tag.into()), Decline::Busy),
+            Err(decline) => self.put_off(cx, asker, Some(tag.into()), decline),
         }
     }
 
@@ -115,7 +117,7 @@ impl Replica {
             && let Some(leader) = &mut self.leader
             && let Some(sweep) = leader.poll_sweep(view!(self, cx))
         {
-            self.propose(cx, Command::Sweep(sweep), Bytes::new());
+            self.propose(cx, sweep, Bytes::new());
         }
         if self.is_in_office()
             && let Some(leader) = &mut self.leader

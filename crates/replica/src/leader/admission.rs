@@ -2,7 +2,7 @@
 
 use embedps_protocol::peer::LogRate;
 use embedps_protocol::{
-    Answer, Change, Command, CutStep, Decline, Entry, Member, PushTag, ReplicaId, ShardId, Time,
+    Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, ReplicaId, ShardId, Time,
 };
 use embedps_table::{Sweep, Usage};
 
@@ -16,7 +16,7 @@ use crate::grants::{Offer, group_rate};
 use crate::link::Links;
 use crate::machine::Machine;
 use crate::memory::Memory;
-use crate::push::{Aging, Attempt, Pending, Proposal};
+use crate::push::{Aging, Attempt, Pending, Proposal, Standing};
 use crate::reserve::Reserve;
 use crate::view::View;
 
@@ -42,6 +42,9 @@ impl Leader {
         proposal: Proposal,
     ) -> Result<(), Decline> {
         let fits_in_log = !view.is_log_full() || proposal.is_an_operators();
+        if let (None, Some(opening)) = (proposal.tag(), proposal.attempt()) {
+            self.note_waiting(view, opening);
+        }
         let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal));
         if fits_in_log && self.inbox.take_in(view.env.now, request, inbox_bounds(view.env), reserve) {
             return Ok(());
@@ -50,23 +53,24 @@ impl Leader {
         Err(Decline::Busy)
     }
 
-    /// Puts a push of so many bytes in line, before it is sent.
+    /// Puts a push of so many bytes in line, before it is sent. Returns whoever has no place in it then.
     pub(crate) fn take_offer(
         &mut self,
         view: &View,
         asker: Asker,
         tag: PushTag,
         bytes: u32,
-    ) -> Result<(), Decline> {
+    ) -> Result<Option<(Asker, PushTag)>, Decline> {
         view.check_epoch(asker)?;
         self.note_waiting_offer(view, tag);
-        let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
-        self.inbox.offer(view.env.now, offer, inbox_bounds(view.env)).then_some(()).ok_or(Decline::Busy)
+        let first_tried = self.aging.unserved_since(tag.session).unwrap_or(view.env.now);
+        let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize, first_tried };
+        Ok(self.inbox.offer(view.env.now, offer, inbox_bounds(view.env)).map(|it| (it.asker, it.tag)))
     }
 
     /// Call it for every push that is declined, so that its rows do not expire while it waits.
     pub(crate) fn note_waiting(&mut self, view: &View, attempt: Attempt) {
-        self.aging.turned_away(view.env.now, attempt);
+        self.aging.turned_away(view.env.now, attempt, view.machine.state().sessions.len());
     }
 
     /// Only if its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
@@ -81,7 +85,11 @@ impl Leader {
 
     /// Those who must offer their pushes again.
     pub(crate) fn doubt_offers(&mut self, env: &Env) -> Vec<Asker> {
-        self.inbox.doubt_offers(env.now, inbox_bounds(env))
+        let askers = self.inbox.doubt_offers(env.now, inbox_bounds(env));
+        if !askers.is_empty() {
+            self.inbox.doubted().for_each(|session| self.aging.answered(env.now, session));
+        }
+        askers
     }
 
     /// The next offer that there is room for, and its answer.
@@ -99,7 +107,7 @@ impl Leader {
             return None;
         }
         let offer = self.inbox.grant(view.env.now, inbox_bounds(view.env), reserve)?;
-        self.note_waiting_offer(view, offer.tag);
+        self.aging.answered(view.env.now, offer.tag.session);
         Some((offer.asker, Answer::Granted { credit_bytes: self.standing_grant(view, offer.bytes) }))
     }
 
@@ -197,7 +205,7 @@ impl Leader {
             if let Some(tag) = tag
                 && !matches!(command, Command::Repeat(_))
             {
-                self.aging.logged(tag.into());
+                self.aging.logged(now, tag);
             }
             self.majority.send(now, index, cost_bytes);
             self.stopwatch.send(now, index);
@@ -260,15 +268,23 @@ impl Leader {
     }
 
     /// At each tick. See [`Aging`].
-    pub(crate) fn poll_sweep(&mut self, view: &View) -> Option<Sweep> {
+    pub(crate) fn poll_sweep(&mut self, view: &View) -> Option<Command> {
         if view.range().is_none() || view.is_log_full() || view.has_too_few_replicas() {
             return None;
         }
-        let (age_s, in_line) = (view.machine.state().age_s, self.in_line_since());
-        let has_unseen_session = || view.machine.state().sessions.has_one_unused_since(self.first_index);
-        self.aging.poll(view.env.now, age_s, in_line, has_unseen_session, || {
-            rows_to_sweep_each_second(view.machine)
-        })
+        let state = view.machine.state();
+        let shard = Standing {
+            age_s: state.age_s,
+            may_lag: state.level() >= Level::SECOND,
+            in_line: self.in_line_since(),
+            is_in_line: &|session| {
+                self.inbox.is_waiting(session)
+                    || self.next.as_ref().is_some_and(|it| it.proposal.pusher() == Some(session))
+            },
+            has_unseen_session: &|| state.sessions.has_one_unused_since(self.first_index),
+            rows: &|| rows_to_sweep_each_second(view.machine),
+        };
+        self.aging.poll(view.env.now, &shard)
     }
 
     /// At each tick. The members' disks say [how fast](crate::grants::LogPace) it may log.
@@ -295,10 +311,10 @@ impl Leader {
     }
 }
 
-/// `None` if no table's rows expire, or while such a table is being restored, since no push can keep its rows alive.
+/// `None` if no table's rows expire. Level 1 has no other way to spare such a table while it is being restored.
 fn rows_to_sweep_each_second(machine: &Machine) -> Option<u64> {
-    if machine.state().tables.tables.iter().any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some())
-    {
+    let mut staged = machine.state().tables.tables.iter().filter(|it| it.staged.is_some());
+    if machine.state().level() < Level::SECOND && staged.any(|it| it.spec.expire_after_s.is_some()) {
         return None;
     }
     let share = |(table, Usage { rows, .. }): &(_, Usage)| {

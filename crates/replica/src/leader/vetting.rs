@@ -3,13 +3,13 @@
 //! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{
-    ClusterMap, Command, Decline, Epoch, PushTag, Refusal, Serial, SessionId, SplitStep, Tenancy, Time,
-    WriterTag, codec,
+    ClusterMap, Command, Decline, Epoch, Level, PushTag, Refusal, Serial, SessionId, SplitStep, Tenancy,
+    Time, WriterTag, codec,
 };
 use embedps_table::{TableSet, batch};
 
@@ -182,7 +182,7 @@ impl Vetting {
             Err(refusal) => {
                 out.cover("push refused");
                 out.counters.refused_pushes += 1;
-                Ok(refuse(tables, tag, refusal, &batch))
+                Ok(refuse(view.machine.state().level(), tables, tag, refusal, &batch))
             }
         }
     }
@@ -218,13 +218,21 @@ fn check_memory(fit: Fit) -> Result<(), Refusal> {
     }
 }
 
-/// A refusal carries the batch's IDs, so that their rows do not expire. If it cannot name them all, an entry before it keeps every row.
-fn refuse(tables: &TableSet, tag: PushTag, refusal: Refusal, payload: &[u8]) -> Vetted {
+/// A refusal carries the batch's IDs, so that their rows do not expire. Where it cannot name them all, an entry before it keeps whole tables.
+fn refuse(level: Level, tables: &TableSet, tag: PushTag, refusal: Refusal, payload: &[u8]) -> Vetted {
     let batch = codec::named_rows(payload);
-    let is_cut_short = codec::left_out(payload).is_some() && batch::sections(batch).any(|it| it.is_err());
     let kept = Some(batch::keeping(batch, tables)).filter(|it| it.len() <= MAX_PAYLOAD_BYTES);
+    let mut unread =
+        codec::kept_ids(payload).map_or_else(BTreeSet::new, |it| batch::unread_tables(it, tables));
+    if kept.is_none() {
+        unread.extend(batch::sections(batch).flatten().map(|section| section.table));
+    }
+    unread.retain(|id| tables.get(*id).is_some_and(|table| table.spec.expire_after_s.is_some()));
     Vetted {
-        before: (kept.is_none() || is_cut_short).then_some(Command::KeepAll),
+        before: (!unread.is_empty()).then(|| match level {
+            Level::FIRST => Command::KeepAll,
+            _ => Command::KeepTables(unread.into_iter().collect()),
+        }),
         command: Command::Refuse(tag, refusal),
         payload: kept.unwrap_or_default().into(),
     }

@@ -115,21 +115,10 @@ impl Machine {
         let index = entry.position.index;
         match &entry.command {
             Command::Noop => return Outcome::Saved,
-            Command::KeepAll => {
-                let lifetimes = self.state.tables.tables.iter().filter_map(|it| it.spec.expire_after_s);
-                let until_s =
-                    lifetimes.max().map_or(0, |it| self.state.age_s.saturating_add(it).saturating_add(1));
-                self.state.kept_until_s = self.state.kept_until_s.max(until_s);
-            }
-            Command::Sweep(sweep) if sweep.age_s < self.state.kept_until_s => {
-                self.state.age_s = sweep.age_s;
-                step.out.rows(self.shard, RowJob::Age(sweep.age_s));
-            }
-            Command::Sweep(sweep) => {
-                self.state.age_s = sweep.age_s;
-                let ticket = self.begin_applying(step, entry);
-                step.out.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
-            }
+            Command::KeepAll => self.state.keep_all(),
+            Command::KeepTables(tables) => self.state.keep_tables(tables),
+            &Command::Sweep(sweep) => self.apply_sweep(step, entry, sweep, 0),
+            &Command::LaggingSweep { sweep, lag_s } => self.apply_sweep(step, entry, sweep, lag_s),
             &Command::Shrink(table, shrink) => {
                 step.out.cover("a table shrinks by a step");
                 step.event = shrink.apply(table, &mut self.state.shrinkings).then_some(Event::NewLayout);
@@ -326,6 +315,7 @@ fn is_visible(command: &Command) -> bool {
         Command::Push(_)
         | Command::Write(..)
         | Command::Sweep(_)
+        | Command::LaggingSweep { .. }
         | Command::Shrink(..)
         | Command::AddTables(_) => true,
         Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),

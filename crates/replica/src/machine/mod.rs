@@ -5,6 +5,7 @@
 
 mod apply;
 mod cuts;
+mod expiry;
 mod fill;
 mod freezing;
 #[cfg(test)]

@@ -7,6 +7,7 @@ use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, 
 use embedps_table::{Shrinkings, Table, TableSet};
 use serde::{Deserialize, Serialize};
 
+use super::expiry::Holds;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
 use crate::push::sessions::Sessions;
@@ -53,6 +54,9 @@ pub(crate) struct State {
     /// They are encoded with the level.
     #[serde(skip)]
     pub(crate) shrinkings: Shrinkings,
+    /// Likewise.
+    #[serde(skip)]
+    pub(super) holds: Holds,
 }
 
 /// Comes before a tenancy. A state without one begins with a varint, and none is written with a needless zero.
@@ -72,6 +76,7 @@ enum Extension {
     TablesClaim(Claim),
     AtLevel(Level, Option<Claim>),
     Shrinking(Level, Option<Claim>, Shrinkings),
+    Holding(Level, Option<Claim>, Shrinkings, Holds),
 }
 
 impl State {
@@ -100,6 +105,9 @@ impl State {
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
         let extension = match (self.level, self.tables_claim) {
+            (level, claim) if !self.holds.is_empty() => {
+                Extension::Holding(level, claim, self.shrinkings.clone(), self.holds.clone())
+            }
             (level, claim) if !self.shrinkings.is_empty() => {
                 Extension::Shrinking(level, claim, self.shrinkings.clone())
             }
@@ -123,6 +131,10 @@ impl State {
                 Extension::None => (Level::FIRST, None),
                 Extension::TablesClaim(claim) => (Level::FIRST, Some(claim)),
                 Extension::AtLevel(level, claim) => (level, claim),
+                Extension::Holding(level, claim, shrinkings, holds) => {
+                    (state.shrinkings, state.holds) = (shrinkings, holds);
+                    (level, claim)
+                }
                 Extension::Shrinking(level, claim, shrinkings) => {
                     state.shrinkings = shrinkings;
                     (level, claim)

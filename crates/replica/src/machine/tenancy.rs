@@ -16,14 +16,17 @@ use crate::{RowJob, SplitJob};
 impl State {
     /// All that a child inherits besides the tables and the rows.
     pub(crate) fn encode_heritage(&self) -> Bytes {
-        let heritage = (self.level, &self.sessions, &self.writers, self.age_s, self.kept_until_s);
+        let heritage =
+            (self.level, &self.sessions, &self.writers, self.age_s, self.kept_until_s, &self.holds);
         postcard::to_stdvec(&heritage).expect("a Vec accepts every state").into()
     }
 
     fn inherit(&mut self, heritage: &[u8]) -> Option<()> {
-        let level;
-        (level, self.sessions, self.writers, self.age_s, self.kept_until_s) =
-            postcard::from_bytes(heritage).ok()?;
+        let (level, rest);
+        ((level, self.sessions, self.writers, self.age_s, self.kept_until_s), rest) =
+            postcard::take_from_bytes(heritage).ok()?;
+        // Some stored logs have none.
+        self.holds = if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
         self.level = self.level.max(level);
         Some(())
     }

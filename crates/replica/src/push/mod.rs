@@ -3,6 +3,7 @@
 //! [`unanswered`], and [`aging`] keeps its rows from expiring.
 
 mod aging;
+mod awaited;
 mod bundles;
 
 mod proposal;
@@ -12,7 +13,8 @@ pub(crate) mod sessions;
 mod unanswered;
 pub(crate) mod writers;
 
-pub(crate) use self::aging::{Aging, Attempt};
+pub(crate) use self::aging::{Aging, Standing};
+pub(crate) use self::awaited::Attempt;
 pub(crate) use self::bundles::Bundles;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::{
-    Change, Claims, Command, CutStep, PushTag, RestoreStep, SplitChange, SplitStep, WriterOp, WriterTag,
+    Change, Claims, Command, CutStep, PushTag, RestoreStep, SessionId, SplitChange, SplitStep, WriterOp,
+    WriterTag,
 };
 
 use super::Attempt;
@@ -42,7 +43,7 @@ impl Proposal {
     pub(crate) fn attempt(&self) -> Option<Attempt> {
         match *self {
             Self::Command(Command::OpenSession { key, .. }) => {
-                Some(Attempt { session_key: key, sequence: 0 })
+                Some(Attempt { session: SessionId { index: 0, key }, sequence: 0 })
             }
             _ => self.tag().map(Attempt::from),
         }

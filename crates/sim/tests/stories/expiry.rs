@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Claims, Decline, Op, PushTag, Refusal, SessionId, codec};
+use embedps_protocol::{Answer, Claims, Decline, Op, PushTag, Refusal, RestoreStep, SessionId, codec};
 use embedps_sim::{DiskHealth, Host, World};
-use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
+use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec, batch};
 
 use crate::snapshots::insist;
 use crate::{SHARD, cast, tell};
@@ -288,6 +288,83 @@ fn a_row_outlives_a_push_whose_ids_were_not_read() {
     );
 }
 
+#[test]
+fn a_push_whose_ids_were_not_read_keeps_no_other_tables_rows() {
+    tell(
+        |_| (),
+        |world| {
+            let spec = Box::new(TableSpec { expire_after_s: Some(86_400), ..SPEC });
+            let create = Op::CreateTable { name: "lasting".into(), spec };
+            let Answer::Table { table, .. } = insist(world, embedps_protocol::ShardId::CATALOG, &create)
+            else {
+                panic!()
+            };
+            let mut pusher = Pusher::new(world);
+            pusher.push_for(world, 2 * TROUBLE);
+            let (mut push, mut keeper) = (pusher.push(pusher.sequence), batch::Keeper::new(64));
+            keeper.feed(&batch::header(table.id, 1, 1000));
+            if let Op::Push { batch, .. } = &mut push {
+                *batch = codec::leave_out(&[], 1, keeper.finish());
+            }
+            assert_eq!(insist(world, SHARD, &push), Answer::Refused(Refusal::TooLarge { max_bytes: 1 }));
+            world.run_for(Duration::from_secs(4 + 2));
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
+        },
+    );
+}
+
+#[test]
+fn a_row_is_late_by_one_wait_in_line_and_not_by_one_for_each_second() {
+    tell(
+        |plan| {
+            (plan.settings.shards, plan.workload.workers, plan.limits.flight_bytes) = (1, 8, 1);
+            plan.client_limits.max_unacknowledged = 2;
+        },
+        |world| {
+            let mut pusher = Pusher::with(world, TableSpec { expire_after_s: Some(32), ..SPEC });
+            pusher.push_for(world, 2 * TROUBLE);
+            let since = world.now();
+            for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+                world.delay(a, b, Duration::from_millis(40));
+            }
+            world.run_for(Duration::from_secs(31));
+            pusher.assert_no_push_is_lost(world);
+            let wait = *world.acknowledgements(0, since).last().unwrap();
+            assert!(wait > Duration::from_secs(1), "the line is too short: {wait:?}");
+            world.run_for(Duration::from_secs(1 + 4 + 2) + wait);
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
+        },
+    );
+}
+
+#[test]
+fn a_restore_stops_the_age_of_its_own_rows_and_of_no_others() {
+    tell(
+        |_| (),
+        |world| {
+            let (mut pusher, catalog) = (Pusher::new(world), embedps_protocol::ShardId::CATALOG);
+            pusher.push_for(world, 2 * TROUBLE);
+            let tables =
+                vec![("staged".into(), TableSpec { expire_after_s: Some(16), ..SPEC }, Rate::chosen(1.0))];
+            let tables_version = world.map().unwrap().tables.version;
+            insist(world, catalog, &Op::Restore(RestoreStep::Begin { key: 7, tables_version, tables }));
+            world.run_for(PAUSE);
+            let table = world.map().unwrap().tables.staged_by(7).next().unwrap().id;
+            let mut loader = Pusher { table, saved: 0, claims: Claims::default(), ..pusher };
+            loader.push_for(world, 5 * PAUSE);
+            world.run_for(TROUBLE);
+            let gone = Some(Ok(Answer::Rows(vec![0; 4].into())));
+            assert_eq!(pusher.row(world), gone, "it is late");
+            world.run_for(TROUBLE);
+            insist(world, catalog, &Op::Restore(RestoreStep::Finish { key: 7 }));
+            world.run_for(Duration::from_secs(14));
+            loader.assert_no_push_is_lost(world);
+            world.run_for(Duration::from_secs(6));
+            assert!(loader.saved > 0 && loader.row(world) == gone, "it is late");
+        },
+    );
+}
+
 /// The worker's offers arrive, and its push does not. To the leader it is one who offers and never means to send.
 #[test]
 fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
@@ -296,8 +373,6 @@ fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
         |world| {
             let mut pusher = Pusher::new(world);
             pusher.push_for(world, 2 * TROUBLE);
-            // Their pushes would show that the shard takes some.
-            world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2].map(Host::Node), true, None);
             for _ in 0..12 {
                 let Op::Push { shard, tag, .. } = pusher.push(pusher.sequence) else { unreachable!() };
                 let granted = world.ask(cast(world)[0], Op::Offer { shard, tag, bytes: 100 });
@@ -310,9 +385,9 @@ fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
     );
 }
 
-/// Beside others' pushes, the same worker's row gets its whole lifetime, and the worker keeps no row from expiring.
+/// Others' pushes are saved all the while. Once the worker has gone for good, so has its row.
 #[test]
-fn a_row_expires_on_time_though_one_client_only_offers_and_is_declined() {
+fn a_row_lives_for_as_long_as_its_client_offers_and_is_declined() {
     tell(
         |_| (),
         |world| {
@@ -332,17 +407,28 @@ fn a_row_expires_on_time_though_one_client_only_offers_and_is_declined() {
             };
             try_until(world, 15_900);
             pusher.assert_no_push_is_lost(world);
-            try_until(world, 16_000 + 2000 + 2000);
+            try_until(world, 60_000);
+            pusher.assert_no_push_is_lost(world);
+            world.run_for(Duration::from_secs(12 + 2));
             assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
         },
     );
 }
 
-/// A worker has heard of a table before the shard has. No push lands during its pause.
-fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World)) {
-    world.push_alone(TROUBLE);
+/// A worker has heard of a table before the shard has, and pauses. That is told with no push landing meanwhile, and again with
+/// others' pushes, where the table is the first whose rows expire.
+fn tell_of_a_coming_table(meanwhile: fn(&mut World)) {
+    for is_quiet in [true, false] {
+        tell(|_| (), |world| decline_a_push_for_a_coming_table(world, is_quiet, meanwhile));
+    }
+}
+
+fn decline_a_push_for_a_coming_table(world: &mut World, is_quiet: bool, meanwhile: fn(&mut World)) {
+    if is_quiet {
+        world.push_alone(TROUBLE);
+    }
     world.run_for(2 * TROUBLE);
-    let pusher = Pusher::new(world);
+    let pusher = is_quiet.then(|| Pusher::new(world));
     let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 2 });
     let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
     let early = Op::Push {
@@ -356,14 +442,17 @@ fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World
     assert_eq!(world.ask(cast(world)[0], early), Some(Err(Decline::Behind)));
     let back_at = world.now() + Duration::from_secs(8);
     meanwhile(world);
+    let pusher = pusher.unwrap_or_else(|| Pusher::with(world, TableSpec { expire_after_s: Some(1), ..SPEC }));
     world.run_for(back_at - world.now());
     pusher.assert_no_push_is_lost(world);
-    world.add_worker();
+    if is_quiet {
+        world.add_worker();
+    }
 }
 
 #[test]
 fn a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came() {
-    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, |_| ()));
+    tell_of_a_coming_table(|_| ());
 }
 
 fn elect(world: &mut World) {
@@ -375,7 +464,7 @@ fn elect(world: &mut World) {
 
 #[test]
 fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined_before_its_table_came() {
-    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, elect));
+    tell_of_a_coming_table(elect);
 }
 
 /// A third client opens a session, and saves one push.
@@ -396,7 +485,7 @@ fn push_once(world: &mut World) {
 
 #[test]
 fn a_row_outlives_the_pause_of_a_declined_client_though_another_pushes_once() {
-    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, push_once));
+    tell_of_a_coming_table(push_once);
 }
 
 #[test]
@@ -405,7 +494,7 @@ fn a_row_outlives_the_pause_of_a_declined_client_though_another_pushes_once_to_t
         elect(world);
         push_once(world);
     };
-    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, meanwhile));
+    tell_of_a_coming_table(meanwhile);
 }
 
 #[test]

@@ -1,0 +1,167 @@
+//! The pushes that a leader knows of, and that still wait at their clients: it has declined them, or they have only been offered.
+//!
+//! Each is awaited until it is in the log, or its client has stayed away for longer than any pauses. Whatever is merged or
+//! overflows here makes a wait seem longer, and never shorter.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::{PushTag, SessionId, Time};
+
+/// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
+pub(super) const RETRY_PATIENCE: Duration = Duration::from_secs(12);
+/// A client that had to wait has as long again, up to this, to tell of the pushes that it has queued meanwhile.
+const MAX_FOLLOW_UP: Duration = Duration::from_secs(4);
+/// Those count as having reached the shard so long after its last word, if its next comes later.
+const TRAVEL_TIME: Duration = Duration::from_secs(2);
+/// Places for clients without a session.
+const SPARE_PLACES: usize = 64;
+
+/// A client's push, or the opening of the session for its first. That session has no index yet.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub(crate) session: SessionId,
+    pub(crate) sequence: u64,
+}
+
+impl From<PushTag> for Attempt {
+    fn from(tag: PushTag) -> Self {
+        Self { session: tag.session, sequence: tag.sequence }
+    }
+}
+
+/// A session's pushes up to a sequence number.
+#[derive(Clone, Copy)]
+struct Run {
+    last: u64,
+    since: Time,
+}
+
+struct Client {
+    session: SessionId,
+    /// From when the pushes count that it has yet to tell of.
+    untold_since: Time,
+    until: Time,
+    unserved_since: Option<Time>,
+    /// Only the later one grows, so the wait of a client that always has a backlog moves on too.
+    oldest: Option<Run>,
+    later: Option<Run>,
+}
+
+#[derive(Default)]
+pub(super) struct Awaited {
+    /// By their sessions' keys.
+    clients: BTreeMap<u64, Client>,
+    /// From the first decline of those that have found no place, until they are given up.
+    others: Option<std::ops::Range<Time>>,
+}
+
+impl Awaited {
+    /// There are places for so many `sessions`.
+    pub(super) fn add(&mut self, now: Time, Attempt { session, sequence }: Attempt, sessions: usize) {
+        if self.clients.len() >= sessions + SPARE_PLACES && !self.clients.contains_key(&session.key) {
+            self.others.get_or_insert(now..now).end = now + RETRY_PATIENCE;
+            return;
+        }
+        let new = Client {
+            session,
+            untold_since: now,
+            until: now,
+            unserved_since: None,
+            oldest: None,
+            later: None,
+        };
+        let client = self.clients.entry(session.key).or_insert(new);
+        if client.oldest.is_none_or(|run| run.last < sequence) {
+            // It may have been queued right after the client's last word.
+            let since = if now < client.until || client.oldest.is_some() {
+                client.untold_since.min(now)
+            } else {
+                now
+            };
+            let run = if client.oldest.is_none() { &mut client.oldest } else { &mut client.later };
+            let run = run.get_or_insert(Run { last: sequence, since });
+            run.last = run.last.max(sequence);
+        }
+        client.unserved_since.get_or_insert(now);
+        (client.session, client.untold_since, client.until) =
+            (session, now + TRAVEL_TIME, now + RETRY_PATIENCE);
+    }
+
+    pub(super) fn unserved_since(&self, session: SessionId) -> Option<Time> {
+        self.clients.get(&session.key)?.unserved_since
+    }
+
+    /// Its client has been asked for something, and has time to answer.
+    pub(super) fn renew(&mut self, now: Time, session: SessionId) {
+        self.clients.entry(session.key).and_modify(|client| client.until = now + RETRY_PATIENCE);
+    }
+
+    pub(super) fn logged(&mut self, now: Time, tag: PushTag) {
+        let Some(client) = self.clients.get_mut(&tag.session.key).filter(|it| it.oldest.is_some()) else {
+            return;
+        };
+        client.unserved_since = None;
+        while client.oldest.is_some_and(|run| run.last <= tag.sequence) {
+            client.oldest = client.later.take();
+        }
+        client.until = now
+            + if client.oldest.is_some() {
+                RETRY_PATIENCE
+            } else {
+                MAX_FOLLOW_UP.min(now - client.untold_since.min(now))
+            };
+    }
+
+    /// Gives up those who have stayed away, and says since when any of the rest has waited.
+    pub(super) fn review(&mut self, now: Time, is_in_line: impl Fn(SessionId) -> bool) -> Option<Time> {
+        self.clients.retain(|_, it| now < it.until || (it.oldest.is_some() && is_in_line(it.session)));
+        self.others.take_if(|others| now >= others.end);
+        let times = self.clients.values().map(|it| it.oldest.map_or(it.untold_since, |run| run.since));
+        times.chain(self.others.as_ref().map(|others| others.start)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(s: u64) -> Time {
+        Time::default() + Duration::from_secs(s)
+    }
+
+    fn push(key: u64, sequence: u64) -> PushTag {
+        PushTag { session: SessionId { index: 1, key }, sequence, answered_below: 0 }
+    }
+
+    #[test]
+    fn a_push_is_awaited_until_it_is_logged_and_the_wait_of_an_endless_backlog_moves_on() {
+        let mut awaited = Awaited::default();
+        (1..4).for_each(|s| awaited.add(at(s), push(1, 10 * s).into(), 0));
+        [push(2, 99), push(1, 9)].into_iter().for_each(|other| awaited.logged(at(4), other));
+        assert_eq!(awaited.review(at(4), |_| false), Some(at(1)));
+        awaited.logged(at(5), push(1, 10));
+        awaited.add(at(6), push(1, 40).into(), 0);
+        awaited.logged(at(7), push(1, 30));
+        assert_eq!(awaited.review(at(7), |_| false), Some(at(5)));
+        awaited.logged(at(10), push(1, 40));
+        assert_eq!([11, 12].map(|s| awaited.review(at(s), |_| false)), [Some(at(8)), None]);
+    }
+
+    #[test]
+    fn a_client_is_given_up_only_when_it_is_silent_and_not_in_line() {
+        let mut awaited = Awaited::default();
+        awaited.add(at(1), push(1, 0).into(), 0);
+        assert!(awaited.review(at(12), |_| false).is_some() && awaited.review(at(60), |_| true).is_some());
+        assert_eq!(awaited.review(at(60), |_| false), None);
+    }
+
+    #[test]
+    fn a_client_is_awaited_though_too_many_others_are() {
+        let (mut awaited, others) = (Awaited::default(), 0..SPARE_PLACES as u64);
+        (0..=others.end).for_each(|key| awaited.add(at(1), push(key, 0).into(), 0));
+        assert_eq!(awaited.clients.len(), SPARE_PLACES);
+        others.for_each(|key| awaited.logged(at(1), push(key, 0)));
+        assert_eq!([12, 13].map(|s| awaited.review(at(s), |_| false)), [Some(at(1)), None]);
+    }
+}

@@ -182,7 +182,8 @@ class Load:
 
         # A worker's pull waits for its own saved pushes, so only a newcomer would be shown older rows.
         with self.cluster.connect() as client:
-            table = client.table(self.name, timeout=PATIENCE_S)
+            # No name can be opened while nothing serves, and the pull must be tried all the same.
+            table = embedps.Table(client._connection, self.workers[0].oracle._native)
             _, ok = table.pull_available(ORACLE_IDS, PATIENCE_S)
             assert not set(table.shard_of(ORACLE_IDS[ok]).tolist()) & set(refusing)
 

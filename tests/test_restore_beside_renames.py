@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pytest
 
 import embedps
 from bucket import S3
@@ -35,7 +34,6 @@ def test_a_table_that_is_set_aside_during_the_check_is_not_dropped_for_room(
         assert "nothing was restored" in said and "renamed" in said
 
 
-@pytest.mark.open_bug("A rename does not save a table that is already being dropped", always=False)
 def test_a_table_that_is_set_aside_while_others_are_dropped_for_room_is_kept(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

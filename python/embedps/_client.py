@@ -243,13 +243,13 @@ class Client:
         Raises:
             TableNotFound: There is no table `name`.
             TableConflict: Another table has `new_name`, and `swap` is false.
+            ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.
+                The same call of this client completes it, and does not swap back.
         """
         check_name(name)
         check_name(new_name)
-        deadline = time.monotonic() + as_seconds(timeout)
         native, left_s = self._connection.within(as_seconds(timeout))
-        table = native.open_table(name, left_s)
-        renamed = native.rename_table(table, new_name, swap, max(0.0, deadline - time.monotonic()))
+        renamed = native.rename_table(name, new_name, swap, left_s)
         follow_renames(self._connection)
         return Table(self._connection, renamed)
 
@@ -347,8 +347,7 @@ class Client:
             with suppress(ShardUnavailable):
                 self.tables(min(_CATALOG_PATIENCE_S, max(0.0, deadline - time.monotonic())))
             for table in tables:
-                if self.table(table.name, timeout=0)._native.origin != table._native.origin:
-                    raise TableNotFound(f"table {table.name!r} has been dropped; open it again by its name")
+                renew(self._connection, table._known())
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))
         self._connection.batches.note_resume(table.name for table in tables)

@@ -66,7 +66,15 @@ def _contents(
     metadata: Any, tables: Iterable[Table | str] | None, dense: str | None, timeout: float
 ) -> Contents:
     text = json.dumps({} if metadata is None else metadata, allow_nan=False)
-    return None if tables is None else names_of(tables, timeout), text, dense
+    if tables is None:
+        return None, text, dense
+    given = tables if isinstance(tables, str) else list(tables)
+    names = names_of(given, timeout)
+    for table in given:
+        if isinstance(table, Table) and not table._connection._closed:
+            # The name of a dropped table may be another's.
+            table._known()
+    return names, text, dense
 
 
 @contextmanager

@@ -45,7 +45,7 @@ class Table:
     def __init__(self, connection: Connection, native: _native.Table) -> None:
         self._connection = connection
         self._native = native
-        self._name = native.name
+        self._name = self._opened_as = native.name
         # Which of "optimizer" and "init" a call that could have created the table did not give.
         self._left_out: frozenset[str] = frozenset()
         connection.tables.add(weakref.ref(self, connection.tables.discard))
@@ -97,6 +97,12 @@ class Table:
     def state(self) -> State:
         """What the servers keep the optimizer's state in."""
         return self._native.state
+
+    def _known(self) -> _native.Table:
+        """What the object stands for in the client's map: its table, or what restores put in its place."""
+        if (present := self._connection.native.present(self._native)) is None:
+            raise TableNotFound(f"table {self.name!r} has been dropped; open it again by its name")
+        return present
 
     def _definition(self) -> Definition:
         return Definition(
@@ -215,7 +221,7 @@ class Table:
         wire: Wire | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        """Replaces what is given, for all workers and while they train. It takes effect as `set_lr` does.
+        """Replaces what is given, for all workers and while they train. It returns once every shard has it.
 
         Workers that restart with an earlier definition open the table as it now is, and undo nothing.
 
@@ -325,7 +331,7 @@ class Table:
         """
         native, left_s = self._connection.within(as_seconds(timeout))
         try:
-            return Changes(**native.changes(self._native.name, cursor, wire, left_s))
+            return Changes(**native.changes(self._opened_as, cursor, wire, left_s))
         except TableNotFound:
             # It may have been renamed, with no other table in its place.
             return Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
@@ -341,7 +347,7 @@ class Table:
             ShardUnavailable: Some shards did not answer within `timeout` seconds.
         """
         native, left_s = self._connection.within(as_seconds(timeout))
-        return native.table_stats(native.present_name(self._native), left_s)
+        return native.table_stats(self._native, left_s)
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is the same in all tables.

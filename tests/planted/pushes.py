@@ -89,7 +89,7 @@ BUGS = [
     Bug(
         "opens-what-a-minority-holds",
         "Without the catalog, a client opens a table that only two of five replicas may hold.",
-        [Edit("crates/client/src/core/tables.rs", "!map.may_list_unsaved_tables()", "@ || true")],
+        [Edit("crates/protocol/src/worker_map.rs", "!self.may_list_unsaved_tables()", "@ || true")],
         RustTest(
             "crates/client/src/core/tests/catalog.rs",
             "without_a_regrowing_catalog_of_five_no_table_is_opened",

@@ -9,7 +9,7 @@ use embedps_protocol::{
     ClusterMap, HashRange, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap, WriterOp,
     WriterState, load_limit_bytes,
 };
-use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
+use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -125,14 +125,29 @@ impl Staged<'_> {
         self.tables().filter_map(|table| self.map.tables.named(&table.name))
     }
 
-    /// Drops the tables that these are to replace, and waits until every shard has.
+    /// Drops the tables that have the names of these, and waits until every shard has. One that is renamed meanwhile stays.
     pub async fn drop_replaced(&self) -> Result<(), Error> {
-        let drops = stream::iter(self.replaced()).map(|table| self.drop_table(table.id));
-        drops.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
-        self.await_version(self.latest_tables().await?.version).await
+        loop {
+            let set = self.latest_tables().await?;
+            let replaced = Vec::from_iter(
+                set.staged_by(self.key).filter_map(|it| set.named(&it.name)).map(|it| (it.id, it.version)),
+            );
+            if replaced.is_empty() {
+                return self.await_version(set.version).await;
+            }
+            let drops = stream::iter(replaced).map(|(id, version)| self.drop_version(id, version));
+            drops.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
+        }
     }
 
-    /// It may be one of these.
+    async fn drop_version(&self, id: TableId, version: u64) -> Result<(), Error> {
+        match self.ask_catalog(Op::EditTable { id, version, edit: TableEdit::Drop }).await {
+            Err(Error::Refused(refusal)) if refusal.is_for_level() => self.drop_table(id).await,
+            other => other,
+        }
+    }
+
+    /// Whatever its name and version. It may be one of these.
     pub async fn drop_table(&self, id: TableId) -> Result<(), Error> {
         self.ask_catalog(Op::DropTable { id }).await
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use clap::{Args, Subcommand, value_parser};
 use embedps_export::{Cloned, Job, Target};
 use embedps_table::{
-    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, StateStorage, Storage, TableSpec, Wire,
+    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, StateStorage, Storage, Table, TableSpec,
+    Wire,
 };
 
 use crate::options::{Cluster, duration};
@@ -141,9 +142,10 @@ async fn alter(Job { client, patience, .. }: &Job<'_>, name: &str, settings: &Se
     if settings.aspects() == Aspects::NONE {
         return Err("give a setting to change; `embedps tables alter --help` lists them".into());
     }
-    let table = client.open_table(name, *patience).await?;
-    let alteration = Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? };
-    client.alter_table(&table, alteration, *patience).await?;
+    let alter = |table: &Table| -> Outcome<Alteration> {
+        Ok(Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? })
+    };
+    client.alter_named(name, alter, *patience).await?;
     Ok(format!("The table {name:?} has been altered."))
 }
 
@@ -165,7 +167,14 @@ async fn rename(
     new_name: &str,
     swap: bool,
 ) -> Outcome<String> {
-    client.rename_table(&client.open_table(name, *patience).await?, new_name, swap, *patience).await?;
+    match client.rename_table(name, new_name, swap, *patience).await {
+        Err(embedps_client::Error::Unavailable(outages)) if swap => {
+            let why = embedps_client::abridge(&outages);
+            return Err(format!("{why}; the swap may have happened or may yet, and a second one would undo it, so see `embedps tables` \
+                 once the cluster serves").into());
+        }
+        other => other?,
+    };
     Ok(format!(
         "The table {name:?} is now {new_name:?}{}.",
         if swap { ", and the other way round" } else { "" }

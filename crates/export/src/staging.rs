@@ -186,7 +186,7 @@ impl Staging<'_> {
     pub(crate) async fn drop_old(&self, staged: &Staged<'_>) -> Result<()> {
         // The files' check may have taken long, and nothing is dropped while a shard could not be loaded.
         staged.check_histories().await?;
-        // They are dropped by their IDs, and one that has another name by now is not this restore's to replace.
+        // One that has another name by now stays, and the room was reckoned without it.
         let now = staged.latest_tables().await?;
         if let Some(old) = staged.replaced().find(|old| now.latest(old).name != old.name) {
             bail!("table {:?} has been renamed meanwhile, so it is not dropped; run it again", old.name);

@@ -14,7 +14,9 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         None => format!("the table number {}", id.0),
     };
     Some(match op {
-        Op::DropTable { id } => format!("drop {}", table(id)),
+        Op::DropTable { id } | Op::EditTable { id, edit: TableEdit::Drop, .. } => {
+            format!("drop {}", table(id))
+        }
         Op::EditTable { id, edit: TableEdit::Alter(_), .. } => format!("alter {}", table(id)),
         Op::EditTable { id, edit: TableEdit::Rename(_) | TableEdit::SwapWith(_), .. } => {
             format!("rename {}", table(id))

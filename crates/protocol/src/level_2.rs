@@ -1,4 +1,4 @@
-//! What level 2 adds: tables with [bfloat16 state](StateStorage), and [`Op::DiskSize`].
+//! What level 2 adds: tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], and [`Op::DiskSize`].
 //!
 //! A program of level 1 cannot decode either. So a request with such a table is neither sent to such a node nor taken in before the level is
 //! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
@@ -33,6 +33,13 @@ impl Level {
     }
 }
 
+impl Refusal {
+    /// Whether it comes from [`Level::refuse`]. It has no variant of its own, since programs of level 1 must read it.
+    pub fn is_for_level(&self) -> bool {
+        matches!(self, Self::Invalid(why) if why.ends_with("`embedps upgrade finalize`"))
+    }
+}
+
 impl Levels {
     /// The answer in place of this node's, which speaks these levels, if it could not decode the request.
     pub fn refuse_for(self, node: &Address, op: &Op) -> Option<Answer> {
@@ -41,7 +48,11 @@ impl Levels {
 }
 
 fn level_of_edit(edit: &TableEdit) -> Level {
-    if let TableEdit::Alter(alteration) = edit { Level::of_specs([&alteration.model]) } else { Level::FIRST }
+    match edit {
+        TableEdit::Alter(alteration) => Level::of_specs([&alteration.model]),
+        TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::Free(_) => Level::FIRST,
+        TableEdit::Drop => Level::SECOND,
+    }
 }
 
 impl RestoreStep {

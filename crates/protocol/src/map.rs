@@ -441,6 +441,9 @@ impl ClusterMap {
                     self.tables.tables.retain(|table| table.id != *id);
                 }
             }
+            Change::EditTable { id, version, edit } if self.level < Level::SECOND => {
+                drop(self.tables.edit_at_first_level(*id, *version, edit))
+            }
             Change::EditTable { id, version, edit } => drop(self.tables.edit(*id, *version, edit)),
             Change::Restore(step) => {
                 let id_step = self.table_id_step();

@@ -251,6 +251,11 @@ impl WorkerMap {
         KnownMap { claim: self.claim(), tables_version: self.tables.version }
     }
 
+    /// The table with this name, unless the catalog may yet lose it.
+    pub fn saved_table(&self, name: &str) -> Option<&embedps_table::Table> {
+        self.tables.named(name).filter(|_| !self.may_list_unsaved_tables())
+    }
+
     /// Two of three voters of five put a table into the nodes' maps, and only the catalog knows whether the third has it.
     /// A map may lag behind the catalog's growth, so fewer voters count too.
     pub fn may_list_unsaved_tables(&self) -> bool {

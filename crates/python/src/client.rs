@@ -112,6 +112,11 @@ impl Client {
         Ok(tables.into_iter().map(Table).collect())
     }
 
+    /// What the table stands for in the client's map, unless it has been dropped.
+    fn present(&self, table: &Table) -> PyResult<Option<Table>> {
+        Ok(self.client.get()?.map().tables.present(&table.0).cloned().map(Table))
+    }
+
     fn drop_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
         block_on(py, self.client.get()?.drop_table(name, seconds(timeout)))?.map_err(exception)
     }
@@ -141,12 +146,12 @@ impl Client {
     fn rename_table(
         &self,
         py: Python,
-        table: &Table,
+        old_name: &str,
         name: &str,
         swap: bool,
         timeout: f64,
     ) -> PyResult<Table> {
-        block_on(py, self.client.get()?.rename_table(&table.0, name, swap, seconds(timeout)))?
+        block_on(py, self.client.get()?.rename_table(old_name, name, swap, seconds(timeout)))?
             .map(Table)
             .map_err(exception)
     }
@@ -207,8 +212,8 @@ impl Client {
         Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
     }
 
-    fn table_stats(&self, py: Python, name: &str, timeout: f64) -> PyResult<TableStats> {
-        let asking = table_stats(self.client.get()?, self.reader()?.admin(), name, seconds(timeout));
+    fn table_stats(&self, py: Python, table: &Table, timeout: f64) -> PyResult<TableStats> {
+        let asking = table_stats(self.client.get()?, self.reader()?.admin(), &table.0, seconds(timeout));
         block_on(py, asking)?.map_err(exception)
     }
 

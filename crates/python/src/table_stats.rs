@@ -16,12 +16,12 @@ pub(crate) type TableStats = BTreeMap<&'static str, u64>;
 pub(crate) async fn table_stats(
     client: &Client,
     admin: &Admin,
-    name: &str,
+    opened: &Table,
     timeout: Duration,
 ) -> Result<TableStats, Error> {
     let began = Instant::now();
     loop {
-        let table = client.open_table(name, timeout).await?;
+        let table = client.present_table(opened, timeout).await?;
         let max_rows = table.spec.capacity.map_or(u64::MAX, |it| it.max_rows);
         let usage = usage(client, admin, table, timeout).await?;
         // Otherwise some shard has yet to hear of a lower `max_rows`.

@@ -1,4 +1,4 @@
-//! Changes to a table that keep its ID and its rows. Requests name tables by ID, so those under way are not disturbed.
+//! Changes to one version of a table. Requests name tables by ID, so only a drop disturbs those that are under way.
 //!
 //! A name that a table gives up stays reserved. Otherwise a worker that restarts would create it anew, and train on empty rows.
 
@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Alteration, Rate, Table, TableId, TableSet};
 
-/// A table that is renamed more often frees its oldest.
-const MAX_FORMER_NAMES: usize = 4;
+/// A table that is renamed more often would free its oldest, so clients refuse that.
+const MAX_FORMER_NAMES: usize = 64;
+const MAX_FORMER_NAMES_AT_FIRST_LEVEL: usize = 4;
 
 /// One such change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,24 +23,38 @@ pub enum TableEdit {
     SwapWith(String),
     /// Lets one of its [former names](Table::former_names) be created again.
     Free(String),
+    /// Deletes the table and its rows. Since level 2.
+    Drop,
 }
 
 impl TableEdit {
     /// The name that it concerns, besides the table's.
     pub fn other_name(&self) -> Option<&str> {
         match self {
-            Self::Alter(_) => None,
+            Self::Alter(_) | Self::Drop => None,
             Self::Rename(name) | Self::SwapWith(name) | Self::Free(name) => Some(name),
         }
     }
 
-    /// Whether the table is as this edit leaves it, apart from its learning rate.
+    /// Whether the table is as this edit leaves it.
     pub fn shows_in(&self, table: &Table) -> bool {
         match self {
-            Self::Alter(alteration) => alteration.apply(&table.spec) == Ok(table.spec),
+            Self::Alter(alteration) => {
+                alteration.apply(&table.spec) == Ok(table.spec)
+                    && (!alteration.aspects.optimizer
+                        || table.rate == Rate::chosen(table.spec.optimizer.lr()))
+            }
+            Self::Drop => false,
             Self::Rename(name) | Self::SwapWith(name) => table.name == *name,
             Self::Free(name) => !table.former_names.contains(name),
         }
+    }
+}
+
+impl Table {
+    /// The reserved name that it would lose if it were renamed to this one.
+    pub fn name_lost_to(&self, new_name: &str) -> Option<&String> {
+        self.former_names.get(MAX_FORMER_NAMES - 1).filter(|oldest| *oldest != new_name)
     }
 }
 
@@ -47,6 +62,21 @@ impl TableSet {
     /// Makes the edit, or says why not. Does nothing unless the table is in place and still has this [`Table::version`], so
     /// a late copy undoes no later change.
     pub fn edit(&mut self, id: TableId, version: u64, edit: &TableEdit) -> Result<(), String> {
+        self.edit_by(id, version, edit, true)
+    }
+
+    /// As [`Self::edit`], but a table reserves fewer names, and takes them along in a swap.
+    pub fn edit_at_first_level(&mut self, id: TableId, version: u64, edit: &TableEdit) -> Result<(), String> {
+        self.edit_by(id, version, edit, false)
+    }
+
+    fn edit_by(
+        &mut self,
+        id: TableId,
+        version: u64,
+        edit: &TableEdit,
+        keeps_names: bool,
+    ) -> Result<(), String> {
         let is_meant = |table: &&Table| table.version == version && table.staged.is_none();
         let Some(mut table) = self.get(id).filter(is_meant).cloned() else { return Ok(()) };
         let (old_name, mut edited) = (table.name.clone(), Vec::new());
@@ -66,15 +96,25 @@ impl TableSet {
             TableEdit::Rename(name) => {
                 table.name.clone_from(name);
                 table.former_names.insert(0, old_name);
-                table.former_names.truncate(MAX_FORMER_NAMES);
+                table.former_names.truncate(if keeps_names {
+                    MAX_FORMER_NAMES
+                } else {
+                    MAX_FORMER_NAMES_AT_FIRST_LEVEL
+                });
             }
             TableEdit::SwapWith(name) => {
                 let other = self.named(name).filter(|other| other.id != id);
                 let other = other.ok_or_else(|| format!("there is no other table {name:?} to swap with"))?;
-                edited.push(Table { name: old_name, ..other.clone() });
+                let mut other = Table { name: old_name, ..other.clone() };
+                // Otherwise they would be freed with the table that is retired.
+                if keeps_names {
+                    std::mem::swap(&mut other.former_names, &mut table.former_names);
+                }
+                edited.push(other);
                 table.name.clone_from(name);
             }
             TableEdit::Free(name) => table.former_names.retain(|former| former != name),
+            TableEdit::Drop => self.tables.retain(|table| table.id != id),
         }
         self.version = self.version.saturating_add(1);
         for new in edited.into_iter().chain([table]) {
@@ -93,7 +133,8 @@ impl TableSet {
 
     /// The table with the wire that it was last given. It keeps its version, or requests would wait for shards to hear of that.
     pub fn with_present_wire<'a>(&self, table: &'a Table) -> Cow<'a, Table> {
-        let (wire, mut table) = (self.latest(table).spec.wire, Cow::Borrowed(table));
+        let (wire, mut table) =
+            (self.successor(table).unwrap_or_else(|| self.latest(table)).spec.wire, Cow::Borrowed(table));
         if wire != table.spec.wire {
             table.to_mut().spec.wire = wire;
         }
@@ -103,6 +144,12 @@ impl TableSet {
     /// The table as it was last edited, as far as this set knows.
     pub fn latest<'a>(&'a self, table: &'a Table) -> &'a Table {
         self.get(table.id).filter(|known| known.version > table.version).unwrap_or(table)
+    }
+
+    /// What an opened table stands for: itself under any name, or what restores have put in its place, but never a namesake.
+    /// That is `None` once it has been dropped.
+    pub fn present<'a>(&'a self, table: &'a Table) -> Option<&'a Table> {
+        if self.has_dropped(table.id) { self.successor(table) } else { Some(self.latest(table)) }
     }
 
     /// The table for which this name is reserved.

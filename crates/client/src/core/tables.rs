@@ -1,14 +1,14 @@
 //! Creates, opens, lists, alters, renames and drops tables, and changes their learning rates.
 //!
 //! Each call first gets the latest map from the catalog's leader, and changes something only if that map
-//! calls for it. A drop names the table's ID, so a late copy of it cannot hit a newer table of the same name.
-//! While the catalog is down, a table that the nodes' maps list can still be opened, so workers can start.
+//! calls for it. A change names the table's ID and version in that map, and the catalog ignores it at any other. So neither a
+//! late copy nor a race can hit a table that has another name or definition by then.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
-use embedps_table::{Rate, Table, TableEdit, TableSpec};
+use embedps_table::{Rate, Table, TableEdit, TableId, TableSpec};
 
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
@@ -30,6 +30,8 @@ pub enum TableCall {
     SetRate(Table, Rate),
     /// Alters or renames the table, with effect as for the learning rate.
     Edit(Table, TableEdit),
+    /// As [`Self::Edit`], but only to this version of the table. It gives no table if the edit does not show afterwards.
+    EditVersion(Table, TableEdit),
 }
 
 impl TableCall {
@@ -42,7 +44,8 @@ impl TableCall {
             Self::SetRate(Table { name, spec, .. }, rate) => {
                 Self::Create(name.clone(), spec.with_lr(rate.lr)).validate()
             }
-            Self::Edit(Table { name, spec, .. }, TableEdit::Alter(alteration)) => alteration
+            Self::Edit(Table { name, spec, .. }, TableEdit::Alter(alteration))
+            | Self::EditVersion(Table { name, spec, .. }, TableEdit::Alter(alteration)) => alteration
                 .apply(spec)
                 .map(drop)
                 .map_err(|why| Error::Invalid(format!("table {name:?}: {why}"))),
@@ -63,17 +66,24 @@ impl TableCall {
 }
 
 #[derive(Default)]
-pub(super) struct TableCalls(BTreeMap<CallId, Call>);
+pub(super) struct TableCalls {
+    calls: BTreeMap<CallId, Call>,
+    /// The versions for which a call has sent a change and then given up. It can still happen until the table has a later one.
+    in_doubt: BTreeMap<TableId, u64>,
+}
 
 enum Stage {
     Look,
     Create(String, TableSpec),
     Drop(Table),
-    /// Fetches the map without the table, so that its handles fail from now on.
+    /// A catalog of level 1 cannot check the version of a table that it drops.
+    DropAtFirstLevel(Table),
+    /// Fetches the map without the table, so that its handles fail from now on. If it has changed instead, this begins again.
     Dropped(Table),
     SetRate(Table, Rate),
     /// Fetches the map in which the table has a later version than this. If another client's change came first,
-    /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again.
+    /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again,
+    /// as it is if that change may have been an earlier one of this client.
     RateSet(Table),
     Edit(Table, TableEdit),
     /// Fetches the map in which the table has a later version than this, and begins again unless the edit shows there.
@@ -90,31 +100,23 @@ struct Call {
 impl TableCalls {
     pub(super) fn start(&mut self, cx: &mut Context, id: CallId, what: TableCall, deadline: Time) {
         let asking = Asking::new(ShardId::CATALOG, cx.now);
-        self.0.insert(id, Call { what, stage: Stage::Look, deadline, asking });
+        self.calls.insert(id, Call { what, stage: Stage::Look, deadline, asking });
         cx.wake(Task::Table(id));
     }
 
     pub(super) fn wake(&self, cx: &mut Context, shard: ShardId) {
         if shard == ShardId::CATALOG {
-            self.0.keys().for_each(|id| cx.wake(Task::Table(*id)));
+            self.calls.keys().for_each(|id| cx.wake(Task::Table(*id)));
         }
     }
 
     pub(super) fn drive(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
-        let (now, call) = (cx.now, self.0.get_mut(&id)?);
-        if now >= call.deadline.min(call.asking.started + cx.limits.outage) {
-            let known = match (&call.what, &call.stage) {
-                (TableCall::Create(name, _) | TableCall::Open(name), Stage::Look) => named(cx, name),
-                _ => None,
-            }
-            .filter(|_| cx.map.current.as_ref().is_some_and(|map| !map.may_list_unsaved_tables()));
-            // Only the catalog can say that a definition conflicts: this map may be out of date.
-            let opened = known.map(|table| call.what.opens(table)).filter(Result::is_ok);
-            let late = || Err(Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]));
-            if let Some(result) = opened.or_else(|| (now >= call.deadline).then(late)) {
-                self.end(cx, id, result);
-                return None;
-            }
+        let (now, call) = (cx.now, self.calls.get_mut(&id)?);
+        if now >= call.deadline {
+            let late = Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]);
+            self.cancel(id);
+            cx.outputs.push(Output::Tables(id, Err(late)));
+            return None;
         }
         Some(call.advance(cx, id).min(call.deadline))
     }
@@ -126,16 +128,35 @@ impl TableCalls {
         attempt: Attempt,
         result: Result<Answer, Decline>,
     ) {
-        let Some(call) = self.0.get_mut(&id) else { return };
+        let Some(call) = self.calls.get_mut(&id) else { return };
         cx.wake(Task::Table(id));
         let is_latest = matches!(&result, Ok(Answer::WorkerMap(update)) if cx.update_map(update));
         let next = match (&call.stage, result) {
-            (Stage::Look, _) if is_latest => call.decide(cx),
+            (Stage::Look, _) if is_latest => {
+                self.in_doubt
+                    .retain(|id, _| cx.map.current.as_ref().is_some_and(|map| !map.tables.has_dropped(*id)));
+                call.decide(cx, &self.in_doubt)
+            }
             (Stage::Create(..), Ok(Answer::Table { table, tables_version })) => {
                 cx.map.own_tables_version = cx.map.own_tables_version.max(tables_version);
                 Break(call.what.opens(*table))
             }
-            (Stage::Drop(table), Ok(Answer::Done)) => Continue(Stage::Dropped(table.clone())),
+            (Stage::Drop(table) | Stage::DropAtFirstLevel(table), Ok(Answer::Done)) => {
+                Continue(Stage::Dropped(table.clone()))
+            }
+            (Stage::Drop(table), Ok(Answer::Refused(refusal))) if refusal.is_for_level() => {
+                Continue(Stage::DropAtFirstLevel(table.clone()))
+            }
+            (Stage::DropAtFirstLevel(_) | Stage::Dropped(_), Ok(Answer::Refused(late)))
+                if late.is_for_level() =>
+            {
+                return;
+            }
+            (Stage::Dropped(old), _)
+                if is_latest && present(cx, old).is_ok_and(|it| it.version != old.version) =>
+            {
+                call.decide(cx, &self.in_doubt)
+            }
             (Stage::Dropped(table), _) if is_latest && present(cx, table).is_err() => {
                 let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
                 cx.map.own_tables_version = cx.map.own_tables_version.max(version);
@@ -144,7 +165,11 @@ impl TableCalls {
             (Stage::SetRate(table, _), Ok(Answer::Done)) => Continue(Stage::RateSet(table.clone())),
             (Stage::RateSet(old), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
                 match present(cx, old) {
-                    Ok(table) if table.rate == old.rate => call.decide(cx),
+                    Ok(table)
+                        if table.rate == old.rate || self.in_doubt.get(&old.id) == Some(&old.version) =>
+                    {
+                        call.decide(cx, &self.in_doubt)
+                    }
                     other => Break(other.map(|table| adopt(cx, table))),
                 }
             }
@@ -154,6 +179,7 @@ impl TableCalls {
             (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
                 match present(cx, old) {
                     Ok(table) if edit.shows_in(&table) => Break(Ok(adopt(cx, table))),
+                    Ok(_) if matches!(call.what, TableCall::EditVersion(..)) => Break(Ok(Vec::new())),
                     // To decide again could drop a table that has since taken the name.
                     other => other
                         .map_or_else(|error| Break(Err(error)), |it| Continue(Stage::Edit(it, edit.clone()))),
@@ -172,30 +198,46 @@ impl TableCalls {
     }
 
     pub(super) fn cancel(&mut self, id: CallId) {
-        self.0.remove(&id);
+        if let Some(Stage::SetRate(table, _) | Stage::Edit(table, _)) =
+            self.calls.remove(&id).map(|call| call.stage)
+        {
+            let version = self.in_doubt.entry(table.id).or_default();
+            *version = table.version.max(*version);
+        }
     }
 
     pub(super) fn close(&mut self, cx: &mut Context) {
-        let calls = std::mem::take(&mut self.0).into_keys();
+        let calls = std::mem::take(&mut self.calls).into_keys();
         cx.outputs.extend(calls.map(|id| Output::Tables(id, Err(Error::Closed))));
     }
 
     fn end(&mut self, cx: &mut Context, id: CallId, result: Result<Vec<Table>, Error>) {
-        self.0.remove(&id);
+        self.calls.remove(&id);
         cx.outputs.push(Output::Tables(id, result));
     }
 }
 
 impl Call {
     /// With the latest map: the next stage, or else the call's result.
-    fn decide(&self, cx: &mut Context) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
+    fn decide(
+        &self,
+        cx: &mut Context,
+        in_doubt: &BTreeMap<TableId, u64>,
+    ) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
         if let TableCall::SetRate(table, rate) = &self.what {
             return match present(cx, table) {
-                Ok(table) if table.rate.lr != rate.lr || (table.has_old_rate() && rate.is_chosen) => {
+                Ok(table)
+                    if table.rate.lr != rate.lr
+                        || (table.has_old_rate() && rate.is_chosen)
+                        || in_doubt.get(&table.id) == Some(&table.version) =>
+                {
                     Continue(Stage::SetRate(table, *rate))
                 }
                 same => Break(same.map(|table| adopt(cx, table))),
             };
+        }
+        if let TableCall::EditVersion(table, edit) = &self.what {
+            return Continue(Stage::Edit(table.clone(), edit.clone()));
         }
         if let TableCall::Edit(table, edit) = &self.what {
             return match present(cx, table) {
@@ -232,7 +274,10 @@ impl Call {
             Stage::Edit(table, edit) => {
                 Op::EditTable { id: table.id, version: table.version, edit: edit.clone() }
             }
-            Stage::Drop(table) => Op::DropTable { id: table.id },
+            Stage::Drop(table) => {
+                Op::EditTable { id: table.id, version: table.version, edit: TableEdit::Drop }
+            }
+            Stage::DropAtFirstLevel(table) => Op::DropTable { id: table.id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         })
     }

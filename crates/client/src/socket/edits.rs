@@ -1,41 +1,77 @@
-//! Alters and renames tables. Neither disturbs a request that is under way, or a [`Table`] that a worker holds.
+//! Alters tables. That disturbs no request that is under way, and returns only once every shard has the change.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use embedps_table::{Alteration, Table, TableEdit};
 
 use super::Client;
-use crate::{Error, TableCall};
+use crate::{Error, Keys, TableCall};
 
 impl Client {
-    /// Changes a table's definition, after waiting for this client's pushes so far. Its later ones get the new
-    /// definition, and those of others do as soon as their shard has heard of it.
+    /// Changes a table's definition, after waiting for this client's pushes so far.
     pub async fn alter_table(
         &self,
         table: &Table,
         alteration: Alteration,
         timeout: Duration,
     ) -> Result<Table, Error> {
-        let started = Instant::now();
+        let left = countdown(timeout);
         self.settle(timeout).await?;
         let call = TableCall::Edit(table.clone(), TableEdit::Alter(alteration.into()));
-        Ok(self.ask_catalog(call, timeout.saturating_sub(started.elapsed())).await?.remove(0))
+        let altered = self.ask_catalog(call, left()).await?.remove(0);
+        self.await_shards(&altered, left()).await?;
+        Ok(altered)
     }
 
-    /// Gives a table a name that is free or, if it `swaps`, that of a table which then gets its own.
-    pub async fn rename_table(
+    /// Alters the table that has this name. If that changes in any way meanwhile, `alter` is asked again.
+    pub async fn alter_named<E: From<Error>>(
         &self,
-        table: &Table,
         name: &str,
-        swaps: bool,
+        alter: impl Fn(&Table) -> Result<Alteration, E>,
         timeout: Duration,
-    ) -> Result<Table, Error> {
-        let edit = if swaps { TableEdit::SwapWith } else { TableEdit::Rename };
-        match self.ask_catalog(TableCall::Edit(table.clone(), edit(name.into())), timeout).await {
-            Err(Error::Refused(_)) if !swaps && self.map().tables.named(name).is_some() => {
-                Err(Error::TableExists(name.into()))
+    ) -> Result<(), E> {
+        let left = countdown(timeout);
+        loop {
+            let table = self.ask_catalog(TableCall::Open(name.into()), left()).await?.remove(0);
+            let edit = TableEdit::Alter(alter(&table)?.into());
+            if let Some(altered) = self.ask_catalog(TableCall::EditVersion(table, edit), left()).await?.pop()
+            {
+                return Ok(self.await_shards(&altered, left()).await?);
             }
-            other => Ok(other?.remove(0)),
         }
     }
+
+    /// A replica answers a pull only once it has applied the version of the table that the pull names.
+    pub(super) async fn await_shards(&self, table: &Table, timeout: Duration) -> Result<(), Error> {
+        let (left, mut asked) = (countdown(timeout), Vec::new());
+        loop {
+            // The answers may tell of a split.
+            let ids = self.an_id_of_each_shard();
+            if ids == asked {
+                return Ok(());
+            }
+            match self.pull_many(&[Keys { table, ids: &ids }], left()).await {
+                Ok(_) => asked = ids,
+                Err(Error::TableDropped(_)) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub(super) fn an_id_of_each_shard(&self) -> Vec<u64> {
+        let (map, mut ids, mut id) = (self.map(), BTreeMap::new(), 0);
+        let shards = map.shard_ids().count();
+        while ids.len() < shards {
+            ids.entry(map.shard_of(id)).or_insert(id);
+            id += 1;
+        }
+        ids.into_values().collect()
+    }
+}
+
+/// Tells how much of the timeout is left.
+pub(super) fn countdown(timeout: Duration) -> impl Fn() -> Duration {
+    let started = Instant::now();
+    move || timeout.saturating_sub(started.elapsed())
 }

@@ -10,6 +10,7 @@ mod handles;
 mod home;
 mod link;
 mod matrices;
+mod names;
 mod panics;
 mod seeds;
 #[cfg(test)]
@@ -74,6 +75,7 @@ pub struct Client {
     callers: Arc<[Caller]>,
     /// See [`Client::under_name`].
     writer: Option<Arc<WriterTag>>,
+    renames: Arc<names::Renames>,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -105,7 +107,8 @@ impl Client {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
         let owner = Arc::new(Owner(Driver::start(config, credentials)));
-        let (client, started) = (Self { owner, callers: Arc::default(), writer: None }, Instant::now());
+        let (client, started) =
+            (Self { owner, callers: Arc::default(), writer: None, renames: Arc::default() }, Instant::now());
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
@@ -185,11 +188,6 @@ impl Client {
     /// Creates the table, or opens it if it has this definition.
     pub async fn create_table(&self, name: &str, spec: TableSpec, timeout: Duration) -> Result<Table, Error> {
         Ok(self.ask_catalog(TableCall::Create(name.into(), spec), timeout).await?.remove(0))
-    }
-
-    /// Opens a table that exists.
-    pub async fn open_table(&self, name: &str, timeout: Duration) -> Result<Table, Error> {
-        Ok(self.ask_catalog(TableCall::Open(name.into()), timeout).await?.remove(0))
     }
 
     /// All tables, oldest first.

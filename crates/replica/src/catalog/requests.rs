@@ -59,6 +59,12 @@ impl Requests<'_> {
     }
 
     pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
+        if edit == TableEdit::Drop {
+            if self.map.tables.get(id).is_some_and(|table| table.version == version) {
+                self.expect_drop(id);
+            }
+            return Continue(Command::Catalog(vec![Change::EditTable { id, version, edit }]));
+        }
         require(edit.other_name().map_or(Ok(()), check_name))?;
         if let TableEdit::Alter(alteration) = &edit
             && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
@@ -122,9 +128,13 @@ impl Requests<'_> {
         edit(Change::Split(SplitChange::Want(shards)))
     }
 
-    pub(crate) fn drop_table(self, id: TableId) -> Checked {
+    fn expect_drop(self, id: TableId) {
         self.memory.relieved_at = self.env.now;
         self.steward.into_iter().for_each(|steward| steward.hear_drop(self.env, self.map, id));
+    }
+
+    pub(crate) fn drop_table(self, id: TableId) -> Checked {
+        self.expect_drop(id);
         edit(Change::DropTable(id))
     }
 

@@ -308,7 +308,11 @@ fn is_visible(command: &Command) -> bool {
     let is_of_tables = |change: &Change| {
         matches!(
             change,
-            Change::CreateTable(..) | Change::DropTable(_) | Change::SetRate { .. } | Change::Restore(_)
+            Change::CreateTable(..)
+                | Change::DropTable(_)
+                | Change::EditTable { edit: embedps_table::TableEdit::Drop, .. }
+                | Change::SetRate { .. }
+                | Change::Restore(_)
         )
     };
     match command {

@@ -89,7 +89,10 @@ impl Proposal {
             Self::Command(Command::Catalog(changes)) => changes.iter().all(|change| {
                 matches!(
                     change,
-                    Change::DropTable(_) | Change::Node(..) | Change::Restore(RestoreStep::Abandon { .. })
+                    Change::DropTable(_)
+                        | Change::EditTable { edit: embedps_table::TableEdit::Drop, .. }
+                        | Change::Node(..)
+                        | Change::Restore(RestoreStep::Abandon { .. })
                 )
             }),
             other => matches!(other, Self::Command(Command::Digest(_))),

@@ -66,7 +66,7 @@ fn a_drop_ends_only_when_the_clients_own_map_shows_it() {
     let ([look], old_map) = (story.expect(), story.whole_map());
     story.reply(&look, Ok(old_map.clone()));
     let [drop] = story.expect();
-    assert_eq!(drop.1.op, Op::DropTable { id: TableId(1) });
+    assert_eq!(drop.1.op, Op::EditTable { id: TableId(1), version: 1, edit: embedps_table::TableEdit::Drop });
     story.reply(&drop, Ok(Answer::Done));
     story.reply(&look, Ok(old_map));
     assert!(story.ended.is_empty());
@@ -78,32 +78,24 @@ fn a_drop_ends_only_when_the_clients_own_map_shows_it() {
 }
 
 #[test]
-fn without_the_catalog_a_table_can_be_opened_but_not_declared_missing() {
+fn the_clients_own_map_opens_no_table() {
     let mut story = Story::new(1, Limits::default());
-    story.ask(TableCall::Open("t1".into()));
-    story.wait_ms(2500);
-    assert_eq!(story.tables(), Ok(vec![table(1, 1)]));
-
-    story.ask(TableCall::Open("t2".into()));
-    story.wait_ms(5000);
-    assert!(matches!(story.tables(), Err(Error::Unavailable(_))));
+    for name in ["t1", "t2"] {
+        story.ask(TableCall::Open(name.into()));
+        story.wait_ms(5000);
+        assert!(matches!(story.tables(), Err(Error::Unavailable(_))));
+    }
 }
 
 #[test]
 fn without_a_regrowing_catalog_of_five_no_table_is_opened() {
     for voters in 2..=4 {
         let mut story = Story::new(1, Limits::default());
-        (story.map.version, story.map.settings.replicas) = (2, 5);
+        story.map.settings.replicas = 5;
         let members = &mut story.map.catalog.members;
         members.voters.push(Member { id: ReplicaId(4), node: "d".into() });
         members.voters.truncate(voters);
-        story.ask(TableCall::List);
-        let [look] = story.expect();
-        story.reply(&look, Ok(story.whole_map()));
-        story.tables().unwrap();
-
-        story.ask(TableCall::Open("t1".into()));
-        story.wait_ms(5000);
-        assert_eq!(story.tables().is_ok(), voters == 4, "a table that a minority may hold is opened");
+        let is_opened = story.routes().saved_table("t1").is_some();
+        assert_eq!(is_opened, voters == 4, "a table that a minority may hold is opened");
     }
 }

@@ -170,8 +170,8 @@ BUGS = [
         [
             Edit(
                 "python/embedps/_connection.py",
-                "self._adopt(self._first.reconnect(",
-                "self._adopt((lambda _: self._first)(",
+                "self._adopt(self._latest.reconnect(",
+                "self._adopt((lambda _: self._latest)(",
             )
         ],
         PythonTest("tests/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),

@@ -126,7 +126,7 @@ BUGS = [
         "restore-outlives-recover",
         "A restore puts its tables in place though a shard has lost their rows in a `recover`.",
         [
-            Edit(STAGING, "Ok(staged.check_histories().await?)", "Ok(())"),
+            Edit(STAGING, "staged.check_histories().await?;\n        Ok(warnings)", "Ok(warnings)"),
             Edit(STAGING, "pin!(staged.check_histories())", "pin!(async { Ok::<(), AdminError>(()) })"),
         ],
         PythonTest("tests/test_restore_faults.py", RECOVERED, "was put in place"),

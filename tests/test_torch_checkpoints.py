@@ -283,5 +283,6 @@ def test_the_dense_half_is_read_from_any_file_system(name: str) -> None:
     dense, ranks, state = Dense(f"memory://{name}"), Ranks(None), {"weight": torch.zeros(2), "step": 0}
     dense.save({"weight": torch.ones(2), "step": 5}, {}, ranks)
     dense.check(ranks)
-    dense.load(state, ranks, weights_only=True, is_trial=False)
+    with dense.loaded(state, ranks, weights_only=True):
+        pass
     assert (state["weight"].tolist(), state["step"], dense.frozen()) == ([1, 1], 5, {})

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
-use embedps_table::{Table, TableId};
+use embedps_table::{Table, TableId, TableSpec};
 use indicatif::ProgressBar;
 
 use crate::columns::Widths;
@@ -139,10 +139,10 @@ fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
     })
 }
 
-/// Those of a snapshot whose parts are all there, and the names of its tables.
-pub async fn snapshot_notes(location: &str) -> Result<(Notes, Vec<String>)> {
+/// Those of a snapshot whose parts are all there, and the definitions of its tables.
+pub async fn snapshot_notes(location: &str) -> Result<(Notes, BTreeMap<String, TableSpec>)> {
     let about = Finished::open(location, MANIFEST_PATIENCE).await?.parts.remove(0).about;
-    Ok((about.notes, about.tables.into_iter().map(|it| it.table).collect()))
+    Ok((about.notes, about.tables.into_iter().map(|it| (it.table, it.definition)).collect()))
 }
 
 fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<Vec<&'a Described>> {

@@ -45,7 +45,7 @@ mod _native {
     #[pymodule_export]
     use crate::process::{note_fork, this_process};
     #[pymodule_export]
-    use crate::snapshots::{Transfer, check_location, snapshot_notes};
+    use crate::snapshots::{SavedTable, Transfer, check_location, snapshot_notes};
     #[pymodule_export]
     use crate::sums::sum_rows;
     #[pymodule_export]

@@ -1,5 +1,6 @@
 //! Snapshots, restores and clones. Each has a thread and a runtime of its own, so its files hold up no pull or push.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use embedps_admin::{Admin, Purpose};
 use embedps_client::{Client, Config, Error, Limits};
 use embedps_export::{Cloned, Job, Moment, Notes, Part, RestoreOptions, Restored, Target, Ticket};
 use embedps_net::Credentials;
+use embedps_table::{Aspects, TableSpec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tokio::sync::{Notify, SetOnce};
@@ -193,12 +195,35 @@ impl Transfer {
     }
 }
 
-/// The metadata of a finished snapshot, its subfolder of dense parameters, and the names of its tables.
+/// A table's definition in a snapshot.
+#[pyclass(frozen, module = "embedps._native")]
+pub(crate) struct SavedTable(TableSpec);
+
+#[pymethods]
+impl SavedTable {
+    /// Whether a program that has opened `table`, and has not given the parts in `left_out`, can go on with this one.
+    fn fits(&self, table: &Table, left_out: BTreeSet<String>) -> bool {
+        let (saved, opened) = (&self.0, &table.0.spec);
+        let source = |part: &str| if left_out.contains(part) { saved } else { opened };
+        let aspects = Aspects { optimizer: left_out.contains("optimizer"), ..Aspects::default() };
+        let wanted = TableSpec {
+            init: source("init").init,
+            state: source("state").state,
+            ..opened.with(aspects, saved)
+        };
+        saved.fitted_to(&wanted).is_like(&wanted)
+    }
+}
+
+/// The metadata of a finished snapshot, its subfolder of dense parameters, and its tables by name.
 #[pyfunction]
-pub(crate) fn snapshot_notes(py: Python, location: &str) -> PyResult<(String, Option<String>, Vec<String>)> {
+pub(crate) fn snapshot_notes(
+    py: Python,
+    location: &str,
+) -> PyResult<(String, Option<String>, BTreeMap<String, SavedTable>)> {
     let (notes, tables) =
         block_on(py, embedps_export::snapshot_notes(location))?.map_err(|error| exception(&error))?;
-    Ok((notes.metadata, notes.dense, tables))
+    Ok((notes.metadata, notes.dense, tables.into_iter().map(|(name, it)| (name, SavedTable(it))).collect()))
 }
 
 /// Raises for a location that a snapshot would refuse as a mangled URL.

@@ -20,7 +20,7 @@ from embedps._client import Client
 from embedps._errors import Error, SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
-from embedps._table import Table, renew
+from embedps._table import Table
 from embedps.torch._dense import Dense, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
@@ -66,6 +66,8 @@ def save(
         raise ValueError("the state_dict has no module that trains a table; name what to save with `tables=`")
 
     def prepare() -> str:
+        for each in model.clients():
+            each.flush(timeout)
         if lacking := model.lacking(names):
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
         return _folder_to_save_in(os.fspath(path))
@@ -90,7 +92,7 @@ def save(
             dense.discard()
 
     try:
-        dense.save(state, model.frozen_clusters(), ranks)
+        dense.save(state, model.frozen_clusters(names), ranks)
         ticket = ranks.gather(ranks.together(cut))[0]
     except Exception:
         discard()
@@ -116,51 +118,54 @@ def load(
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.
         tables: Those to restore, which must include all that the model trains. By default those that were
-            saved. But a table that this model has frozen may be another job's, so its rows are replaced only
-            if it is named here, or was frozen and named in `save`.
+            saved. But a table that this model lacks or has frozen may be another job's, so its rows are
+            replaced only if it is named here, or was named in `save` by a model that did not train it either.
         weights_only: As for `torch.load`. If it is false, whoever can write to the folder can run code here.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
 
-    def prepare() -> tuple[str, Dense, set[str]]:
-        native, left_s = client._connection.in_order(timeout)
-        native.settle(left_s)
+    def prepare() -> tuple[str, str, Dense, dict[str, _native.SavedTable]]:
+        for each in model.clients():
+            native, left_s = each._connection.in_order(timeout)
+            native.settle(left_s)
         metadata, name, held = _native.snapshot_notes(folder)
         if name is None:
             raise SnapshotError(f"the snapshot at {folder} has no dense parameters; use client.restore")
         dense = Dense(os.path.join(folder, name))
         dense.check(ranks)
-        return metadata, dense, set() if keeps_rows() else choose(set(held), dense, name)
+        if not keeps_rows():
+            model.note(dense.frozen(), dense.stand_ins())
+            if lacking := model.lacking(held):
+                raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
+        return metadata, name, dense, held
 
-    def choose(held: set[str], dense: Dense, name: str) -> set[str]:
-        """The tables that this rank restores."""
-        model.note(dense.frozen())
-        named = held if tables is None else set(_snapshots.names_of(tables))
-        if lacking := model.lacking(held):
-            raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
-        if tables is not None and (lacking := model.lacking(named)):
-            raise ValueError(f"nothing was restored, since that would leave out {lacking}")
-        if ranks.own != 0:
+    def choose() -> set[str]:
+        """Rank 0's choice of tables counts."""
+        if keeps_rows():
             return set()
         if tables is not None:
+            named = set(_snapshots.names_of(tables))
+            if lacking := model.lacking(named):
+                raise ValueError(f"nothing was restored, since that would leave out {lacking}")
             return named
-        return model.to_restore(held, dense.frozen(), not name.startswith("dense-v"), timeout)
+        if ranks.own != 0:
+            return set()
+        return model.to_restore(set(held), dense.frozen(), not name.startswith("dense-v"), timeout)
 
-    def renew_all() -> None:
-        for table in (existing := client.tables(timeout)).values():
-            renew(client._connection, table._native)
-        model.follow({name: table for name, table in existing.items() if name in restored})
+    def restore() -> None:
+        if ranks.own == 0 and restored:
+            client.restore(folder, timeout, tables=sorted(restored))
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
     model = ModelTables(state, client, ranks)
-    metadata, dense, chosen = ranks.together(prepare)
-    restored = ranks.gather(chosen)[0]
-    # Neither half can be undone. The dense one can be tried out, and so comes last.
-    dense.load(state_dict, ranks, weights_only, is_trial=True)
-    ranks.together(lambda: client.restore(folder, timeout, tables=sorted(chosen)) if chosen else None)
-    dense.load(state_dict, ranks, weights_only, is_trial=False)
-    ranks.together(renew_all)
+    metadata, name, dense, held = ranks.together(prepare)
+    # The rows cannot be brought back, so they come last.
+    with dense.loaded(state_dict, ranks, weights_only):
+        restored = ranks.gather(ranks.together(choose))[0]
+        ranks.together(lambda: model.refuse_misfits({it: held[it] for it in restored & held.keys()}))
+        ranks.together(restore)
+    ranks.together(lambda: model.follow(restored, timeout))
     return json.loads(metadata)
 
 

@@ -5,13 +5,13 @@ Here the first is refused, and nothing is unpickled but data.
 """
 
 import contextlib
-import dataclasses
 import hashlib
 import io
 import json
 import os
 import pickle
 import warnings
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -23,12 +23,14 @@ from embedps._errors import SnapshotError
 from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
 from embedps.torch._state_dict import is_stand_in, keep_rows
+from embedps.torch._undo import Undo
 from embedps.torch._unpickling import read_metadata, read_plain
 
 # Written last, so it also says that the dense half is complete.
 CHECKSUMS = "_sha256.json"
 # The model's frozen tables, each with its cluster.
 _FROZEN = "_frozen.json"
+_UNFIT = "nothing was restored: the dense half does not fit"
 _TO_TRUST = (
     "allow its classes with torch.serialization.add_safe_globals, or, if you trust everybody who can write "
     "to the folder, give load weights_only=False"
@@ -93,38 +95,57 @@ class Dense:
         with contextlib.suppress(OSError):
             self._files.rm(self._folder, recursive=True)
 
-    def load(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool, is_trial: bool) -> None:
-        """A trial compares the names and shapes, reads all that is no tensor, and changes nothing."""
+    def stand_ins(self) -> set[str]:
+        """The keys of the saved model's modules."""
+        try:
+            return set(filter(is_stand_in, self._reader().read_metadata().state_dict_metadata))
+        except Exception as error:
+            raise SnapshotError(f"{_UNFIT}: {error}") from error
+
+    @contextlib.contextmanager
+    def loaded(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool) -> Iterator[None]:
+        """Loads in place, and takes that back if it fails or the block does.
+
+        Only an object's own `load_state_dict` can tell whether a state fits it.
+        """
         from torch.distributed.checkpoint.api import CheckpointException
         from torch.distributed.checkpoint.state_dict_loader import load
         from torch.distributed.checkpoint.stateful import Stateful
 
+        objects = {key: it for key, it in sorted(state_dict.items()) if isinstance(it, Stateful)}
+        touched: list[str] = []
+
         def read() -> None:
-            planner = _planner(weights_only, is_trial)
             try:
-                load(state, storage_reader=reader, planner=planner, process_group=ranks.group)
+                load(state, storage_reader=reader, planner=_planner(weights_only), process_group=ranks.group)
             except CheckpointException as error:
                 raise SnapshotError(str(error)) from error
 
         def hand_over() -> None:
-            for key, loaded in state.items():
-                if isinstance(state_dict[key], Stateful):
-                    state_dict[key].load_state_dict(loaded)
-                else:
-                    state_dict[key] = loaded
+            for key, it in objects.items():
+                touched.append(key)
+                it.load_state_dict(state[key])
 
-        with keep_rows(), warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "torch.distributed is disabled")
-            try:
-                state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader()))
-                ranks.together(read)
-                if not is_trial:
+        def take_back() -> None:
+            undo.apply()
+            with keep_rows():
+                for key in touched:
+                    objects[key].load_state_dict(state[key])
+
+        with contextlib.ExitStack() as on_failure:
+            with keep_rows(), warnings.catch_warnings():
+                warnings.filterwarnings("ignore", "torch.distributed is disabled")
+                try:
+                    state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader()))
+                    undo = ranks.together(lambda: Undo(state))
+                    on_failure.callback(take_back)
+                    ranks.together(read)
                     ranks.together(hand_over)
-            except Exception as error:
-                failure = "the rows are restored, but the dense half could not be loaded; call load again"
-                if is_trial:
-                    failure = "nothing was restored: the dense half does not fit"
-                raise SnapshotError(f"{failure}: {error}") from error
+                except Exception as error:
+                    raise SnapshotError(f"{_UNFIT}: {error}") from error
+            yield
+            on_failure.pop_all()
+        state_dict.update({key: it for key, it in state.items() if key not in objects})
 
     def _reader(self) -> Any:
         from torch.distributed.checkpoint.filesystem import FileSystem, FileSystemReader
@@ -185,10 +206,10 @@ class Dense:
         return digest.hexdigest()
 
 
-def _planner(weights_only: bool, is_trial: bool) -> Any:
+def _planner(weights_only: bool) -> Any:
     from torch.distributed.checkpoint._traverse import set_element
     from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
-    from torch.distributed.checkpoint.planner import LoadItemType, LoadPlan, ReadItem
+    from torch.distributed.checkpoint.planner import LoadPlan, ReadItem
 
     class Planner(DefaultLoadPlanner):
         def create_local_plan(self) -> LoadPlan:
@@ -198,17 +219,12 @@ def _planner(weights_only: bool, is_trial: bool) -> Any:
                     del self.state_dict[key]
             return super().create_local_plan()
 
-        def finish_plan(self, new_plan: LoadPlan) -> LoadPlan:
-            items = [it for it in new_plan.items if not is_trial or it.type == LoadItemType.BYTE_IO]
-            return dataclasses.replace(new_plan, items=items)
-
         def load_bytes(self, read_item: ReadItem, value: io.BytesIO) -> None:
             key = read_item.dest_index.fqn
             try:
                 loaded = read_plain(value.read()) if weights_only else torch.load(value, weights_only=False)
             except pickle.UnpicklingError as error:
                 raise SnapshotError(f"{key!r} is not plain data; {_TO_TRUST}") from error
-            if not is_trial:
-                set_element(self.original_state_dict, self.mappings[key], loaded)
+            set_element(self.original_state_dict, self.mappings[key], loaded)
 
     return Planner()

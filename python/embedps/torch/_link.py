@@ -24,6 +24,7 @@ from embedps.torch._scalers import refuse_scaled_pass
 from embedps.torch._schedules import refuse_schedule
 from embedps.torch._table_checks import ZeroStart, check_optimizers
 from embedps.torch._torchrec import Configured
+from embedps.torch._trained import Trained
 
 
 class Link:
@@ -43,7 +44,7 @@ class Link:
         self.timeout = as_seconds(timeout)
         self.held = Held(self.tables, push_on_backward, gradient_scale)
         self.zero_start = ZeroStart(self.tables)
-        self.is_read = self.is_trained = False
+        self.is_read, self.trained = False, Trained()
         # Set by `from_configs`, by `prefetch` and by `accumulate`.
         self.configured: list[Configured] = []
         self.prefetched: Prefetched | None = None
@@ -116,9 +117,8 @@ class Link:
                 "without one, build the module with push_on_backward=True; or freeze it with "
                 "requires_grad_(False). If an optimizer has it already, call embedps.torch.attach(optimizer)"
             )
-        if not self.is_trained:
-            check_optimizers(self.tables)
-            self.is_trained = True
+        check_optimizers({table for it in gradients for table in it.tables.members} - self.trained.reached)
+        self.trained.note(gradients, has_several=len(self.tables) > 1)
         scale = self._scale()
         gradients = [gradient.times(scale) for gradient in gradients]
         if held.push_on_backward:

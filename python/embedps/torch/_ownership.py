@@ -2,7 +2,8 @@
 
 A model owns the tables that it trains. Those always go with its dense layers, or it would be of two steps.
 A frozen table may be one that another job trains, so its rows are never replaced unless the caller names it.
-Nor are those of a table that is not frozen, if the model trains and has only ever read it.
+Nor are those of a table that is not frozen, if the model trains and has only ever read it, nor those of one
+for which the saved model had a module and this one has none.
 """
 
 import sys
@@ -12,16 +13,19 @@ from typing import Any
 
 from torch import Tensor
 
+from embedps import _native
 from embedps._client import Client
 from embedps._errors import SnapshotError
 from embedps._snapshots import names_of
-from embedps._table import Table
+from embedps._table import Table, renew
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
 from embedps.torch._state_dict import is_stand_in
 
 # In a checkpoint's note of the frozen tables, in place of the cluster.
 _ONLY_READ = "only read"
+# Likewise, for a table that was named in `save` and had no module.
+_NO_MODULE = "no module"
 
 
 class ModelTables:
@@ -30,12 +34,14 @@ class ModelTables:
     def __init__(self, state: dict[str, Any], client: Client, ranks: Ranks) -> None:
         self._client, living = client, living_modules()
         # A module is known by the memory of its stand-in. A copy of that could be any module's.
-        places = {it.data_ptr() for it in _stand_ins(state)}
+        stand_ins = dict(_stand_ins(state))
+        places = {it.data_ptr() for it in stand_ins.values()}
         self._certain = [it for it in living if it.stand_in.data_ptr() in places]
         has_copies = places != {it.stand_in.data_ptr() for it in self._certain}
         of_client = [it for it in living if it._link.connection is client._connection]
         self._possible = of_client if has_copies else []
-        modules = self._certain + (self._possible if any(ranks.gather(bool(places))) else of_client)
+        self._keys = set[str]().union(*ranks.gather(set(stand_ins)))
+        self._modules = modules = self._certain + (self._possible if self._keys else of_client)
 
         # After another client's rename, a name may be another table's.
         ranks.together(
@@ -49,22 +55,37 @@ class ModelTables:
         self.frozen = on_any_rank(table for it in modules for table in it._link.tables) - self.trained
         links = [it._link for it in modules]
         read = on_any_rank(table for it in links if it.is_read for table in it.tables)
-        reached = on_any_rank(table for it in links if it.is_trained for table in it.tables)
-        is_training = any(ranks.gather(any(it.is_trained or it.held.steps for it in links)))
+        reached = on_any_rank(table for it in links for table in it.trained.tables)
+        is_training = any(ranks.gather(any(it.trained.reached or it.held.steps for it in links)))
         self._only_read = (self.trained & read) - reached if is_training else set()
+        self._of_certain = on_any_rank(table for it in self._certain for table in it._link.tables)
 
-    def note(self, were_frozen: Mapping[str, str] | None) -> None:
+    def note(self, were_frozen: Mapping[str, str] | None, saved_keys: set[str]) -> None:
         """For a load. What this model or the saved one has only read counts as frozen."""
         self._only_read |= {name for name, it in (were_frozen or {}).items() if it == _ONLY_READ}
         self.frozen |= self._only_read
         self.trained -= self._only_read
+        # The caller has left modules out, so the client's other ones are not meant.
+        if saved_keys - self._keys:
+            self._modules, self._possible = self._certain, []
+            self.trained &= self._of_certain
+            self.frozen &= self._of_certain
+
+    def _tables(self) -> list[Table]:
+        return [table for it in self._modules for table in it._link.tables if self._is_here(table)]
+
+    def clients(self) -> list[Client]:
+        """Those through which this rank may have pushed to the tables."""
+        others = (it._connection for it in self._tables() if not it._connection._closed)
+        return [Client(it) for it in dict.fromkeys([self._client._connection, *others])]
 
     def _is_here(self, table: Table) -> bool:
         return table._connection.cluster == self._client._connection.cluster
 
-    def frozen_clusters(self) -> dict[str, str]:
-        """What a checkpoint notes of the frozen tables: the cluster that each is in."""
-        clusters = dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
+    def frozen_clusters(self, saved: Iterable[str]) -> dict[str, str]:
+        """What a checkpoint notes of the tables that it does not train: the cluster that each is in."""
+        clusters = {name: _NO_MODULE for name in saved if name not in self.trained}
+        clusters |= dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
         return clusters | dict.fromkeys(sorted(self._only_read), _ONLY_READ)
 
     def lacking(self, held: Collection[str]) -> str | None:
@@ -95,7 +116,8 @@ class ModelTables:
         def with_rows(names: set[str]) -> set[str]:
             return {it for it in names if it in existing and _has_rows(existing[it], timeout)}
 
-        noted = {name: it for name, it in (were_frozen or {}).items() if it != _ONLY_READ}
+        notes = were_frozen or {}
+        noted = {name: it for name, it in notes.items() if it not in (_ONLY_READ, _NO_MODULE)}
         cluster = self._client._connection.cluster
         left_behind = {it for it in self.frozen - held if noted.get(it, cluster) != cluster}
         if empty := sorted(left_behind - with_rows(left_behind)):
@@ -103,13 +125,18 @@ class ModelTables:
                 f"nothing was restored: the frozen tables {empty} were not saved, and have no rows "
                 f"in this cluster. Restore or import them first, or give tables={sorted(held)} to do without"
             )
-        spared = with_rows((held & self.frozen) - noted.keys())
+        unasked = held - self.trained - (self.frozen & noted.keys())
+        # Tables without a module go with the whole model, and not with a part of it.
+        if all(notes.get(it) == _NO_MODULE for it in unasked):
+            unasked &= self.frozen
+        spared = with_rows(unasked & self.frozen if holds_all_jobs else unasked)
         # Only the older checkpoints of a model in training hold such tables without anyone having meant it.
         if spared and (were_frozen is not None or not self.trained):
             raise SnapshotError(
-                f"nothing was restored: the checkpoint has the tables {sorted(spared)}, which this model has "
-                f"frozen or only read, and another job may be training. Give tables={sorted(held)} to take "
-                f"them back too, or tables={sorted(held - spared)} to keep their rows"
+                f"nothing was restored: the checkpoint has the tables {sorted(spared)}, which this model "
+                "lacks, has frozen or has only read, and another job may be training. Give "
+                f"tables={sorted(held)} to take them back too, or tables={sorted(held - spared)} to keep "
+                "their rows"
             )
         if holds_all_jobs:
             spared |= (held - self.trained - self.frozen) & existing.keys()
@@ -122,13 +149,24 @@ class ModelTables:
             )
         return held - spared
 
-    def follow(self, restored: Mapping[str, Table]) -> None:
+    def refuse_misfits(self, saved: Mapping[str, _native.SavedTable]) -> None:
         """A job that only evaluates names no optimizer, and goes on with whichever the checkpoint has."""
-        for table in (table for it in self._certain for table in it._link.tables):
-            if (new := restored.get(table.name)) is not None and self._is_here(table):
-                left_out = {key: getattr(new._definition(), key) for key in table._left_out}
-                if new._native.is_defined_as(table._definition().with_parts(left_out)):
-                    table._native = new._native
+        tables = (it for it in self._tables() if it.name in saved)
+        if names := sorted({it.name for it in tables if not saved[it.name].fits(it._native, it._left_out)}):
+            raise SnapshotError(
+                f"nothing was restored: the tables {names} have another definition in the checkpoint than in "
+                "the model. Name a later checkpoint; or load inside keep_rows() to keep the present rows; or "
+                "replace the tables with client.restore, and then build the model on them"
+            )
+
+    def follow(self, restored: Collection[str], timeout: float) -> None:
+        """Has the modules go on with the restored tables."""
+        for client in self.clients():
+            for table in (existing := client.tables(timeout)).values():
+                renew(client._connection, table._native)
+            for table in self._tables():
+                if table._connection is client._connection and table.name in existing.keys() & restored:
+                    table._native = existing[table.name]._native
 
 
 def _trained_by(modules: Iterable[Any]) -> list[Table]:
@@ -139,10 +177,11 @@ def _has_rows(table: Table, timeout: float) -> bool:
     return table.stats(timeout)["rows"] > 0
 
 
-def _stand_ins(state: Any) -> Iterator[Tensor]:
+def _stand_ins(state: Any, prefix: str = "") -> Iterator[tuple[str, Tensor]]:
+    """Each with its key in a checkpoint."""
     if isinstance(state, Mapping | list | tuple):
         for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
             if is_stand_in(key) and isinstance(value, Tensor):
-                yield value
+                yield f"{prefix}{key}", value
             else:
-                yield from _stand_ins(value)
+                yield from _stand_ins(value, f"{prefix}{key}.")

@@ -19,6 +19,7 @@ from embedps import _native
 # elements than this is a whole data set, and only its start is.
 _MAX_ELEMENTS = 1 << 26
 _ARRAYS = Tensor, np.ndarray
+_JAGGED_PARTS = "values", "lengths_or_none", "offsets_or_none", "weights_or_none", "inverse_indices_or_none"
 # Of all the containers among one object's attributes.
 _CONTAINED_ITEMS = 1024
 
@@ -68,6 +69,16 @@ def _held_by(value: Any) -> list[Any]:
 def _slots(kind: type) -> list[MemberDescriptorType]:
     bases = [vars(base) for base in kind.__mro__ if "__slots__" in vars(base)]
     return [it for base in bases for it in base.values() if isinstance(it, MemberDescriptorType)]
+
+
+def _arrays_of(leaf: Any) -> list[Any]:
+    if isinstance(leaf, _ARRAYS):
+        return [leaf]
+    return leaves([getattr(leaf, name)() for name in _JAGGED_PARTS if hasattr(leaf, name)])
+
+
+class OverwrittenError(ValueError):
+    """A batch that was read ahead is gone."""
 
 
 class _Memory:
@@ -120,7 +131,7 @@ class Buffers:
     def _look(self) -> None:
         self._parts = leaves(self._batch)
         members = {id(it): it for it in (*self._parts, *leaves(self._ids))}
-        memories = (_Memory(it if isinstance(it, _ARRAYS) else it.values()) for it in members.values())
+        memories = (_Memory(array) for it in members.values() for array in _arrays_of(it))
         self._memories = [it for it in memories if it.start < it.end]
 
     def note(self) -> None:
@@ -142,7 +153,7 @@ class Buffers:
                 is_changed |= now[1] != contents or (now[0] != version and memory.start in starts)
                 later._is_shared = True
         if is_changed:
-            raise ValueError(
+            raise OverwrittenError(
                 "prefetch reads ahead, and the next batch has overwritten one that is yet to be used; "
                 "have the loader give each batch tensors of its own, such as with clone()"
             )

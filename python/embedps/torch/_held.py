@@ -17,6 +17,7 @@ from torch import Tensor
 from embedps._connection import Connection
 from embedps._table import Table
 from embedps.torch._gradient import Gradient, merge
+from embedps.torch._joins import is_joined
 from embedps.torch._mark import Mark
 from embedps.torch._watch import Watch
 
@@ -59,7 +60,7 @@ class Held:
         self.is_pushed = False
         # The step that is under way, if it will push only when it ends.
         self.watch: Watch | None = None
-        self.steps = 0
+        self.steps = self.passes = 0
         # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
         self.were_diverted = False
         # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.
@@ -87,8 +88,8 @@ class Held:
 
     @property
     def is_joined(self) -> bool:
-        """Whether its DistributedDataParallel has been given to a `Join`."""
-        return self.parallel is not None and (it := self.parallel()) is not None and it._join_config.enable
+        """Whether its DistributedDataParallel is in a `Join`."""
+        return self.parallel is not None and (it := self.parallel()) is not None and is_joined(it)
 
     def sharers(self) -> list["Held"]:
         """The tied modules that have a gradient. DistributedDataParallel makes that the same on all ranks."""
@@ -100,6 +101,7 @@ class Held:
             self.watch = None
             self.refuse(f"were taken after the step had moved the parameters, as in SAM; {PLAIN_STEP}")
         self.gradients = merge([*self.gradients, *gradients])
+        self.passes += 1
         self.stepping, self.misread, self.is_pushed, self.is_value_read = None, None, False, False
         for sharer in self.sharers():
             sharer._factors = []

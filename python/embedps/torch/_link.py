@@ -136,6 +136,11 @@ class Link:
         if not has_other_workers():
             return 1.0
         if held.parallel is not None and (parallel := held.parallel()) is not None:
+            if held.is_joined and not parallel._divide_by_initial_world_size:
+                raise ValueError(
+                    f"the module of {held.names} cannot tell how many workers are left in the Join; leave "
+                    "divide_by_initial_world_size on, or give the module a gradient_scale"
+                )
             return float(1 / parallel.process_group.size())
         raise ValueError(
             f"the module of {held.names} is outside DistributedDataParallel, so it cannot tell how the "

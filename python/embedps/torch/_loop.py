@@ -28,7 +28,8 @@ def prefetch(
     `prefetch`. Another thread brings them to the module's device, and their gradients are pushed from another
     thread too. Lookups find them by ID, so a batch may be moved to another device or, more slowly, split up.
     A lookup of an ID that `ids` did not name warns, and pulls as usual. So do, with no warning,
-    an evaluation that follows the batch's step, and any lookup after a restore.
+    an evaluation that follows the batch's step, a lookup whose rows would lack more than `depth` steps, and
+    any lookup after a restore.
 
     Args:
         batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch. It reads ahead, so
@@ -57,11 +58,11 @@ def prefetch(
         earlier.append(last)
         ahead.append((batch, _start_pulls(given)))
         if len(ahead) > depth:
-            yield from _serve(*ahead.popleft())
+            yield from _serve(*ahead.popleft(), depth)
         for buffers in earlier:
             buffers.note()
     while ahead:
-        yield from _serve(*ahead.popleft())
+        yield from _serve(*ahead.popleft(), depth)
 
 
 def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
@@ -81,9 +82,10 @@ def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
     return pulls
 
 
-def _serve(batch: Batch, pulls: Mapping[Link, Prefetched]) -> Iterator[Batch]:
+def _serve(batch: Batch, pulls: Mapping[Link, Prefetched], depth: int) -> Iterator[Batch]:
     for link, prefetched in pulls.items():
         link.prefetched = prefetched
+        prefetched.begin(depth)
     try:
         yield batch
     finally:
@@ -119,12 +121,19 @@ def accumulate(model: nn.Module) -> Iterator[None]:
         raise ValueError("the model has no module of embedps.torch")
     if any(link.accumulated is not None for link in links):
         raise ValueError("the model is in an accumulate block already")
+    with holding_back(links) as block:
+        yield
+    push(block)
+
+
+@contextmanager
+def holding_back(links: list[Link]) -> Iterator[list[Gradient]]:
+    """Collects what the backward passes in the block would have pushed."""
     block: list[Gradient] = []
     for link in links:
         link.accumulated = block
     try:
-        yield
+        yield block
     finally:
         for link in links:
             link.accumulated = None
-    push(block)

@@ -19,7 +19,15 @@ from torch.nn import functional
 
 from embedps.torch._gradient import Gradient, merge
 from embedps.torch._held import Held
+from embedps.torch._joins import has_run_out
 from embedps.torch._ranks import has_other_workers
+
+SHARE_WAS_READ = (
+    "were read under DistributedDataParallel, where each worker has only its share of them, so the workers "
+    "could decide differently. For the norm of all, have every worker call "
+    "torch.nn.utils.clip_grad_norm_(parameters, math.inf), which changes nothing; or leave out the "
+    "parameters named stand_in"
+)
 
 
 def group_of(held: Held) -> Any:
@@ -35,6 +43,16 @@ def is_a_share(held: Held) -> bool:
     return group_of(held) is not None or (has_other_workers() and held.gradient_scale not in (None, 1))
 
 
+def refuse_share(held: Held, is_norm: bool) -> None:
+    """For a read that only this worker answers. In PyTorch all get one answer, and a loop may act on it."""
+    if group_of(held) is None or held.is_pushed or held.push_on_backward or has_run_out():
+        return
+    # An optimizer's own reads are its algorithm, and the rows have their table's.
+    if held.watch is None or is_called_by("_get_total_norm"):
+        held.refuse(SHARE_WAS_READ)
+    held.watch.has_read_share |= is_norm
+
+
 def measure(helds: Iterable[Held], order: float) -> dict[Held, Tensor]:
     """Notes in each one's `misread` if its answer is not fit to clip by."""
     # All workers clip, while a norm for a log may be taken by one, which the others would never answer.
@@ -45,6 +63,8 @@ def measure(helds: Iterable[Held], order: float) -> dict[Held, Tensor]:
         # Any other caller may yet scale by what it has read before.
         held.misread = _fault(held, order, group, is_clipping) or (None if is_clipping else held.misread)
         if group is None or held.misread is not None:
+            if not is_clipping:
+                refuse_share(held, is_norm=True)
             norms[held] = norm(held, order)
         else:
             shared[group].append(held)

@@ -1,18 +1,40 @@
 """Takes the place of TorchRec's train pipelines, whose own prefetching knows only its sharded modules."""
 
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 import torch
 from torch import nn
 
-from embedps.torch._buffers import leaves
+from embedps._connection import Connection
+from embedps.torch._buffers import OverwrittenError, leaves
 from embedps.torch._collection import Collection
 from embedps.torch._devices import note_copy
-from embedps.torch._loop import prefetch
+from embedps.torch._gradient import Gradient
+from embedps.torch._held import Held
+from embedps.torch._loop import holding_back, prefetch
 from embedps.torch._modules import RemoteModule
+from embedps.torch._pushing import push
+
+
+@dataclass
+class _Pass:
+    """A batch's forward and backward pass, whose step is yet to come."""
+
+    output: Any
+    # Those that it has left gradients in.
+    helds: list[Held]
+    # What `backward()` would have pushed by itself.
+    unpushed: list[Gradient]
+    has_pushed: bool = False
+
+    def note_push(self, connection: Connection) -> None:
+        self.unpushed = [it for it in self.unpushed if it.tables.connection is not connection]
+        self.has_pushed = True
 
 
 class TrainPipeline:
@@ -42,33 +64,68 @@ class TrainPipeline:
         self._ids, self._depth = ids or self._find_ids, depth
         self._modules = [it for it in model.modules() if isinstance(it, RemoteModule)]
         self._batches: Iterator[Any] | None = None
+        # Every batch that has been read and has not had its step, and whether `_batches` has given the first.
+        self._unfinished: deque[Any] = deque()
+        self._has_begun = False
+        self._pass: _Pass | None = None
 
     def progress(self, dataloader_iter: Iterator[Any]) -> Any:
         """Returns the output for the next batch, and trains on it unless the model is in `eval()` mode.
+
+        If it raises, the next call goes on with the same batch, and pushes nothing twice. `reset` drops it.
 
         Raises:
             StopIteration: Every batch has had its step. The pipeline can then take another iterator.
         """
         self._source = dataloader_iter
-        if self._batches is None:
-            self._batches = self._prefetch()
-        try:
-            batch = next(self._batches)
-        except BaseException:
-            self.reset()
-            raise
-        moved = _move(batch, self._device)
-        if self._model.training:
-            self._optimizer.zero_grad()
-        losses, output = self._forward(moved)
-        if self._model.training:
-            torch.sum(losses, dim=0).backward()
-            self._optimizer.step()
+        if not self._has_begun:
+            self._begin()
+        if self._pass is not None or self._model.training:
+            output = self._train()
+        else:
+            _, output = self._forward(_move(self._unfinished[0], self._device))
+        self._unfinished.popleft()
+        self._has_begun, self._pass = False, None
         return output
 
     def reset(self) -> None:
-        """Drops the batches that it has read ahead. Otherwise they come before those of a new iterator."""
-        self._batches = None
+        """Drops the batches that it has read. Otherwise they come before those of a new iterator."""
+        self._batches, self._has_begun, self._pass = None, False, None
+        self._unfinished.clear()
+
+    def _begin(self) -> None:
+        if self._batches is None:
+            self._batches = self._prefetch()
+        try:
+            next(self._batches)
+        except OverwrittenError:
+            self.reset()
+            raise
+        except BaseException:
+            self._batches = None
+            raise
+        self._has_begun = True
+
+    def _train(self) -> Any:
+        links = [it._link for it in self._modules]
+        # The loop may have called `zero_grad()` since the step raised.
+        if self._pass is not None and not all(it.gradients for it in self._pass.helds):
+            if self._pass.has_pushed or any(it.is_pushed for it in self._pass.helds):
+                raise RuntimeError(
+                    "the gradients were cleared in the middle of a step; call reset() to do without its "
+                    "rest, and next time call progress again without zero_grad()"
+                )
+            self._pass = None
+        if self._pass is None:
+            moved = _move(self._unfinished[0], self._device)
+            self._optimizer.zero_grad()
+            losses, output = self._forward(moved)
+            with holding_back([it for it in links if it.accumulated is None]) as unpushed:
+                torch.sum(losses, dim=0).backward()
+            self._pass = _Pass(output, [it.held for it in links if it.held.gradients], unpushed)
+        push(self._pass.unpushed, self._pass.note_push)
+        self._optimizer.step()
+        return self._pass.output
 
     def _prefetch(self) -> Iterator[Any]:
         """An iterator ends some steps before its last batch, and the loop may have given another by then."""
@@ -76,7 +133,9 @@ class TrainPipeline:
 
         def read() -> Iterator[Any]:
             nonlocal ended
+            yield from list(self._unfinished)
             while (batch := next(self._source, None)) is not None:
+                self._unfinished.append(batch)
                 yield batch
             ended = self._source
 

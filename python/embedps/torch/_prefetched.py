@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from itertools import islice
+from threading import current_thread
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +12,11 @@ from torch.nn import functional
 
 from embedps import _native
 from embedps._connection import Connection
+from embedps._errors import PushesLost
 from embedps.torch._devices import Download, adopt, to_device
 from embedps.torch._layout import SignedIds, Tables, unite
 from embedps.torch._pulling import Found, Lookup, join, plan, pull
+from embedps.torch._pushing import pushes_of
 
 # How often a step may look its batch up in prefetched rows, as for a second loss or a recomputation.
 _MAX_TRAINING_PASSES = 4
@@ -45,6 +48,11 @@ class Prefetched:
         self._background, self._process = connection.background, _native.this_process()
         wait_for_ids = download_ids(lookups)
         self._is_serving = any(lookup.is_serving for lookup in lookups)
+        self._cluster, self._pushes = connection.cluster, pushes_of(current_thread())
+        self._pushes_at_pull = self._pushes_at_turn = self._pushes.copy()
+        self._depth = 0
+        # Of lost pushes, if a filter has made that warning an error. No other call would repeat it.
+        self._has_told = False
         # Of IDs.
         self._named, self._served = Counter[Tables](), Counter[Tables]()
         for lookup in lookups:
@@ -58,20 +66,43 @@ class Prefetched:
 
         self._pull = self._background.pull(job, timeout)
 
+    def begin(self, depth: int) -> None:
+        """It is the batch's turn."""
+        self._depth, self._pushes_at_turn = depth, self._pushes.copy()
+
+    def _is_too_old(self, tables: Tables, trains: bool) -> bool:
+        """The rows may lack `depth` of this thread's pushes, but for an evaluation none of their batch's."""
+        return any(
+            self._pushes[key] > self._pushes_at_pull[key] + self._depth
+            or (not trains and self._pushes[key] > self._pushes_at_turn[key])
+            for key in ((self._cluster, origin) for origin in tables.positions)
+        )
+
     def is_of_use(self, lookups: Sequence[Lookup], trains: bool) -> bool:
         """The rows are for one batch, and not for whatever is looked up while its loop stands still."""
+        if self._pull.done() and isinstance(self._pull.exception(), PushesLost) and not self._has_told:
+            self._wait()
         for lookup in lookups:
             # After a restore a module has other `Tables`.
             if (named := self._named.get(lookup.tables)) is None or lookup.is_serving != self._is_serving:
+                return False
+            if self._is_too_old(lookup.tables, trains):
                 return False
             if self._served[lookup.tables] >= max(named * (_MAX_TRAINING_PASSES if trains else 1), 1):
                 return False
         # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
         return self._process == _native.this_process() and not (self._pull.done() and self._pull.exception())
 
+    def _wait(self) -> dict[Tables, list[_Answer]]:
+        try:
+            return self._background.wait_for_pull(self._pull)
+        except PushesLost:
+            self._has_told = True
+            raise
+
     def find(self, lookups: Sequence[Lookup], ids: Sequence[list[SignedIds]]) -> list[Found] | None:
         """Gives nothing unless all the IDs were prefetched."""
-        answers, found = self._background.wait_for_pull(self._pull), []
+        answers, found = self._wait(), []
         for lookup, own in zip(lookups, ids, strict=True):
             each = _find(answers[lookup.tables], lookup, own) or _select(answers, lookup, join(own))
             if each is None:

@@ -2,11 +2,12 @@
 
 import math
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from threading import Thread
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from embedps import _callers, _ending, _native
 from embedps._arguments import as_batch, as_seconds
 from embedps._connection import Connection, Late
-from embedps._errors import HugeGradient, ShardUnavailable
+from embedps._errors import HugeGradient, PushesLost, ShardUnavailable
 from embedps._table import HUGE_GRADIENT, Table, warn_of_huge
 from embedps.torch import _wires
 from embedps.torch._devices import Download, has_streams
@@ -29,6 +30,12 @@ LEAST_TRY_S = 1.0
 # For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
 # client's count of resumes.
 _skipped: MutableMapping[Connection, dict[int, list[tuple[int, int]]]] = weakref.WeakKeyDictionary()
+_counts: MutableMapping[Thread, Counter[tuple[str, int]]] = weakref.WeakKeyDictionary()
+
+
+def pushes_of(thread: Thread) -> Counter[tuple[str, int]]:
+    """How many it has made, by the table's cluster and origin."""
+    return _counts.setdefault(thread, Counter())
 
 
 def skip(gradients: Iterable[Gradient]) -> None:
@@ -119,6 +126,8 @@ class _Push:
 
     def start(self, on_accepted: Callable[[Connection], None]) -> None:
         connection = self._connection
+        for thread in _callers.threads():
+            pushes_of(thread).update((connection.cluster, origin) for origin in self._natives)
         gather = _download(self._by_wire(), self._natives)
         if any(gradient.in_background for gradient in self._gradients):
             connection.push_in_background(partial(self._send_late, gather), self._timeout)
@@ -164,7 +173,7 @@ class _Push:
 
     def _send_late(self, gather: Callable[[], list[_Matrix]]) -> Late | None:
         try:
-            _insist(partial(self._send, gather(), max(self._timeout, LEAST_TRY_S)))
+            return _insist(partial(self._send, gather(), max(self._timeout, LEAST_TRY_S)))
         except HugeGradient as warning:
             # A filter has made it an error, and the push was sent.
             return Late(_bare(warning))
@@ -184,7 +193,6 @@ class _Push:
             return Late(
                 _bare(error), call, is_told_once=isinstance(error, ValueError) and self._batch is None
             )
-        return None
 
 
 def _download(
@@ -233,11 +241,16 @@ def _download_packed(
     return gather
 
 
-def _insist(send: Callable[[], None]) -> None:
+def _insist(send: Callable[[], None]) -> Late | None:
     """Its caller has gone on and cannot try again, so only the client's end or the process's stops it."""
+    late = None
     while True:
         try:
-            return send()
+            send()
+            return late
+        except PushesLost as warning:
+            # A filter has made it an error. It is of earlier pushes, and comes before this one is sent.
+            late = Late(_bare(warning))
         except ShardUnavailable:
             if _ending.has_begun():
                 raise

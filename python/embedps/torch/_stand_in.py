@@ -275,6 +275,7 @@ def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
     if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
         return grad.own
     if norm is None:
+        _norms.refuse_share(grad.held, is_norm=False)
         norm = grad.value()
         grad.held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
     return norm.to(grad.dtype).expand(grad.shape)

@@ -22,6 +22,8 @@ class Watch:
         self.group = dict(group)
         # Unless an inner optimizer steps after that, it may be this one's algorithm as well as clipping.
         self.has_scaled_by_hand = False
+        # Whether it has taken a norm that is of this worker's rows only, and so must not skip the step by it.
+        self.has_read_share = False
         # The gradients, if the step has cleared them after it had used them.
         self.cleared: list[Gradient] | None = None
 

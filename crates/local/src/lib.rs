@@ -219,7 +219,9 @@ impl LocalCluster {
         let launch = &self.launch;
         let (program, first_args) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
         let mut command = Command::new(program);
-        command.args(first_args).args(["serve", "--exit-with-stdin", "--join", &self.join]);
+        // The nodes never outlive this process. In memory mode, only a stop in good order writes their rows.
+        let ending = if launch.keeps_data { "--stop-with-stdin" } else { "--exit-with-stdin" };
+        command.args(first_args).args(["serve", ending, "--join", &self.join]);
         command.args(["--listen", self.addresses[node].as_str()]).arg("--data").arg(self.folder(node));
         if let Some(threads) = launch.threads {
             command.args(["--threads", &threads.to_string()]);

@@ -11,6 +11,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Node, StartCluster, reserve_port
 from load import StartLoad
+from small_disks import mount
 
 IN_MEMORY = ["--durability", "memory"]
 
@@ -109,3 +110,25 @@ def test_up_keeps_the_rows_of_a_cluster_in_memory(tmp_path: Path) -> None:
                 finally:
                     process.send_signal(signal.SIGINT)
             assert process.returncode == 0
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("arguments", [[], ["--log-limit", "1GiB"]], ids=["plain", "log limit"])
+def test_in_memory_mode_nodes_take_no_more_rows_than_a_stop_can_write(
+    start_cluster: StartCluster, mounts: list[Path], arguments: list[str]
+) -> None:
+    def prepare(node: Node) -> None:
+        mount(node, 64, mounts)
+        node.arguments += arguments
+
+    cluster, saved = start_cluster(prepare=prepare, init_arguments=IN_MEMORY), 0
+    with pytest.raises(embedps.PushError, match="disk"), cluster.connect() as client:
+        table = client.table("t", 64)
+        while saved < 400_000:
+            table.push(np.arange(4096) + saved, -np.ones((4096, 64), np.float32)).result(PATIENCE_S)
+            saved += 4096
+    stop_together(cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    with cluster.connect() as client:
+        assert (client.table("t").pull(np.arange(saved)) == 1).all()

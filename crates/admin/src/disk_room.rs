@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::disk_need::{RowSizes, most_row_bytes};
-use embedps_protocol::{Address, Answer, DiskSize, Durability, Level, NodeReport, Op, ShardId};
+use embedps_protocol::{Address, Answer, DiskSize, Level, NodeReport, Op, ShardId};
 use embedps_table::Usage;
 use futures_util::{StreamExt, stream};
 
@@ -88,9 +88,6 @@ impl Staged<'_> {
         held_bytes: fn(&Usage) -> u64,
         is_short: impl Fn(Option<Disk>) -> bool,
     ) -> Option<&Address> {
-        if self.map.settings.durability != Durability::Disk {
-            return None;
-        }
         let reports = self.admin.survey_from(self.map.clone()).await.reports;
         let verdicts = stream::iter(self.map.nodes.keys()).map(async |node| match reports.get(node) {
             Some(report) => {

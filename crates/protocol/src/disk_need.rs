@@ -9,7 +9,7 @@ pub const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
 /// About what that comes to, with the checkpoints and their drafts.
 const DISK_PER_ROW_BYTE: u64 = 4;
 
-/// The rows of a node's replicas that keep a log.
+/// The rows of a node's replicas.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RowSizes {
     /// Of all.

@@ -187,7 +187,8 @@ impl Elections {
 
     /// At each tick. Returns a complaint of a slow leader, if this replica could help to elect another.
     pub(crate) fn watch_leader(&mut self, view: &View, delays: &Delays, trust: &Trust) -> Option<Complaint> {
-        let can_vote = trust.is_eligible(view) && view.disk.wait(view.env) < view.env.limits.slow_span;
+        let can_vote = trust.is_eligible(view)
+            && (!view.is_durable || view.disk.wait(view.env) < view.env.limits.slow_span);
         let leader = view.engine.followed().filter(|_| can_vote)?;
         let mut voters = view.voters(delays);
         // One that has been left behind has no work, and so looks quick. The others would only take turns for its sake.

@@ -3,6 +3,9 @@
 //! A log that is smaller than the rows caps the pushes, since checkpoints must write all rows to free it once. So unless the
 //! operator has set a limit, the log may always grow to twice the rows, and a disk that lacks the room for that takes no new rows.
 //!
+//! In memory mode a stop must write all rows, and no full log ever holds pushes up. So the same room is kept, and even with a
+//! limit the rows end where their checkpoints would hardly fit.
+//!
 //! What a restore has staged does not count for that, since it soon replaces other rows or goes. Imports and restores go on until
 //! the checkpoints would hardly fit. So a backup fits where it came from, even beside the tables that it replaces.
 
@@ -49,6 +52,7 @@ impl Usage {
 #[derive(Default)]
 pub(super) struct Capacity {
     looks: VecDeque<u64>,
+    pub(super) has_rows_without_log: bool,
     /// The rows that may come before pushes are refused.
     pub(super) free_row_bytes: Option<u64>,
 }
@@ -60,14 +64,17 @@ impl Capacity {
             self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
             self.looks.truncate(MAX_LOOKS);
         }
-        if !limits.log_grows_with_rows || disk.free_bytes == u64::MAX {
-            self.free_row_bytes = (!limits.log_grows_with_rows).then_some(u64::MAX);
+        let DiskSize { bytes, limits_rows } = self.size(limits);
+        if !limits_rows || disk.free_bytes == u64::MAX {
+            self.free_row_bytes = (!limits_rows).then_some(u64::MAX);
             return DiskShortage::default();
         }
-        let bytes = self.size(limits).bytes;
         self.free_row_bytes = Some(most_row_bytes(bytes).saturating_sub(usage.in_use.bytes));
         DiskShortage {
-            for_pushes: usage.in_use.fill_for_pushes(bytes),
+            for_pushes: match limits.log_grows_with_rows {
+                true => usage.in_use.fill_for_pushes(bytes),
+                false => usage.in_use.fill_for_loads(bytes),
+            },
             for_loads: usage.all.fill_for_loads(bytes),
         }
     }
@@ -78,7 +85,7 @@ impl Capacity {
             // One look does not err by so much, so a disk that has been enlarged counts at once.
             median_bytes.max(last_bytes / 2)
         });
-        DiskSize { bytes, limits_rows: limits.log_grows_with_rows }
+        DiskSize { bytes, limits_rows: limits.log_grows_with_rows || self.has_rows_without_log }
     }
 }
 
@@ -106,9 +113,9 @@ pub(super) fn log_bound(limits: &Limits, disk: DiskRoom, usage: &Usage) -> u64 {
 }
 
 /// What the spools of cuts must leave free: the room of the next checkpoints, and enough for the log to grow until a spool
-/// has been deleted. `row_bytes` includes those in memory mode, which are written when the node stops.
-pub(super) fn kept_from_spools(disk: DiskRoom, usage: &Usage, row_bytes: u64) -> u64 {
-    let unsaved_bytes = row_bytes.saturating_sub(usage.checkpoint_bytes);
+/// has been deleted.
+pub(super) fn kept_from_spools(disk: DiskRoom, usage: &Usage) -> u64 {
+    let unsaved_bytes = usage.all.bytes.saturating_sub(usage.checkpoint_bytes);
     let checkpoint_bytes =
         (unsaved_bytes + usage.all.least_draft_room_bytes()).saturating_sub(usage.draft_bytes);
     checkpoint_bytes + DISK_SLACK_BYTES.min(disk.free_bytes.saturating_sub(checkpoint_bytes) / 2)

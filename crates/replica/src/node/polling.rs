@@ -99,7 +99,9 @@ impl Node {
 
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
-        let disk = cx.disk.wait(cx);
+        // Replicas in memory do not wait for the disk.
+        let is_awaited = self.replicas.is_empty() || self.replicas.values().any(|it| it.is_durable());
+        let disk = if is_awaited { cx.disk.wait(cx) } else { Duration::ZERO };
         let own = Ages { local: disk.max(std::mem::take(&mut self.request_wait)), disk, ..Ages::default() };
         let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
         cx.delays.tick(cx.now, &cx.env.limits, tick_lateness, ages, self.cpu_times);

@@ -131,7 +131,7 @@ impl Node {
         cx.memory.spools.limit(SpoolBounds {
             run_bytes: cx.limits.spool_run_bytes.max(row_bytes / ROW_BYTES_PER_RUN_BYTE),
             memory_bytes: cx.memory.ledger.for_cuts(&cx.limits),
-            spare_disk_bytes: kept_from_spools(disk_room, usage, row_bytes),
+            spare_disk_bytes: kept_from_spools(disk_room, usage),
         });
     }
 
@@ -153,7 +153,7 @@ impl Node {
     /// Returns the log's [bound](super::log_bound).
     fn measure_disk(&mut self) -> u64 {
         let mut usage = Usage { log_bytes: self.log_bytes(), ..Usage::default() };
-        for replica in self.replicas.values().filter(|replica| replica.is_durable()) {
+        for replica in self.replicas.values() {
             let (bytes, draft_bytes) = (replica.row_bytes(), replica.checkpoints().cut_bytes());
             usage.all.add(bytes);
             let rows = replica.machine().rows();
@@ -166,6 +166,7 @@ impl Node {
         let free_bytes = self.disk_room.free_bytes.saturating_add(self.spools().disk_bytes());
         let disk_room = DiskRoom { free_bytes, ..self.disk_room };
         self.limit_spools(disk_room, &usage);
+        self.disk_capacity.has_rows_without_log = !self.replicas.values().all(Replica::is_durable);
         let shortage = self.disk_capacity.judge(&self.cx.limits, disk_room, &usage);
         let earlier = std::mem::replace(&mut self.cx.disk.shortage, shortage);
         match (earlier.for_pushes, shortage.for_pushes) {
@@ -233,7 +234,7 @@ impl Node {
         let Context { env, out, disk, given_up, .. } = &mut self.cx;
         given_up.clear_useless_records(env, out, disk);
         given_up.rereads.repeat_failed_reads(env, out, disk);
-        if !self.cx.stopping && self.replicas.values().any(Replica::is_durable) {
+        if !self.cx.stopping && !self.replicas.is_empty() {
             self.cx.disk.probe(&self.cx.env, &mut self.cx.out);
         }
         let bound_bytes = self.measure_disk();

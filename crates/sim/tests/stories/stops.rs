@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Durability, MAX_STALENESS, Phase};
+use embedps_protocol::{Durability, MAX_STALENESS, Phase, ShardId};
 use embedps_replica::Limits;
 use embedps_sim::{DiskHealth, Image, Moment, Plan, World, ms};
 
@@ -284,5 +284,20 @@ fn checkpoints_that_must_take_turns_all_come_and_a_stop_misses_none() {
         stop(world, &[0, 1, 2]);
         (0..3).for_each(|node| world.start(node));
         world.await_service(&world.shards());
+    });
+}
+
+#[test]
+fn in_memory_mode_a_hung_disk_shows_on_any_node_and_fails_no_call() {
+    let stage = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.shards, plan.settings.durability) = (6, 6, Durability::Memory);
+    };
+    tell(stage, |world| {
+        let node = (0..6).find(|node| !world.voters(ShardId::CATALOG).contains(node)).unwrap();
+        crate::assert_no_errors(world, |world| {
+            world.set_disk(node, DiskHealth::Hung);
+            assert!(world.run_until(ms(10_000), |world| world.report(node).unwrap().disk_trouble));
+        });
+        world.set_disk(node, DiskHealth::Sound);
     });
 }

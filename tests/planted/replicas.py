@@ -186,7 +186,7 @@ BUGS = [
             Edit(
                 STEERING,
                 "members.voters.push(learner.clone());",
-                "members.voters.retain(|voter| voter.id == view.meta.id || target.contains(&voter.node)); @",
+                "members.voters.retain(|it| it.id == view.meta.id || view.target().contains(&it.node)); @",
             )
         ],
         story("members", "a_group_that_splits_during_a_move_has_one_majority", "two entries are committed"),

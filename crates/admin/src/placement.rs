@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{Address, ClusterMap, FailureDomain, Settings, ShardId, Shortfall};
 
+use crate::group::Group;
 use crate::text::{group_names, listed};
 
 /// What keeps repairs from being made.
@@ -16,7 +17,11 @@ pub(crate) fn problems(shortfall: Option<&Shortfall>) -> Option<String> {
     ))
 }
 
-pub(crate) fn warnings(map: &ClusterMap, is_down: impl Fn(&Address) -> bool) -> Vec<String> {
+pub(crate) fn warnings(
+    map: &ClusterMap,
+    groups: &BTreeMap<ShardId, Group>,
+    is_down: impl Fn(&Address) -> bool,
+) -> Vec<String> {
     let mut warnings = Vec::new();
     if map.repairs_paused {
         warnings.push(
@@ -32,7 +37,8 @@ pub(crate) fn warnings(map: &ClusterMap, is_down: impl Fn(&Address) -> bool) -> 
             )
         }));
     }
-    let stalled: Vec<_> = map.nodes.iter().filter(|(_, info)| info.stalled).map(|(node, _)| node).collect();
+    let stalled: Vec<_> =
+        map.nodes.iter().filter(|(_, info)| info.is_stalled()).map(|(node, _)| node).collect();
     if !stalled.is_empty() {
         warnings.push(format!(
             "{}: a replica there lagged and gained nothing for the grace period, so the node gets no others until it \
@@ -41,25 +47,21 @@ pub(crate) fn warnings(map: &ClusterMap, is_down: impl Fn(&Address) -> bool) -> 
         ));
     }
     warnings.extend(map.lacks_hosts());
-    warnings.extend(majorities(map));
+    warnings.extend(majorities(map, groups));
     warnings
 }
 
 /// A cluster on one host is a trial, and a group with one voter has no choice.
-fn majorities(map: &ClusterMap) -> Vec<String> {
+fn majorities(map: &ClusterMap, groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
     if map.nodes.keys().map(Address::host).collect::<BTreeSet<_>>().len() < 2 {
         return Vec::new();
     }
     let mut exposed = BTreeMap::<FailureDomain, Vec<ShardId>>::new();
-    for (shard, placement) in map.placements().filter(|(_, it)| it.members.voters.len() > 2) {
-        let mut counts = BTreeMap::<FailureDomain, usize>::new();
-        for node in placement.members.voters.iter().map(|voter| &voter.node) {
-            let zone = map.nodes.get(node).map(|info| info.failure_domain(node));
-            let domains = BTreeSet::from_iter(zone.into_iter().chain([FailureDomain::Host(node.host())]));
-            domains.into_iter().for_each(|domain| *counts.entry(domain).or_default() += 1);
+    for group in groups.values().filter(|group| group.wanted > 1) {
+        let voters = Vec::from_iter(group.members.voters.iter().map(|voter| &voter.node));
+        for domain in map.majority_domains(&voters, group.wanted) {
+            exposed.entry(domain).or_default().push(group.id);
         }
-        let majorities = counts.into_iter().filter(|(_, count)| *count >= placement.members.majority());
-        majorities.for_each(|(domain, _)| exposed.entry(domain).or_default().push(shard));
     }
     let warning = |(domain, shards): (FailureDomain, Vec<ShardId>)| {
         let (kind, name) = match domain {

@@ -206,7 +206,7 @@ impl Status {
         let (times, loads) = (outliers::times(reports), lately::loads(reports));
         nodes.iter_mut().for_each(|node| node.times = times.get(&node.address).copied().unwrap_or_default());
         shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
-        let mut warnings = placement::warnings(map, |node| !reports.contains_key(node));
+        let mut warnings = placement::warnings(map, &groups, |node| !reports.contains_key(node));
         warnings.extend(outliers::mark(&mut nodes, &mut shards));
         let shortfall = catalog.leader.as_ref().and_then(|leader| reports.get(leader)?.shortfall.clone());
         let mut problems = problems::list(map, &nodes, &groups);
@@ -260,8 +260,8 @@ impl NodeStatus {
             turned_away: false,
             version: report.map(|report| report.activity.version.clone()),
             zone: info.zone.clone(),
-            state: info.state,
-            stalled: info.stalled,
+            state: if info.is_given_up() { NodeState::Dead } else { info.state },
+            stalled: info.is_stalled(),
             replicas: 0,
             leads: 0,
             uptime_s: report.map_or(0.0, |report| report.uptime.as_secs_f64()),

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Level, Levels, NodeState, Op};
+use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Level, Levels, Op};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -44,10 +44,8 @@ pub(crate) fn active_level(map: &ClusterMap, reports: &Reports) -> Level {
 impl Upgrade {
     /// Judges what the nodes have said.
     pub fn assess(map: &ClusterMap, reports: &Reports) -> Self {
-        let counted = map
-            .nodes
-            .iter()
-            .filter(|(node, info)| info.state != NodeState::Dead || reports.contains_key(node));
+        let counted =
+            map.nodes.iter().filter(|(node, info)| !info.is_given_up() || reports.contains_key(node));
         let describe = |(address, _): (&Address, _)| {
             let report = reports.get(address);
             UpgradeNode {

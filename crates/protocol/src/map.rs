@@ -186,7 +186,7 @@ pub struct Placement {
 pub enum NodeState {
     /// It takes its share.
     Active,
-    /// An operator asked for it to be emptied. It leaves the map once it is empty and silent.
+    /// An operator asked for it to be emptied. It leaves the map once it is empty and silent, and returns as it left.
     Draining,
     /// It was silent for the grace period. It leaves the map once it is empty, or is active again if it returns.
     Dead,
@@ -204,7 +204,7 @@ pub struct NodeInfo {
     /// The memory that its rows may take.
     pub limit_bytes: u64,
     /// Whether a replica here has lagged and gained nothing for the grace period. The node then gets no others
-    /// until it has worked for a while.
+    /// until it has worked for a while. A draining node gets none anyway, and there this says that it is [given up](Self::is_given_up).
     pub stalled: bool,
 }
 
@@ -212,6 +212,26 @@ impl NodeInfo {
     /// Of a node that has just joined.
     pub fn new(zone: String, limit_bytes: u64) -> Self {
         Self { zone, state: NodeState::Active, founder: None, limit_bytes, stalled: false }
+    }
+
+    /// Whether the cluster no longer waits for it. That is apart from whether it is drained, which only an operator changes.
+    pub fn is_given_up(&self) -> bool {
+        self.state == NodeState::Dead || (self.state == NodeState::Draining && self.stalled)
+    }
+
+    /// Whether it is there, and [gets no replicas](Self::stalled) until it has worked for a while.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled && self.state != NodeState::Draining
+    }
+
+    /// The node once it is made active, drained or given up. Neither of the last two undoes the other.
+    pub fn with_state(&self, state: NodeState) -> Self {
+        let (state, stalled) = match (self.state, state) {
+            (NodeState::Draining, NodeState::Dead) => (NodeState::Draining, true),
+            (_, NodeState::Draining) => (state, self.is_given_up()),
+            _ => (state, self.is_stalled()),
+        };
+        Self { state, stalled, ..self.clone() }
     }
 
     /// The name of the nodes that may fail together with this one: its zone, or without one its host.

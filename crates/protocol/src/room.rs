@@ -3,7 +3,7 @@
 use embedps_table::Portion;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, HashRange, Location, Membership, NodeInfo, NodeState, ShardId, WorkerMap};
+use crate::{ClusterMap, HashRange, Location, Membership, NodeInfo, ShardId, WorkerMap};
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -62,7 +62,7 @@ impl ClusterMap {
 impl NodeInfo {
     /// `None` if it is given up for dead.
     pub(crate) fn max_push_bytes(&self) -> Option<u64> {
-        (self.state != NodeState::Dead).then(|| max_push_bytes(self.limit_bytes))
+        (!self.is_given_up()).then(|| max_push_bytes(self.limit_bytes))
     }
 }
 

@@ -1,8 +1,8 @@
-//! When a zone counts as away, and when nodes can be spared. The catalog and the commands must agree on both.
+//! When a zone holds a majority, when it counts as away, and when nodes can be spared. Nodes and commands must agree on these.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Address, ClusterMap, NodeState, Settings};
+use crate::{Address, ClusterMap, FailureDomain, NodeState, Settings};
 
 /// A zone with at most one of so many parts of the memory is cheap to rebuild. It may be just a machine with several nodes.
 const SMALL_ZONE_PARTS: u128 = 8;
@@ -13,6 +13,26 @@ impl Settings {
 }
 
 impl ClusterMap {
+    /// How many of these nodes each zone and each host has.
+    pub fn count_by_domain<'a>(
+        &'a self,
+        nodes: impl IntoIterator<Item = &'a Address>,
+    ) -> BTreeMap<FailureDomain<'a>, usize> {
+        let mut counts = BTreeMap::new();
+        for node in nodes {
+            let host = FailureDomain::Host(node.host());
+            let zone = self.nodes.get(node).map(|info| info.failure_domain(node)).filter(|it| *it != host);
+            zone.into_iter().chain([host]).for_each(|domain| *counts.entry(domain).or_default() += 1);
+        }
+        counts
+    }
+
+    /// The zone and the host that could save a push by themselves, in a group with these voters that should have `wanted`.
+    pub fn majority_domains<'a>(&'a self, voters: &[&'a Address], wanted: usize) -> Vec<FailureDomain<'a>> {
+        let counts = self.count_by_domain(voters.iter().copied()).into_iter();
+        counts.filter(|(_, count)| *count > voters.len().max(wanted) / 2).map(|(domain, _)| domain).collect()
+    }
+
     /// Why too few nodes or hosts would remain without these nodes, if they would.
     pub fn lacks_nodes_without(
         &self,

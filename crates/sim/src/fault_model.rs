@@ -19,7 +19,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Durability, Member, Membership, NodeState, Phase, ReplicaId, ReplicaReport, ShardId};
+use embedps_protocol::{Durability, Member, Membership, Phase, ReplicaId, ReplicaReport, ShardId};
 use embedps_replica::disk::Trust;
 
 use crate::{Image, World};
@@ -173,9 +173,8 @@ pub(crate) fn groups(world: &World) -> impl Iterator<Item = ShardId> + use<> {
 fn voters_after_removal(world: &World, shard: ShardId, views: &[Membership]) -> usize {
     let Some(newest) = views.iter().max_by_key(|view| view.index) else { return 0 };
     let maps = || world.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
-    let is_given_up = |voter: &Member| {
-        maps().any(|map| map.nodes.get(&voter.node).is_some_and(|info| info.state == NodeState::Dead))
-    };
+    let is_given_up =
+        |voter: &Member| maps().any(|map| map.nodes.get(&voter.node).is_some_and(|info| info.is_given_up()));
     let may_shrink = newest.voters.len() >= world.group_size(shard) && newest.voters.iter().any(is_given_up);
     let proposed = world.referee.proposed_voters.get(&shard).filter(|(index, _)| *index > newest.index);
     (newest.voters.len() - usize::from(may_shrink)).min(proposed.map_or(usize::MAX, |(_, voters)| *voters))

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{ClusterMap, Member, NodeState, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Member, ReplicaId, ShardId};
 use tracing::info;
 
 use crate::dice::{Dice, ms};
@@ -378,6 +378,6 @@ impl Lasting {
 /// The map forgets such a node once it holds nothing, as it does one that was drained.
 fn is_given_up(world: &World, node: usize) -> bool {
     let machine = &world.machines[node];
-    let state = |map: Arc<ClusterMap>| map.nodes.get(&machine.address).map(|info| info.state);
-    world.map().map(state).is_some_and(|it| it.map_or(!machine.draining, |state| state == NodeState::Dead))
+    let state = |map: Arc<ClusterMap>| map.nodes.get(&machine.address).map(|info| info.is_given_up());
+    world.map().map(state).is_some_and(|it| it.unwrap_or(!machine.draining))
 }

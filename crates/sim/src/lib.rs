@@ -18,7 +18,7 @@
 //! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
 //! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers`, `lasting`, `splits` | what can go wrong, who chooses, and within which bounds |
-//! | `referee`, `agreement`, `tenancies`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
+//! | `referee`, `agreement`, `spread`, `tenancies`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -47,6 +47,7 @@ mod regrowth;
 mod rollbacks;
 mod run;
 mod splits;
+mod spread;
 mod tenancies;
 mod time;
 mod trace;

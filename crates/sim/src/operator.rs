@@ -241,10 +241,10 @@ impl World {
     pub(crate) fn give_up(&mut self, node: Address) {
         let op = Op::SetNodeState { nodes: vec![node.clone()], state: NodeState::Dead };
         let answer = self.repeat("giving up a node", |world| world.leader(ShardId::CATALOG), &op);
-        let state = self.map().expect("a node has answered").nodes.get(&node).map(|info| info.state);
+        let state = self.map().expect("a node has answered").nodes.get(&node).cloned();
         let is_refused = matches!(answer, Answer::Refused(_));
         assert!(
-            state.is_none_or(|state| state == NodeState::Dead && !is_refused),
+            state.as_ref().is_none_or(|state| state.is_given_up() && !is_refused),
             "a node is not given up: {node} is {state:?} after {answer:?}"
         );
     }

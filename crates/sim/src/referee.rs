@@ -16,6 +16,7 @@ use embedps_replica::disk::Record;
 
 use crate::Host;
 use crate::agreement::{Agreement, Group};
+use crate::spread::Spread;
 use crate::tenancies::Tenancies;
 
 /// A bad time for a fault.
@@ -95,6 +96,7 @@ struct SyncedPush {
 pub(crate) struct Referee {
     settings: Settings,
     agreement: Agreement,
+    spread: Spread,
     pub(crate) tenancies: Tenancies,
     /// By shard and term.
     leaders: BTreeMap<(Group, u64), ReplicaId>,
@@ -134,6 +136,7 @@ impl Referee {
         Self {
             settings,
             agreement: Agreement::default(),
+            spread: Spread::default(),
             tenancies: Tenancies::default(),
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
@@ -295,7 +298,10 @@ impl Referee {
                     return Some(Moment::Deciding);
                 }
                 let change = message.entries.iter().rev().find_map(|entry| match &entry.command {
-                    Command::Members { voters, .. } => Some((entry.position.index, voters.len())),
+                    Command::Members { voters, .. } => {
+                        self.spread.saw_voters(shard, voters, self.settings.replicas as usize);
+                        Some((entry.position.index, voters.len()))
+                    }
                     _ => None,
                 })?;
                 let known = self.proposed_voters.entry(shard).or_insert(change);
@@ -313,6 +319,7 @@ impl Referee {
     }
 
     pub(crate) fn saw_durable(&mut self, node: usize, record: &Record) {
+        self.spread.saw_durable(record);
         if let Record::Meta(_, meta) = record {
             let term = self.synced_terms.entry(meta.id).or_default();
             *term = meta.term.max(*term);

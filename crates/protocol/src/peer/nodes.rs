@@ -62,7 +62,7 @@ pub struct Announcement {
     pub led: Vec<ShardId>,
     /// What the last [`Note::Silences`] has told it.
     pub silences: Vec<(Address, Duration)>,
-    /// Whether this process found replicas on its disk. A drained node has none, unless the disk is an old one.
+    /// Whether this process found replicas or a map on its disk, or has been a member since. If not, it is a new node at its address.
     pub found_replicas: bool,
     /// Whether its `--join` leads to the recipient. Otherwise it only takes that for a member of the catalog.
     pub is_to_seed: bool,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeInfo, NodeState, Refusal, RestoreStep,
+    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeState, Refusal, RestoreStep,
     SplitChange,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
@@ -94,7 +94,7 @@ impl Requests<'_> {
 
     pub(crate) fn raise_level(self, level: Level, ready: &[Address]) -> Checked {
         let (ready, living) =
-            (BTreeSet::from_iter(ready), self.map.nodes.iter().filter(|(_, it)| it.state != NodeState::Dead));
+            (BTreeSet::from_iter(ready), self.map.nodes.iter().filter(|(_, it)| !it.is_given_up()));
         let own = (level > self.env.limits.levels.newest).then_some(&self.env.address);
         match own.or(living.map(|(node, _)| node).find(|node| !ready.contains(node))) {
             Some(node) if level > self.map.level => Break(Ok(invalid(format!(
@@ -141,7 +141,7 @@ impl Requests<'_> {
     pub(crate) fn set_state(self, nodes: Vec<Address>, state: NodeState) -> Checked {
         let nodes = BTreeSet::from_iter(nodes);
         let change = |node: &Address| match self.map.nodes.get(node) {
-            Some(info) => Ok(Change::Node(node.clone(), Some(NodeInfo { state, ..info.clone() }))),
+            Some(info) => Ok(Change::Node(node.clone(), Some(info.with_state(state)))),
             None => Err(format!("{node} is not a node of this cluster; see `embedps status`")),
         };
         let changes = require(nodes.iter().map(change).collect())?;

@@ -87,8 +87,8 @@ impl Roster {
 
     /// Of the nodes that are down and not yet given up, for the next leader.
     pub(super) fn silences(&self, env: &Env, map: &ClusterMap) -> Vec<(Address, Duration)> {
-        let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
-        let silences = active.map(|(node, _)| (node, self.silence(env.now, node)));
+        let awaited = map.nodes.iter().filter(|(_, info)| !info.is_given_up());
+        let silences = awaited.map(|(node, _)| (node, self.silence(env.now, node)));
         let down = silences.filter(|(_, silent)| *silent > env.down_after(map.nodes.len()));
         down.map(|(node, silent)| (node.clone(), silent)).collect()
     }
@@ -149,7 +149,11 @@ impl Roster {
             let (known, said) = (map.nodes.get(node), &heard.said);
             let mut info = NodeInfo::new(said.zone.clone(), said.limit_bytes);
             match known {
-                Some(known) if known.state != NodeState::Dead => {
+                Some(known) if known.state == NodeState::Draining => {
+                    info.state = known.state;
+                    info.founder = known.founder.filter(|_| !known.is_given_up());
+                }
+                Some(known) if known.state == NodeState::Active => {
                     (info.state, info.founder) = (known.state, known.founder);
                     // What its replicas missed while it was away is no fault of the node that has returned.
                     let is_blamed =
@@ -168,7 +172,7 @@ impl Roster {
                 }
                 // Whoever finds it running would stop it, and must not take a majority with it.
                 None if said.found_replicas && former.was_drained(node) => {
-                    tracing::warn!(%node, "a drained node has returned on an old disk; stop it, or run `embedps drain --undo`");
+                    tracing::warn!(%node, "a drained node has returned; stop it, or run `embedps drain --undo`");
                     info.state = NodeState::Draining;
                 }
                 _ => {
@@ -212,9 +216,12 @@ impl Roster {
             if silence <= grace {
                 continue;
             }
-            if info.state != NodeState::Active {
-                changes.extend((!holders.contains(node)).then(|| Change::Node(node.clone(), None)));
-            } else if !map.repairs_paused && !self.absent_zones.excuse(&info.zone, silence, grace) {
+            let is_active = info.state == NodeState::Active;
+            let is_awaited =
+                map.repairs_paused || (is_active && self.absent_zones.excuse(&info.zone, silence, grace));
+            if !is_active && !holders.contains(node) {
+                changes.push(Change::Node(node.clone(), None));
+            } else if !info.is_given_up() && !is_awaited {
                 tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
                 changes.push(give_up(node, info));
             }
@@ -239,5 +246,5 @@ impl Roster {
 }
 
 fn give_up(node: &Address, info: &NodeInfo) -> Change {
-    Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Dead, ..info.clone() }))
+    Change::Node(node.clone(), Some(info.with_state(NodeState::Dead)))
 }

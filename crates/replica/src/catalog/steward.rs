@@ -167,7 +167,7 @@ impl Steward {
         }
         let mut next = map.clone();
         let drained = next.nodes.iter_mut().filter(|(node, _)| nodes.contains(node));
-        drained.for_each(|(_, info)| info.state = NodeState::Draining);
+        drained.for_each(|(_, info)| *info = info.with_state(NodeState::Draining));
         let after = self.planner.shortfall(&next, &facts)?;
         (self.planner.shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
             Ok(format!(

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::peer::Announcement;
-use embedps_protocol::{Address, Change, ClusterMap, Decline, Durability, NodeState, RestoreStep, Time};
+use embedps_protocol::{Address, Change, ClusterMap, Decline, RestoreStep, Time};
 use embedps_table::{Portion, Rate, Table, TableSpec};
 
 use super::splits::narrowest_width;
@@ -166,7 +166,7 @@ fn nodes(
             (*count, *sum) = (*count + 1, sum.saturating_add(bytes));
         }
     }
-    let living = map.nodes.iter().filter(|(_, info)| info.state != NodeState::Dead);
+    let living = map.nodes.iter().filter(|(_, info)| !info.is_given_up());
     living.map(move |(node, info)| (node, info.limit_bytes, sums.get(node).copied().unwrap_or_default()))
 }
 
@@ -280,7 +280,6 @@ impl NewTables {
             }
         }
         if spec.capacity.is_some()
-            && map.settings.durability == Durability::Disk
             && let Err(why) = check_disks(map, bytes, said)
         {
             return if is_shown { Ok(Err(why)) } else { Err(Decline::Busy) };

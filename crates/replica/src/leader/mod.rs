@@ -11,6 +11,7 @@ mod handover;
 mod impasses;
 mod room;
 mod shrinking;
+mod spread;
 pub(crate) mod steering;
 mod tables;
 #[cfg(test)]

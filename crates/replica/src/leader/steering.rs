@@ -2,7 +2,7 @@
 //!
 //! Members change one at a time. A new one is invited, added as a learner, and promoted once its copy is
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
-//! its node is invited like any other. None of this needs the catalog to be up.
+//! its node is invited like any other. The steps keep the voters [spread](super::spread). None of this needs the catalog to be up.
 //!
 //! A voter whose node the catalog has given up, and that no other hears, is removed too, without waiting for a successor. As long
 //! as it is a voter, no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry.
@@ -11,8 +11,9 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::Note;
-use embedps_protocol::{Address, Member, Membership, NodeState, ReplicaId};
+use embedps_protocol::{Address, Member, Membership, ReplicaId};
 
+use super::spread::Spread;
 use crate::consensus::{Sighting, Stalls};
 use crate::context::Outbox;
 use crate::view::View;
@@ -38,10 +39,7 @@ impl Trial {
                 let is_complete = (1..=members.voters.len()).contains(&view.target().len());
                 members.voters.remove(given_up_voter(view).filter(|_| is_complete)?);
             }
-            Self::LastSeat => {
-                let seat = members.learners.iter().position(|learner| fills_last_seat(view, learner.id))?;
-                members.voters.push(members.learners.remove(seat));
-            }
+            Self::LastSeat => members = promotion(view, |learner| fills_last_seat(view, learner.id))?,
         }
         Some(members)
     }
@@ -82,9 +80,7 @@ impl Steering {
     pub(crate) fn watch_laggards(&mut self, view: &View) {
         let has_applied =
             view.machine.applied_earlier().is_some_and(|before| before < view.machine.applied());
-        if view.disk.has_trouble(view.env)
-            || (!has_applied && view.machine.applied() < view.log().last().index)
-        {
+        if view.has_disk_trouble() || (!has_applied && view.machine.applied() < view.log().last().index) {
             return;
         }
         let members = view.members();
@@ -136,7 +132,13 @@ pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
     }
 
     let leaving = members.voters.iter().filter(|voter| voter.id != view.meta.id).filter(unwanted);
-    if let Some(voter) = leaving.min_by_key(|voter| (!lost(voter), view.is_present(voter.id))) {
+    let leaving = leaving.filter_map(|voter| {
+        let (spread, rest) = (spread(view)?, without(voter));
+        spread.allows(&rest).then(|| (voter, spread.crowding(&rest)))
+    });
+    if let Some((voter, _)) =
+        leaving.min_by_key(|(it, crowding)| (!lost(it), view.is_present(it.id), *crowding))
+    {
         // The voters never fall more than one short, so their majority stays a majority of the full count.
         let spare = members.voters.len() + usize::from(lost(voter)) > target.len();
         let rest = without(voter);
@@ -144,10 +146,21 @@ pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
             return Some((rest, "voter removed"));
         }
     }
-    let learner = members.learners.iter().find(|learner| view.is_level(learner.id))?;
-    let mut members = without(learner);
-    members.voters.push(learner.clone());
-    Some((members, "learner promoted"))
+    Some((promotion(view, |learner| view.is_level(learner.id))?, "learner promoted"))
+}
+
+/// The members with one more voter, if a learner is ready and may vote now.
+fn promotion(view: &View, is_ready: impl Fn(&&Member) -> bool) -> Option<Membership> {
+    view.members().learners.iter().filter(is_ready).find_map(|learner| {
+        let mut members = view.members().clone();
+        members.learners.retain(|other| other != learner);
+        members.voters.push(learner.clone());
+        spread(view)?.allows(&members).then_some(members)
+    })
+}
+
+fn spread<'a>(view: &'a View) -> Option<Spread<'a>> {
+    Some(Spread::new(view.env.map.as_ref()?, view.members(), view.target()))
 }
 
 /// Whether the learner keeps up with a group that is one voter short, and has long lacked nothing but a proof.
@@ -176,7 +189,7 @@ fn has_passed_trial(view: &View, members: &Membership, trial: u64) -> bool {
 fn given_up_voter(view: &View) -> Option<usize> {
     let map = view.env.map.as_ref().filter(|map| !map.repairs_paused)?;
     let voters = &view.members().voters;
-    let is_dead = |voter: &Member| map.nodes.get(&voter.node).is_some_and(|it| it.state == NodeState::Dead);
+    let is_dead = |voter: &Member| map.nodes.get(&voter.node).is_some_and(|it| it.is_given_up());
     let heard = || voters.iter().fold(view.heard_voters(), |all, it| all | view.prospects_of(it.id).hears);
     voters.iter().zip(0..u8::BITS).position(|(voter, bit)| is_dead(voter) && heard() & (1 << bit) == 0)
 }

@@ -241,7 +241,7 @@ impl Node {
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),
             silences: self.discovery.silences.clone(),
-            found_replicas: self.found_replicas,
+            found_replicas: self.has_been_member,
             is_seed: self.discovery.seeds.lead_to(&self.cx.address),
             process: self.cx.process,
             ..Announcement::default()

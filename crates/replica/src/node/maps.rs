@@ -153,6 +153,7 @@ impl Node {
         if !self.cx.raise_floor(map.level) {
             return;
         }
+        self.has_been_member |= map.nodes.contains_key(&self.cx.address);
         self.cx.env.map = Some(map.clone());
         (self.cx.env.map_updates, self.maps.last_update, self.maps.written_version) = Default::default();
         self.map_changed();

@@ -56,7 +56,8 @@ pub struct Node {
     cx: Context,
     zone: String,
     started: Time,
-    found_replicas: bool,
+    /// Tells a drained node that returns from a new one at the same address.
+    has_been_member: bool,
     next_tick: Time,
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
@@ -97,6 +98,7 @@ impl Node {
         // A node that has lost its log still belongs to its cluster, where its checkpoints may be all that is left.
         let is_salvaged = found.map.is_none();
         found.map = found.map.take().or_else(|| map_in(found.checkpoints.get(&ShardId::CATALOG)?));
+        let has_found_map = found.map.is_some();
         let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
         (cx.env.map, cx.given_up.traces) = (found.map, found.traces);
@@ -122,7 +124,7 @@ impl Node {
             cx,
             zone: config.zone,
             started: now,
-            found_replicas: !replicas.is_empty(),
+            has_been_member: has_found_map || !replicas.is_empty(),
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,

@@ -1,6 +1,6 @@
 //! When a replica writes a [checkpoint](crate::transfer::Checkpoints), and the way of its pieces to the disk.
 
-use embedps_protocol::{NodeState, ShardId};
+use embedps_protocol::ShardId;
 use embedps_table::Piece;
 
 use super::checkpoints::{CheckpointStep, MAX_PIECES_IN_FLIGHT};
@@ -180,7 +180,7 @@ impl Checkpoints {
 
 fn has_lost_a_voter(view: &View) -> bool {
     let Some(map) = view.env.map.as_ref().filter(|map| map.settings.replicas > 1) else { return false };
-    let is_alive = |node| map.nodes.get(node).is_none_or(|info| info.state != NodeState::Dead);
+    let is_alive = |node| map.nodes.get(node).is_none_or(|info| !info.is_given_up());
     let voters = view.meta.members.voters.iter().filter(|voter| is_alive(&voter.node));
     voters.count() < map.settings.replicas as usize
 }

@@ -17,6 +17,7 @@ pub(super) struct Node<'a> {
     pub(super) up: bool,
     /// See [`embedps_protocol::NodeInfo::stalled`].
     pub(super) stalled: bool,
+    is_given_up: bool,
     pub(super) is_seed: bool,
     pub(super) relief: u8,
     pub(super) cost: Option<u8>,
@@ -85,6 +86,8 @@ pub(super) struct Layout<'a> {
     pub(super) weights: Weights,
     pub(super) nodes: Vec<Node<'a>>,
     pub(super) zones: Zones,
+    /// As many active nodes as a group can have, spread as well as can be. Those that are full or down count too.
+    best_spread: Vec<usize>,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
     pub(super) sets: Vec<Vec<usize>>,
@@ -111,7 +114,8 @@ impl<'a> Layout<'a> {
                 cost: facts.costs.get(address).copied(),
                 state: info.map_or(NodeState::Dead, |info| info.state),
                 up: usage.is_some(),
-                stalled: info.is_some_and(|info| info.stalled),
+                stalled: info.is_some_and(|info| info.is_stalled()),
+                is_given_up: info.is_none_or(|info| info.is_given_up()),
                 is_seed: usage.is_some_and(|usage| usage.is_seed),
                 memory_size: size,
                 size: relieved_size(size, relief),
@@ -120,10 +124,7 @@ impl<'a> Layout<'a> {
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
                     leaving_bytes: 0,
                 },
-                disk_free_bytes: usage
-                    .and_then(|usage| usage.disk_free_bytes)
-                    .filter(|_| map.settings.durability == Durability::Disk)
-                    .unwrap_or(u64::MAX),
+                disk_free_bytes: usage.and_then(|usage| usage.disk_free_bytes).unwrap_or(u64::MAX),
                 checkpoint_room_bytes: usage
                     .and_then(|usage| usage.disk_free_bytes)
                     .filter(|_| map.settings.durability == Durability::Memory)
@@ -211,8 +212,21 @@ impl<'a> Layout<'a> {
                 invited.chain(&group.learners).for_each(|node| nodes[*node].inbound += 1);
             }
         }
-        let mut layout =
-            Self { map, weights, nodes, zones, groups, targets, sets: Vec::new(), homes: Vec::new() };
+        let active =
+            (0..nodes.len()).filter(|it| nodes[*it].state == NodeState::Active && !nodes[*it].stalled);
+        let best_spread =
+            zones.spread(&Vec::from_iter(active), targets.iter().map(Vec::len).max().unwrap_or(0));
+        let mut layout = Self {
+            map,
+            weights,
+            nodes,
+            zones,
+            best_spread,
+            groups,
+            targets,
+            sets: Vec::new(),
+            homes: Vec::new(),
+        };
         layout.keep_room_for_children();
         layout
     }
@@ -270,7 +284,12 @@ impl<'a> Layout<'a> {
     /// Whether the group's replica on this node is given up. A node that is merely down is left to the grace period.
     pub(super) fn is_lost(&self, group: usize, node: usize) -> bool {
         let it = &self.nodes[node];
-        it.state == NodeState::Dead || (it.stalled && self.groups[group].stalled.contains(&node))
+        it.is_given_up || (it.stalled && self.groups[group].stalled.contains(&node))
+    }
+
+    /// Whether that replica is lost, and no operator has asked for it to move.
+    pub(super) fn is_repair(&self, group: usize, node: usize) -> bool {
+        self.is_lost(group, node) && self.nodes[node].state != NodeState::Draining
     }
 
     /// Whether the node has room for the group. One that still has the rows needs only to be able to keep them.
@@ -326,6 +345,23 @@ impl<'a> Layout<'a> {
     /// How many of the target, not counting `leaving`, are in the zone of `node`.
     pub(super) fn neighbours(&self, group: usize, leaving: Option<usize>, node: usize) -> usize {
         self.zones.neighbours(node, self.staying(group, leaving))
+    }
+
+    /// Whether the move would crowd a zone though there are enough zones. That is better only than lacking a replica.
+    pub(super) fn crowds_needlessly(&self, group: usize, leaving: usize, joining: usize) -> bool {
+        let (Group { voters, stalled, .. }, seats) = (&self.groups[group], self.targets[group].len());
+        let Some((last, rest)) = self.best_spread.get(..seats).and_then(<[_]>::split_last) else {
+            return false;
+        };
+        let unavoidable = self.zones.neighbours(*last, rest.iter().copied());
+        let neighbours = |node| self.neighbours(group, Some(leaving), node);
+        let works =
+            |node: &usize| self.nodes[*node].up && !self.is_lost(group, *node) && !stalled.contains(node);
+        let fills_gap = || match voters.contains(&leaving) {
+            true => !works(&leaving),
+            false => voters.iter().filter(|it| works(it) || self.targets[group].contains(it)).count() < seats,
+        };
+        neighbours(joining) > neighbours(leaving).max(unavoidable) && !fills_gap()
     }
 
     /// Takes `leaving` out of the target, and puts `joining` last.

@@ -5,7 +5,7 @@
 //! shards that lie in several sets; and the sum of the squares of the sets' loads, and then of the nodes', each over its size.
 //!
 //! No move fills a node, and a repair leaves rows room to grow. One that fits nowhere waits, since a shard that is short of
-//! a replica still takes pushes, and one with a replica on a full node does not.
+//! a replica still takes pushes, and one with a replica on a full node does not. Where there are enough zones, only a repair crowds one.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +29,7 @@ pub(super) fn plan(layout: &mut Layout, search: &mut Search, is_paused: bool) {
     movable.iter().for_each(|group| call_off_needless_copies(layout, *group));
     for (group, leaving) in to_vacate(layout, &movable) {
         // A pause waits for voters to return. A newcomer is none, and nor is a node that `recover` has given up.
-        let is_repair = layout.is_lost(group, leaving) && layout.groups[group].voters.contains(&leaving);
+        let is_repair = layout.is_repair(group, leaving) && layout.groups[group].voters.contains(&leaving);
         if !(is_paused && is_repair) {
             vacate(layout, search, group, leaving);
         }
@@ -88,7 +88,7 @@ pub(super) fn shortfall(mut layout: Layout) -> Option<Shortfall> {
 
 /// How full the successor of this replica may become. An operator has asked for a drain, but nobody for a repair.
 fn percent(layout: &Layout, group: usize, leaving: usize) -> u64 {
-    if layout.is_lost(group, leaving) { AMPLE_PERCENT } else { MOST_PERCENT }
+    if layout.is_repair(group, leaving) { AMPLE_PERCENT } else { MOST_PERCENT }
 }
 
 /// The groups that can change their members. Those that are closest to losing their majority come first.

@@ -74,7 +74,7 @@ impl Search {
     }
 }
 
-/// Whether the node has room for the group, and a host to itself.
+/// Whether the node has room for the group, a host to itself, and a zone that the group can afford.
 pub(super) fn may_join(
     layout: &Layout,
     (group, leaving): (usize, Option<usize>),
@@ -87,6 +87,7 @@ pub(super) fn may_join(
         && !layout.groups[group].stalled.contains(&node)
         && (layout.fits(group, node, percent) || (is_repair && layout.is_like_partners(group, node)))
         && layout.neighbours(group, leaving, node) < SAME_HOST
+        && leaving.is_none_or(|leaving| !layout.crowds_needlessly(group, leaving, node))
 }
 
 /// Whether the node can take the group now.

@@ -78,6 +78,24 @@ fn the_repair_of_a_zone_leaves_the_survivors_room_to_grow() {
 }
 
 #[test]
+fn neither_a_full_node_nor_a_drained_one_crowds_a_zone() {
+    let mut cluster = Cluster::new(&ZONES.repeat(2), 24, 3);
+    cluster.shard_bytes = 100;
+    (0..6).for_each(|node| cluster.set_limit(node, 1200));
+    cluster.add("a");
+    cluster.set_limit(6, 10_000);
+    for state in [NodeState::Active, NodeState::Draining] {
+        cluster.set(1, state, true);
+        cluster.settle();
+        for (_, it) in cluster.map.placements() {
+            let zones = BTreeSet::from_iter(it.target.iter().map(|node| &cluster.map.nodes[node].zone));
+            assert_eq!(zones.len(), 3, "{it:?}");
+        }
+    }
+    assert!(cluster.planner.shortfall(&cluster.map, &cluster.facts()).is_some(), "such a drain is accepted");
+}
+
+#[test]
 fn doubling_moves_half_of_the_shards_however_few_a_node_has() {
     for (nodes, shards) in [(12, 8), (75, 500), (768, 512)] {
         let mut cluster = Cluster::new(&ZONES.repeat(nodes / 3), shards as u32, 3);

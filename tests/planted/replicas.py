@@ -140,9 +140,9 @@ BUGS = [
         "A checkpoint that leaves a table out lacks the older rows of the tables after it.",
         [
             Edit(
-                DRAFTING,
-                "Piece { to, table",
-                "Piece { to: to.max(embedps_table::Cursor::END), table",
+                "crates/table/src/manifest.rs",
+                "(piece.from, to,",
+                "(piece.from, to.max(Cursor::END),",
             )
         ],
         story("orders", "a_checkpoint_that_leaves_tables_out_has_the_rows_of_those_around_them", "are lost"),

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{
-    ChangePage, ChangeQuery, Cursor, Digest, Grace, Loss, PageDraft, Piece, Portion, ShrinkStep, Spool,
-    Sweep, TableChanges, TableId, TableSet, Usage,
+    ChangePage, ChangeQuery, Cursor, Digest, Grace, Loss, Manifest, PageDraft, Piece, Portion, ShrinkStep,
+    Spool, Sweep, TableChanges, TableId, TableSet, Usage,
 };
 
 use crate::ReadPermit;
@@ -136,8 +136,8 @@ pub enum RowJob {
         batch: Bytes,
         node_bytes: u64,
     },
-    /// See [`embedps_table::Rows::filled_tables`].
-    ListFilled {
+    /// See [`embedps_table::Rows::manifest`].
+    ListRows {
         ticket: Ticket,
     },
     Split(crate::SplitJob),
@@ -169,7 +169,8 @@ pub enum RowResult {
     /// One of the two answers to a scan of a cut.
     Drafted(Vec<PageDraft>),
     CutLost(Loss),
-    Filled(Vec<TableId>),
+    /// Of [`RowJob::ListRows`].
+    Listed(Manifest),
     /// See [`embedps_table::Rows::flow_out`].
     Delivery(Option<embedps_table::Delivery>),
 }

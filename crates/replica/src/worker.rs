@@ -182,7 +182,7 @@ impl RowWorker {
             }
             RowJob::Split(job) => job.run(rows),
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
-            RowJob::ListFilled { ticket } => Some((ticket, RowResult::Filled(rows.filled_tables()))),
+            RowJob::ListRows { ticket } => Some((ticket, RowResult::Listed(rows.manifest()))),
             RowJob::Weigh { ticket, batch, node_bytes } => {
                 Some((ticket, RowResult::Weighed(rows.weigh(&batch, node_bytes))))
             }

@@ -24,6 +24,7 @@ use crate::batch::{Action, Page, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::cut::{Cut, Unread};
 use crate::hash::{Order, stripe_of};
+use crate::manifest::{Hashes, Manifest};
 use crate::pass::Pass;
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
@@ -425,9 +426,11 @@ impl Rows {
         Ok(())
     }
 
-    /// The tables of which a piece would have anything, in order.
-    pub fn filled_tables(&self) -> Vec<TableId> {
-        self.tables.iter().filter(|(_, store)| is_worth_a_piece(store)).map(|(id, _)| *id).collect()
+    /// Lists the rows that pieces would have now. It reads every index once.
+    pub fn manifest(&self) -> Manifest {
+        let tables = self.tables.iter().filter(|(_, table)| is_worth_a_piece(table));
+        let tables = tables.map(|(id, table)| (*id, Hashes::new(table.whole().with_ceded().cursor_hashes())));
+        Manifest { order: self.order, tables: tables.collect() }
     }
 
     /// Lets the entry at `index` into the ranges whose pieces are older.

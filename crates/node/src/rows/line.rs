@@ -223,6 +223,7 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
         // One is short, but a snapshot asks for hundreds a second, and all other shards would wait behind each.
         RowJob::Scan { frozen_at, .. } => frozen_at.is_some(),
+        RowJob::ListRows { .. } => true,
         // These may give gigabytes back to the kernel.
         RowJob::Reset { .. } | RowJob::ChangeTables { .. } | RowJob::Shrink { .. } => true,
         _ => false,

@@ -150,7 +150,7 @@ impl Replica {
             RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Delivery(delivery) => self.handle_delivery(cx, ticket, delivery),
-            RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
+            RowResult::Listed(manifest) => self.checkpoints.handle_listed(ticket, manifest),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Weighed(growth) => {
                 self.leader.iter_mut().for_each(|leader| leader.handle_weighed(ticket, growth));

@@ -56,7 +56,11 @@ impl Node {
     /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
     pub(super) fn memory_bytes(&self) -> u64 {
         let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);
-        self.replicas.values().map(|it| it.machine().counted_bytes()).chain(head_bytes).sum::<u64>()
+        self.replicas
+            .values()
+            .map(|it| it.machine().counted_bytes() + it.checkpoints().manifest_bytes())
+            .chain(head_bytes)
+            .sum::<u64>()
     }
 
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::Time;
-use embedps_table::{Cursor, Piece, TableId};
+use embedps_table::{Cursor, Manifest, Piece, TableId};
 
 use crate::disk::{CheckpointHead, Ticket};
 use crate::reserve::Loan;
@@ -41,8 +41,10 @@ struct Draft {
     /// The most that each table has taken since it began, and the most that all have at one time.
     table_peaks: BTreeMap<TableId, u64>,
     peak_bytes: u64,
-    /// If it has only the tables that were not empty when it began: those in order, or the job that lists them.
-    filled: Option<Vec<TableId>>,
+    /// Where the last piece that went to the disk ended.
+    written_to: Cursor,
+    /// If it has only the rows that there were when it began: those, or the job that lists them.
+    manifest: Option<Manifest>,
     listing: Option<Ticket>,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
@@ -142,7 +144,8 @@ impl Checkpoints {
             cut_bytes: 0,
             table_peaks: BTreeMap::new(),
             peak_bytes: 0,
-            filled: None,
+            written_to: Cursor::START,
+            manifest: None,
             listing: None,
             cutting: None,
             writing: Vec::new(),
@@ -152,23 +155,33 @@ impl Checkpoints {
         });
     }
 
-    /// Of the tables that the job finds empty, or does not find, all rows are newer than the draft. It must come before the
+    /// The draft will have only the rows that the job lists, so no growth can keep it from ending. The job must come before the
     /// next entry. No log may ever be replayed on the draft then, since its stamps say that it has those rows.
-    pub(super) fn leave_out_empty_tables(&mut self, listing: Ticket) {
+    pub(super) fn leave_out_newer_rows(&mut self, listing: Ticket) {
         self.draft.iter_mut().for_each(|draft| draft.listing = Some(listing));
     }
 
-    pub(crate) fn handle_filled(&mut self, ticket: Ticket, tables: Vec<TableId>) {
+    pub(crate) fn handle_listed(&mut self, ticket: Ticket, manifest: Manifest) {
         if let Some(draft) = self.draft.as_mut().filter(|draft| draft.listing == Some(ticket)) {
-            draft.filled = Some(tables);
+            draft.manifest = Some(manifest);
         }
     }
 
-    /// Where the draft goes on, if it leaves this table out.
-    pub(super) fn skips_to(&self, table: TableId) -> Option<Cursor> {
-        let filled = self.draft.as_ref()?.filled.as_ref()?;
-        let next = filled.get(filled.binary_search(&table).err()?);
-        Some(next.map_or(Cursor::END, |&table| Cursor { table, hash: 0 }))
+    pub(crate) fn manifest_bytes(&self) -> u64 {
+        self.draft.as_ref().and_then(|draft| draft.manifest.as_ref()).map_or(0, Manifest::memory_bytes)
+    }
+
+    /// What goes to the disk of the piece that was being cut. If nothing does, the next piece covers its range too.
+    pub(super) fn filter(&mut self, piece: Piece) -> Option<Piece> {
+        let draft = self.draft.as_mut().expect("a piece was being cut");
+        let Some(manifest) = &mut draft.manifest else { return Some(piece) };
+        let piece = Piece { from: draft.written_to, ..manifest.filter(piece) };
+        if piece.rows.is_empty() && piece.table.as_ref().is_some_and(|(id, _)| *id == piece.to.table) {
+            (draft.cutting, draft.next) = (None, piece.to);
+            return None;
+        }
+        draft.written_to = piece.to;
+        Some(piece)
     }
 
     /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
@@ -204,10 +217,9 @@ impl Checkpoints {
         tables: impl Iterator<Item = (TableId, u64)>,
         slack_bytes: u64,
     ) -> bool {
-        let Some(draft) = &mut self.draft else { return false };
+        let Some(draft) = self.draft.as_mut().filter(|draft| draft.listing.is_none()) else { return false };
         let mut now_bytes = 0;
-        let is_held = |id: &TableId| draft.filled.as_ref().is_none_or(|it| it.binary_search(id).is_ok());
-        for (table, bytes) in tables.filter(|(id, _)| is_held(id)) {
+        for (table, bytes) in tables {
             draft.table_peaks.entry(table).and_modify(|peak| *peak = bytes.max(*peak)).or_insert(bytes);
             now_bytes += bytes;
         }

@@ -33,8 +33,8 @@ impl Checkpoints {
         // Only `recover` reads it, without a log. A stop disowns every checkpoint that began before the last entry.
         if is_overdue && !view.is_durable {
             let ticket = out.ticket();
-            self.leave_out_empty_tables(ticket);
-            out.rows(view.shard(), RowJob::ListFilled { ticket });
+            self.leave_out_newer_rows(ticket);
+            out.rows(view.shard(), RowJob::ListRows { ticket });
         }
         self.advance(view, out, transfers);
     }
@@ -115,11 +115,12 @@ impl Checkpoints {
         shard: ShardId,
         out: &mut Outbox,
         transfers: &mut Transfers,
-        mut piece: Piece,
+        piece: Piece,
     ) {
-        if let Some(to) = piece.table.as_ref().and_then(|(id, _)| self.skips_to(*id)) {
+        let had_table = piece.table.is_some();
+        let Some(piece) = self.filter(piece) else { return out.cover("checkpoint leaves out newer rows") };
+        if had_table && piece.table.is_none() {
             out.cover("checkpoint leaves out newer tables");
-            piece = Piece { to, table: None, rows: Default::default(), ..piece };
         }
         if self.draft_index().is_some_and(|index| piece.stamp > index) {
             out.cover("checkpoint taken under writes");

@@ -258,9 +258,7 @@ fn tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints() {
     });
 }
 
-/// Open bug: In memory mode, filling and dropping tables in quick succession can postpone checkpoints.
 #[test]
-#[should_panic(expected = "no checkpoint in over two periods")]
 fn tables_that_have_a_row_ahead_of_their_turns_do_not_put_off_checkpoints() {
     tell(often_in_memory, |world| {
         let [_, node, _] = cast(world);
@@ -277,20 +275,30 @@ fn tables_that_have_a_row_ahead_of_their_turns_do_not_put_off_checkpoints() {
 
 #[test]
 fn a_checkpoint_that_leaves_tables_out_has_the_rows_of_those_around_them() {
+    recover_from_overdue_checkpoint(false, "checkpoint leaves out newer tables");
+}
+
+#[test]
+fn a_checkpoint_that_leaves_newer_rows_out_has_the_older_ones() {
+    recover_from_overdue_checkpoint(true, "checkpoint leaves out newer rows");
+}
+
+fn recover_from_overdue_checkpoint(has_early_rows: bool, event: &str) {
     tell(often_in_memory, |world| {
         let [leader, node, other] = cast(world);
         world.slow_disk(node, ms(20));
         let mut turns: Vec<_> = (0..66).map(|nth| named_table(world, &format!("t{nth}"))).collect();
         let kept = [65, 64, 0].map(|nth| turns.remove(nth));
         kept.iter().for_each(|table| add_rows(world, table, 20));
+        turns.iter().filter(|_| has_early_rows).for_each(|it| add_rows_in_session(world, it, 1, !it.id.0));
         let count = |world: &World| world.replica(node, SHARD).unwrap().checkpoints;
         let mut before = None;
         let has_left_out = turns.iter().any(|table| {
-            if !world.coverage().contains_key("checkpoint leaves out newer tables") {
+            if !world.coverage().contains_key(event) {
                 before = Some(count(world));
             }
             fill_and_drop(world, table);
-            world.coverage().contains_key("checkpoint leaves out newer tables") && Some(count(world)) > before
+            world.coverage().contains_key(event) && Some(count(world)) > before
         });
         assert!(has_left_out);
         hide_from_workers(world, &[0, 1, 2]);

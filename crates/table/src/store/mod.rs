@@ -30,7 +30,9 @@ pub(crate) use self::inflow::Chunk;
 pub(crate) use self::marks::Mark;
 use self::marks::Marks;
 pub(crate) use self::pools::{Division, Trim, kept_rows, most_by_chance};
-pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes, slot_state_bytes};
+pub(crate) use self::ranges::{
+    Span, Whole, check_encoded, encoded_row_bytes, retain_encoded, slot_state_bytes,
+};
 pub(crate) use self::window::{Run, Window};
 use crate::admission::Counts;
 use crate::cpu::{Spot, prefetch};

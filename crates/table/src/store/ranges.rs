@@ -70,6 +70,11 @@ impl<'a> Whole<'a> {
             .filter(|slot| self.sieve.is_none_or(|owned| owned.contains(slot.id)))
     }
 
+    /// Those of all rows, in order.
+    pub(crate) fn cursor_hashes(&self) -> impl Iterator<Item = u32> {
+        self.ordered(0).map(|slot| self.order.cursor_hash(slot.id))
+    }
+
     pub(super) fn mark(&self, slot: &Slot) -> Mark {
         Marks::of(self.stores[self.stripe_of(slot.id)].marks.as_deref(), slot, 0)
     }
@@ -221,6 +226,17 @@ impl<'a> Whole<'a> {
 
 pub(crate) fn encoded_row_bytes(spec: &TableSpec) -> usize {
     ID_BYTES + slot_state_bytes(spec) + spec.record_floats() * size_of::<f32>() + Mark::encoded_bytes(spec)
+}
+
+/// The bytes of a piece with only some of its rows, and all of its counts.
+pub(crate) fn retain_encoded(spec: &TableSpec, bytes: &[u8], mut keeps: impl FnMut(u64) -> bool) -> Bytes {
+    let (rows, buckets) = split_encoded(spec, bytes).unwrap_or_default();
+    let rows = rows.chunks_exact(encoded_row_bytes(spec));
+    let kept =
+        Vec::from_iter(rows.filter(|row| row.first_chunk().is_some_and(|id| keeps(u64::from_le_bytes(*id)))));
+    let count = (kept.len() as u32).to_le_bytes();
+    let count = spec.admission.map(|_| &count[..]);
+    Vec::from_iter(count.into_iter().chain(kept).chain([buckets])).concat().into()
 }
 
 /// Checks that the bytes could have come from [`Whole::encode`], and that all belongs where `in_range` says.

@@ -15,8 +15,13 @@ NATIVE := python/embedps/_native.abi3.so
 CHECKED := $(CURDIR)/target/checked
 # Two runs of pip at once would spoil the environment. Bytecode for modules that nobody imports would waste space.
 PIP := PIP_COMPILE=0 flock .venv $(BIN)/python -m pip --quiet --disable-pip-version-check
+PYTEST = EMBEDPS_PROGRAM=$(CHECKED)/embedps PYTHONPATH=$(CHECKED)/python OMP_NUM_THREADS=1 \
+	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
+# What they need.
+PYTHON_TESTS := test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test
+TOGETHER = $(MAKE) --no-print-directory --jobs=$(STAGES) --keep-going --output-sync
 
-.PHONY: benchmarks build demo docs wheel movielens torch test test-build test-rust test-sim test-python planted promises lint fmt clean
+.PHONY: benchmarks build demo docs wheel movielens torch test test-build test-rust test-sim test-python test-known-issues planted promises lint fmt clean
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
 build: .venv/.run
@@ -43,9 +48,13 @@ benchmarks: build torch
 
 torch: .venv/.torch
 
-# The stages run side by side, and each prints its output when it ends.
+# Tests on real processes have deadlines, so they share the cores with no compiler and no other stage but the simulator.
+# Each stage prints its output when it ends.
 test:
-	@$(MAKE) --no-print-directory --jobs=$(STAGES) --keep-going --output-sync test-python test-sim test-rust lint
+	@$(TOGETHER) test-rust lint $(PYTHON_TESTS)
+	@$(TOGETHER) test-python test-sim TESTS="-m 'not heavy'"
+	@$(TOGETHER) test-python TESTS="-m heavy -k 'not control' -o norecursedirs=" JOBS=$$(( ($(JOBS) + 2) / 3 ))
+	@$(TOGETHER) test-known-issues
 
 # The tests import a linked copy of the package, so that they leave `make build`'s native module in place.
 test-build:
@@ -71,9 +80,13 @@ test-sim: test-build
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 32)) --cuts
 
 # TESTS names some of them, as for pytest.
-test-python: test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test
-	EMBEDPS_PROGRAM=$(CHECKED)/embedps PYTHONPATH=$(CHECKED)/python OMP_NUM_THREADS=1 \
-		$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal $(TESTS)
+test-python: $(PYTHON_TESTS)
+	$(PYTEST) $(TESTS)
+
+# The open bugs' cases, which are expected to fail. `make test` runs the heavy ones with the other heavy tests.
+# `make test-python TESTS=tests/known_issues` also runs their controls.
+test-known-issues: $(PYTHON_TESTS)
+	$(PYTEST) tests/known_issues -m 'xfail and not heavy'
 
 # Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
 planted: build torch .venv/.test

@@ -127,14 +127,14 @@ def name() -> str:
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """A test marked `open_bug` must fail, `but` for the cases that lack the fault, which must pass.
+    """A test marked `open_bug` must fail, `but` for controls and the cases named, which lack the fault.
 
     With `always=False` the bug depends on a race or on the machine's speed, and the test may also pass.
     """
     for item in items:
         if bug := item.get_closest_marker("open_bug"):
             case = item.name.partition("[")[2].removesuffix("]")
-            if case not in bug.kwargs.get("but", ()):
+            if "control" not in case and case not in bug.kwargs.get("but", ()):
                 item.add_marker(pytest.mark.xfail(reason=bug.args[0], strict=bug.kwargs.get("always", True)))
 
 

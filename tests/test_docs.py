@@ -92,14 +92,14 @@ def titles(text: str) -> set[str]:
 
 def test_each_known_issue_has_a_test_and_each_expected_failure_is_documented() -> None:
     limits = (ROOT / "docs/limits.md").read_text()
-    known = titles(limits.partition("\n## Known issues\n")[2].partition("\n## ")[0])
+    known = titles((ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0])
     expected = {
         ast.literal_eval(call.args[0])
-        for file in ROOT.glob("tests/test_*.py")
+        for file in ROOT.glob("tests/**/test_*.py")
         for call in ast.walk(ast.parse(file.read_text()))
         if isinstance(call, ast.Call) and ast.unparse(call.func) == "pytest.mark.open_bug"
     }
     for file in ROOT.glob("crates/*/tests/**/*.rs"):
         expected.update(re.findall(r"/// Open bug: (.*)\.", file.read_text()))
     assert known and known - expected == set()
-    assert expected - titles(limits + (ROOT / "SECURITY.md").read_text()) == set()
+    assert expected - known - titles(limits + (ROOT / "SECURITY.md").read_text()) == set()

@@ -37,6 +37,7 @@ def test_one_worker_that_flushes_gets_the_weights_of_plain_pytorch(client: embed
 
 
 @pytest.mark.timeout(900)
+@pytest.mark.heavy
 def test_four_workers_reach_the_plain_auc_while_a_server_is_killed(tmp_path: Path) -> None:
     pytest.importorskip("matplotlib")
     compare = [sys.executable, str(ROOT / "examples/movielens/compare.py")]

@@ -49,6 +49,9 @@ for _ in range(3):
     table.push(np.arange(1000), np.full((1000, 1), -1, np.float32))
 """
 
+# Ray gives its own processes only seconds to start.
+pytestmark = pytest.mark.heavy
+
 
 @pytest.fixture
 def machines(monkeypatch: pytest.MonkeyPatch, marks: Path) -> Iterator[Any]:

@@ -23,6 +23,9 @@ from test_ray import machines as machines  # noqa: E402
 
 SHAPE = ["--shards", "4", "--grace", "5s"]
 
+# Ray gives its own processes only seconds to start.
+pytestmark = pytest.mark.heavy
+
 
 @pytest.fixture
 def port() -> Iterator[int]:

@@ -1,0 +1,53 @@
+"""`Table.changes` beside a split."""
+
+import threading
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, StartCluster
+
+IDS = np.arange(3000)
+
+
+@pytest.mark.open_bug("During a split, `changes` can stall, or report deletions one call late", always=False)
+@pytest.mark.parametrize("shards", [12, 1], ids=["split", "control"])
+def test_a_reader_of_changes_is_served_during_a_split(start_cluster: StartCluster, shards: int) -> None:
+    """A call that meets a handover asks by its old map for ten seconds."""
+    cluster, errors = start_cluster(shards=1), []
+    splitter = threading.Thread(target=cluster.run, args=("split", "--shards", str(shards)))
+    with cluster.connect() as client:
+        table, cursor = client.table("t", 1, timeout=PATIENCE_S), None
+        table.load(np.ones((len(IDS), 1)), timeout=PATIENCE_S)
+        splitter.start()
+        while splitter.is_alive():
+            try:
+                cursor = table.changes(cursor, timeout=8).cursor
+            except embedps.ShardUnavailable as error:
+                errors.append(str(error))
+    assert not errors
+
+
+@pytest.mark.open_bug("During a split, `changes` can stall, or report deletions one call late", always=False)
+@pytest.mark.parametrize("shards", [2, 1], ids=["split", "control"])
+def test_a_store_has_no_deleted_rows_when_there_is_no_more(start_cluster: StartCluster, shards: int) -> None:
+    """`begun` and `finished` go by the call's map, and `shard_of` by a later one."""
+    cluster = start_cluster(shards=1)
+    with cluster.connect() as client:
+        table = client.table("t", 1, timeout=PATIENCE_S)
+        table.load(np.ones((len(IDS), 1)), timeout=PATIENCE_S)
+        store = set(table.changes(timeout=PATIENCE_S).ids.tolist())
+        table.delete(IDS[1000:]).result(PATIENCE_S)
+
+        def of_shards(ids: set[int], shards: list[int]) -> set[int]:
+            array = np.fromiter(ids, np.uint64)
+            return set(array[np.isin(table.shard_of(array), shards)].tolist())
+
+        # It starts over, as after a restart. The client trains on while the store takes the batch.
+        changes = table.changes(timeout=PATIENCE_S)
+        cluster.run("split", "--shards", str(shards))
+        table.push(IDS[:1000], np.zeros((1000, 1), np.float32)).result(PATIENCE_S)
+        marked = of_shards(store, changes.begun) - set(changes.ids.tolist())
+        store -= {*changes.deleted.tolist(), *of_shards(marked, changes.finished)}
+        assert not changes.more and len(store) == 1000

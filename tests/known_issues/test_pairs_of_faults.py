@@ -1,0 +1,158 @@
+"""Known limits that stop a shard, or a call, though a majority of the nodes is up."""
+
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Node, StartCluster
+from network import Network
+from small_disks import mount
+from tallies import IDS, connected, count, error_of, tally
+from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
+
+
+@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+@pytest.mark.parametrize("has_zones", [False, True], ids=["control", "zones"])
+def test_a_reboot_three_grace_periods_after_the_loss_of_a_zone_stops_no_shard(
+    start_cluster: StartCluster, has_zones: bool
+) -> None:
+    """Two of six nodes are lost, which share no shard. In the control they are of different zones."""
+
+    def place(node: Node) -> None:
+        nth = int(node.data.parent.name.removeprefix("node"))
+        node.arguments += ["--zone", f"zone{nth % 3}"]
+
+    cluster = start_cluster(6, shards=4, init_arguments=["--grace", "4s"], prepare=place)
+    status = cluster.wait_settled()
+    groups = [{*it["replicas"]} for it in [*status["shards"], status["catalog"]]]
+    first = cluster.nodes[0]
+    apart = [it for it in cluster.nodes if not any({first.address, it.address} <= group for group in groups)]
+    lost = [first, next(it for it in apart if (it is cluster.nodes[3]) == has_zones)]
+    with connected(cluster) as client:
+        count(table := client.table("t", 1)).result(PATIENCE_S)
+        for node in lost:
+            node.wipe()
+        time.sleep(12)
+        rebooted = next(node for node in cluster.nodes if node not in lost)
+        rebooted.stop()
+        rebooted.power_off()
+        rebooted.start()
+        # That is well past the ten grace periods.
+        error = error_of(lambda: count(table).result(50))
+        assert error is None, f"four of six nodes are up with their disks: {cluster.status()['problems']}"
+
+
+@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+@pytest.mark.parametrize("reboots", [False, True], ids=["control", "reboot"])
+def test_in_memory_mode_one_crash_beside_an_orderly_reboot_needs_no_operator(
+    start_cluster: StartCluster, reboots: bool
+) -> None:
+    """The control's node is stopped as long, but keeps its mark."""
+    cluster = start_cluster(init_arguments=["--durability", "memory", "--grace", "5s"])
+    stopped, crashed, _ = cluster.nodes
+    with connected(cluster) as client:
+        count(table := client.table("t", 1)).result(PATIENCE_S)
+        assert stopped.stop() == 0
+        if reboots:
+            stopped.power_off()
+        crashed.restart()
+        stopped.start()
+        time.sleep(1)
+        error = error_of(lambda: table.pull(IDS, 30))
+        assert error is None, f"all nodes are up, and two have every push: {cluster.status()['problems']}"
+        assert tally(table.pull(IDS)) == {1: len(IDS)}
+
+
+@pytest.mark.open_bug("Moves, very large pushes and admission counts can fill the disks", always=False)
+@pytest.mark.isolated
+@pytest.mark.parametrize("way", ["control", "clone", "restore"])
+def test_a_bounded_table_that_the_disk_cannot_hold_stops_no_other_table(
+    start_cluster: StartCluster, mounts: list[Path], tmp_path: Path, way: str
+) -> None:
+    """The control creates the same table, which is refused."""
+    lifetime = embedps.Lifetime(max_rows=1_000_000)
+    with start_cluster(1, replicas=1).connect() as elsewhere:
+        elsewhere.table("large", 64, lifetime=lifetime)
+        elsewhere.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
+    cluster = start_cluster(1, replicas=1, prepare=lambda node: mount(node, 200, mounts))
+    with connected(cluster) as client, connected(cluster) as other:
+        count(small := other.table("small", 64)).result(PATIENCE_S)
+        make = {
+            "control": lambda: client.table("large", 64, lifetime=lifetime),
+            "clone": lambda: client.clone_table("small", "large", lifetime=lifetime),
+            "restore": lambda: client.restore(tmp_path / "snapshot"),
+        }
+        if error_of(make[way]) is None:
+            large = client.table("large")
+            for ids in np.arange(900_000).reshape(-1, 10_000):
+                if error_of(lambda: count(large, ids).result(10)):  # noqa: B023
+                    break
+        stuck = error_of(lambda: count(small).result(20))
+        dropping = stuck and error_of(lambda: cluster.connect().drop_table("large", 15))
+        assert stuck is None, f"a push to old rows of another table hangs, and a drop says: {dropping}"
+
+
+@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
+@pytest.mark.isolated
+@pytest.mark.parametrize("hides_leader", [False, True], ids=["control", "leader"])
+def test_a_table_is_created_though_the_client_does_not_reach_one_node(
+    start_cluster: StartCluster, hides_leader: bool
+) -> None:
+    """That node leads the catalog, or in the control follows it."""
+    network = Network()
+    cluster = start_cluster(prepare=network.attach)
+    with connected(cluster) as client:
+        table, leader = client.table("t", 1), cluster.catalog_leader()
+        network.hide([next(node for node in cluster.nodes if (node is leader) == hides_leader)])
+        count(table).result(PATIENCE_S)
+        error = error_of(lambda: client.table("new", 1))
+        assert error is None, f"pushes are saved, but creating a table says: {error}"
+
+
+@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
+@pytest.mark.isolated
+@pytest.mark.parametrize("from_leader", [False, True], ids=["control", "leader"])
+def test_a_node_with_one_cut_link_is_not_given_up(start_cluster: StartCluster, from_leader: bool) -> None:
+    """It has no replica of the catalog, and is cut from the catalog's leader, or from a follower."""
+    network = Network()
+    cluster = start_cluster(6, init_arguments=["--grace", "4s"], prepare=network.attach)
+    voters, leader = cluster.wait_settled()["catalog"]["replicas"], cluster.catalog_leader()
+    sound = next(node for node in cluster.nodes if node.address not in voters)
+    before = sound.status()["replicas"]
+    network.cut([sound], [next(it for it in map(cluster.node, voters) if (it is leader) == from_leader)])
+    time.sleep(15)
+    after = sum(sound.address in shard["replicas"] for shard in cluster.status()["shards"])
+    assert before and after, f"a sound node had {before} replicas, and has none"
+
+
+@pytest.mark.open_bug(
+    "Removed nodes that return on old disks can serve old rows and lose pushes", always=False
+)
+@pytest.mark.parametrize("is_silent", [False, True], ids=["control", "silent-catalog"])
+def test_drained_nodes_that_never_held_the_catalog_serve_no_old_rows(
+    start_cluster: StartCluster, is_silent: bool
+) -> None:
+    """They return on old disks. The catalog is a witness outside them, but its nodes are paused."""
+    cluster = start_cluster(6, shards=2)
+    former = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
+    with connected(cluster) as client:
+        table = client.table("t", 1)
+        count(table, ids := IDS[table.shard_of(IDS) == shard]).result(PATIENCE_S)
+        cluster.verify()
+        old_disks = {node: node.save_disk() for node in former}
+        for node in former:
+            node.start()
+        cluster.wait_healthy()
+        cluster.run("drain", *map(str, former))
+        count(table, ids).result(PATIENCE_S)
+    for node in cluster.nodes:
+        if is_silent and node not in former:
+            node.pause()
+    reboot_onto(old_disks)
+    with suppress(embedps.Error), embedps.connect(list(map(str, former))) as client:
+        got = tally(client.table("t", timeout=15).pull(ids, 15))
+        assert got == {2: len(ids)}, f"a pull lacks an acknowledged push: {got}"

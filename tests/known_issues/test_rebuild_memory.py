@@ -1,0 +1,46 @@
+"""The checkpoints that end a node's copies all run at once, and each holds two pieces in memory."""
+
+import re
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import StartCluster, eventually
+from slow_disks import delayed
+
+LIMIT_MIB, DIM, BATCH = 256, 1024, 256
+
+
+@pytest.mark.open_bug("A node can pass its memory limit", always=False)
+@pytest.mark.parametrize("shards", [4, 72], ids=["control", "many_shards"])
+def test_a_node_stays_within_its_memory_while_it_is_rebuilt(start_cluster: StartCluster, shards: int) -> None:
+    """A node of a full cluster loses its disk. The new one writes checkpoints at 20 MB a second."""
+    limit, memory = ["--memory-limit", f"{LIMIT_MIB}MiB"], ["--durability", "memory"]
+    cluster = start_cluster(shards=shards, serve_arguments=limit, init_arguments=memory)
+    with suppress(embedps.PushError), cluster.connect() as client:
+        table = client.table("t", DIM)
+        for start in range(0, LIMIT_MIB * BATCH, BATCH):
+            table.push(np.arange(start, start + BATCH), np.ones((BATCH, DIM), np.float32)).result()
+
+    node, *others = cluster.nodes
+    node.wipe()
+    with ExitStack() as faults:
+        # No copy may begin before the disk is slowed.
+        for other in others:
+            other.pause()
+        node.start()
+        faults.enter_context(delayed(node, "checkpoints", "pwritev", 0.05))
+        for other in others:
+            other.resume()
+        eventually(lambda: node.log.read_text().count("the copy is complete") > shards, "all copies")
+
+    assert node.process
+    peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())
+    assert peak
+    peak_mib = int(peak[1]) >> 10
+    assert peak_mib <= LIMIT_MIB, (
+        f"the rebuild took the node to {peak_mib} MiB, past its limit of {LIMIT_MIB}"
+    )

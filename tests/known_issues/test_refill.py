@@ -1,0 +1,35 @@
+"""A node that returns empty asks for all its shards at once, and is then blamed for those that had
+to wait."""
+
+import time
+
+import numpy as np
+import pytest
+
+from capped_links import limit_links, three_zones
+from cluster import StartCluster
+
+
+@pytest.mark.open_bug("Rebuilds and moves can stall or repeat", always=False)
+@pytest.mark.isolated
+@pytest.mark.parametrize("shards", [192, 6], ids=["many_shards", "control_few_shards"])
+def test_a_sound_node_that_is_being_refilled_is_not_taken_for_stalled(
+    start_cluster: StartCluster, shards: int
+) -> None:
+    """The grace period is short only to keep the test short."""
+    cluster, _ = three_zones(start_cluster, "1GiB", shards=shards, init_arguments=["--grace", "15s"])
+    with cluster.connect() as client:
+        client.table("rows", dim=64).load(np.ones((1_000_000, 64), np.float32), timeout=90)
+    limit_links(cluster, 60)
+    cluster.nodes[0].wipe()
+    cluster.nodes[0].start()
+
+    deadline = time.monotonic() + 70
+    while time.monotonic() < deadline and not cluster.status().get("healthy"):
+        blames = [
+            line for line in cluster.logs(100_000).splitlines() if "has lagged and gained nothing" in line
+        ]
+        assert not blames, (
+            f"a sound node that copies at the speed of its link was taken for stalled: {blames[0]}"
+        )
+        time.sleep(1)

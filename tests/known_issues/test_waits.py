@@ -1,0 +1,177 @@
+"""Known limits that cost time."""
+
+import contextlib
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Node, StartCluster, reserve_port
+from intruder import AS_TRAINER, token
+from proxies import GREETING_BYTES, Proxies, proxies  # noqa: F401
+from tallies import IDS, connected, count, error_of, repeating
+from test_security import SECRET
+
+CONTROL_LANE, LOG_LANE = 1, 2
+READERS = """
+import os, sys, threading, embedps
+def read():
+    table = embedps.connect().table("wide")
+    while True:
+        table.pull(range(int(sys.argv[1])), 600)
+for _ in range(int(sys.argv[2])):
+    threading.Thread(target=read, daemon=True).start()
+print(flush=True), sys.stdin.read(), os._exit(0)
+"""
+
+
+@pytest.mark.open_bug("A read token's small pulls can slow training tenfold", always=False)
+@pytest.mark.parametrize(("ids", "readers"), [(1000, 8), (58, 100)], ids=["control", "under-the-bounds"])
+def test_a_read_tokens_pulls_leave_training_a_third_of_its_speed(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int, readers: int
+) -> None:
+    """The control's readers ask for more rows, in pulls that are large enough to be spaced out."""
+    cluster = start_cluster(1, replicas=1, shards=1, token=SECRET, init_arguments=["--durability", "memory"])
+    monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
+    with cluster.connect() as worker:
+        worker.table("wide", 4096, init=embedps.Normal(0, 1), wire="int8")
+        table = worker.table("t", 64)
+
+        def median_step_s() -> float:
+            times = [time.monotonic()]
+            while times[-1] < times[0] + 4:
+                table.pull(IDS, PATIENCE_S)
+                count(table).result(PATIENCE_S)
+                times.append(time.monotonic())
+            return float(np.median(np.diff(times)))
+
+        before = median_step_s()
+        command = [sys.executable, "-c", READERS, str(ids), str(readers)]
+        environment = {**cluster.environment, "EMBEDPS_TOKEN": token(cluster, "read")}
+        with subprocess.Popen(
+            command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as flood:
+            assert flood.stdout and flood.stdout.readline()
+            time.sleep(2)
+            beside = median_step_s()
+        time.sleep(1)
+        alone = max(before, median_step_s())
+    assert beside < 3 * alone, f"a step takes {beside * 1000:.1f} ms, and {alone * 1000:.1f} ms alone"
+
+
+@pytest.mark.open_bug("Backups can fail needlessly", always=False)
+@pytest.mark.parametrize("at_the_end", [False, True], ids=["control", "last-step"])
+def test_a_restore_keeps_its_timeout(
+    start_cluster: StartCluster,
+    proxies: Proxies,  # noqa: F811
+    tmp_path: Path,
+    at_the_end: bool,
+) -> None:
+    """The node is paused in the restore's last step, or in the control at its first request."""
+    cluster = start_cluster(1, replicas=1, shards=1, prepare=proxies.attach)
+    paused: list[float] = []
+    with connected(cluster) as client:
+        count(client.table("t", 1))
+        client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
+
+        def pause(_: bytes) -> None:
+            if not paused and (not at_the_end or "replace tables with those of" in cluster.logs()):
+                cluster.nodes[0].pause()
+                paused.append(time.monotonic())
+
+        proxies.on_request = pause
+        error = error_of(lambda: client.restore(tmp_path / "snapshot", timeout=1))
+        took = time.monotonic() - paused[0]
+    assert took < 3, f"with a timeout of 1 s, it waited for {took:.1f} s, and said: {error}"
+
+
+class Lanes:
+    """A proxy at each node's address, which can silence one direction of one kind of connection."""
+
+    def __init__(self) -> None:
+        self.nodes: list[Node] = []
+        self.closing = contextlib.ExitStack()
+        # Given the sender and the receiver, which are `None` for a client, and the claim.
+        self.is_silenced: Callable[[Node | None, Node | None, int], bool] = lambda *_: False
+
+    def attach(self, node: Node) -> None:
+        self.nodes.append(node)
+        node.listen = f"127.0.0.1:{self.closing.enter_context(reserve_port()).getsockname()[1]}"
+        node.reservation.listen()
+        self.closing.callback(node.reservation.shutdown, socket.SHUT_RDWR)
+
+        def accept() -> None:
+            with contextlib.suppress(OSError):
+                while True:
+                    caller = node.reservation.accept()[0]
+                    threading.Thread(target=self._carry, args=(caller, node), daemon=True).start()
+
+        threading.Thread(target=accept, daemon=True).start()
+
+    def _carry(self, caller: socket.socket, node: Node) -> None:
+        with contextlib.suppress(OSError, IndexError), caller, node.dial() as callee:
+            sockets, ends = (caller, callee), [None, node]
+            callee.sendall(greeting := caller.recv(GREETING_BYTES, socket.MSG_WAITALL))
+            claim = greeting[GREETING_BYTES - 1]
+
+            def pass_on(source: int, sink: int) -> None:
+                is_dead = False
+                with contextlib.suppress(OSError):
+                    sockets[sink].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    while data := sockets[source].recv(1 << 16):
+                        if source == 0 and ends[0] is None and claim in (CONTROL_LANE, LOG_LANE):
+                            ends[0] = next((it for it in self.nodes if it.address.encode() in data), None)
+                        is_dead = is_dead or self.is_silenced(ends[source], ends[sink], claim)
+                        if not is_dead:
+                            sockets[sink].sendall(data)
+                with contextlib.suppress(OSError):
+                    sockets[sink].shutdown(socket.SHUT_RDWR)
+
+            threading.Thread(target=pass_on, args=(0, 1), daemon=True).start()
+            pass_on(1, 0)
+
+
+@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
+@pytest.mark.parametrize("cuts", [1, 3], ids=["control", "three-cuts"])
+def test_a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, cuts: int
+) -> None:
+    """The leader misses the worker and one follower's entries, and the other misses its notes."""
+    lanes = Lanes()
+    with lanes.closing:
+        cluster = start_cluster(shards=1, token=SECRET, prepare=lanes.attach)
+        monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+        others = lanes.closing.enter_context(connected(cluster)).table("t", 1)
+        monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
+        count(table := lanes.closing.enter_context(connected(cluster)).table("t")).result(PATIENCE_S)
+        cluster.wait_settled()
+        leader = cluster.leader(0)
+        mute, deaf = (node for node in cluster.nodes if node is not leader)
+
+        def is_silenced(sender: Node | None, receiver: Node | None, claim: int) -> bool:
+            if (sender, receiver, claim) == (leader, deaf, CONTROL_LANE):
+                return cuts >= 3
+            if claim == AS_TRAINER:
+                return leader in (sender, receiver)
+            return cuts >= 2 and (sender, receiver, claim) == (mute, leader, LOG_LANE)
+
+        # The worker first finds its detour, which is slow through a proxy that confirms every packet.
+        lanes.is_silenced = lambda sender, receiver, claim: (
+            claim == AS_TRAINER and leader in (sender, receiver)
+        )
+        count(table).result(PATIENCE_S)
+        lanes.is_silenced, times = is_silenced, [began := time.monotonic()]
+        with repeating(lambda: count(others).result(PATIENCE_S), 0.1):
+            while times[-1] < began + 25:
+                error_of(lambda: count(table).result(40))
+                times.append(time.monotonic())
+                time.sleep(0.1)
+    longest = max(np.diff(times))
+    assert longest < 6, f"{len(times) - 1} pushes were made in 25 s, and one waited for {longest:.0f} s"

@@ -129,9 +129,9 @@ impl Staged<'_> {
     pub async fn drop_replaced(&self) -> Result<(), Error> {
         loop {
             let set = self.latest_tables().await?;
-            let replaced = Vec::from_iter(
-                set.staged_by(self.key).filter_map(|it| set.named(&it.name)).map(|it| (it.id, it.version)),
-            );
+            // A full node may have had the staged tables given up by now.
+            let named = self.replaced().filter_map(|old| set.named(&old.name).filter(|it| it.id == old.id));
+            let replaced = Vec::from_iter(named.map(|it| (it.id, it.version)));
             if replaced.is_empty() {
                 return self.await_version(set.version).await;
             }

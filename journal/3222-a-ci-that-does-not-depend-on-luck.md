@@ -20,7 +20,13 @@
 - *Hidden causes.* A failure began with the test's source. It now begins with the exception and the command that replays it.
 
 **Wrong guess.** We took the routing seed for the only cause in the test of the full node. Repeated 136 times beside other load, it failed twice for
-that, and three times because a node reached its memory limit.
+that, and three times because a node reached its memory limit. **That bug is open.** A usual run peaks at 54 of 64 MiB, and the failed ones were copying hundreds of shards.
+Pausing one node for 0.4 s in each 0.5 s raised all three to 59; one long pause or slow syncs did not. Unproved leads: a parcel's entries are bounded for each copy and not for the node
+(`transfer/source.rs`), and so is what `keep_parcel` holds.
+
+**The second reading** found the changed tests as strict, with two remarks. The test of too many IDs no longer shows that the real client's push reaches the node, and that its old form
+was at fault is still only inferred. And the proxies that read requests now do the handshake themselves. It also found that two tests of expiry had been given an excuse for stalls, which
+covered a slow node too. The excuses are gone, and those tests are marked heavy.
 
 **Runs.** The test of the lost source passed 300 times of 300, on 300 seeds, at a load of 15 to 45 on 32 cores.
 

@@ -103,6 +103,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2132: One ledger for who gives way](2132-one-ledger.md)
 - [2400: Optimizer state in bfloat16](2400-state-in-bfloat16.md)
 - [2700: Pieces had no bound for the node](2700-pieces-had-no-bound-for-the-node.md)
+- [3030: Sweeps lag behind waiting pushes](3030-sweeps-lag-behind-waiting-pushes.md)
+- [3105: How a load keeps its rows under `max_rows`](3105-loads-into-bounded-tables.md)
 
 ## The log, checkpoints and copies
 
@@ -265,6 +267,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1460: One build for the tests, and stages side by side](1460-one-build-for-the-tests.md)
 - [1461: The catalog's work leaves `Node`](1461-the-catalog-leaves-the-node.md)
 - [1540: What a new reader stumbled over](1540-a-new-reader.md)
+- [3222: A CI that does not depend on luck](3222-a-ci-that-does-not-depend-on-luck.md)
+- [3223: Two fixes that are not finished](3223-two-fixes-that-are-not-finished.md)
 
 ## Checks and reviews
 

@@ -53,6 +53,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)
 - [1462: A table that `recover` had brought back passed for dropped](1462-a-recovered-table-passed-for-dropped.md)
 - [1552: An election could hide a forgotten writer from `recover --from`](1552-an-election-hid-a-forgotten-writer.md)
+- [3221: `recover` refused a plan that had not changed](3221-recover-refused-an-unchanged-plan.md)
 
 ## Old disks and former members
 
@@ -116,6 +117,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
 - [1222: Open: with a tiny log, replicas lag by turns](1222-open-replicas-lag-by-turns.md)
 - [2521: In memory mode, repairs onto full disks lost the last checkpoint](2521-the-last-checkpoint-was-deleted.md)
+- [3004: In memory mode, nodes took more rows than a stop could write](3004-memory-mode-outgrew-its-disks.md)
+- [3005: Killing `embedps up --data` lost the rows in memory mode](3005-killing-up-lost-the-rows.md)
+- [3006: In memory mode, `status` did not show a hung disk](3006-a-hung-disk-did-not-show-in-memory-mode.md)
+- [3007: In memory mode, drops could put checkpoints off without end](3007-an-overdue-checkpoint-has-only-older-rows.md)
 
 ## Elections, reboots and cut links
 
@@ -177,6 +182,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [917: Two drains that never ended](917-drains-that-never-ended.md)
 - [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
 - [1842: A repair filled the last three nodes](1842-a-repair-filled-the-last-three-nodes.md)
+- [3000: A move gave one zone a majority](3000-a-move-gave-one-zone-a-majority.md)
+- [3001: A new node crowded its zone](3001-a-new-node-crowded-its-zone.md)
+- [3002: Drained nodes returned as active ones](3002-drained-nodes-returned-active.md)
+- [3003: A node that died while it was drained was never given up](3003-a-draining-node-was-never-given-up.md)
 
 ## Overload and narrow links
 
@@ -208,6 +217,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1890: Pulls that cost more than their size said starved training](1890-pulls-that-cost-more-than-their-size.md)
 - [2191: A slow voter beat the quick one](2191-a-slow-voter-beat-the-quick-one.md)
 - [2194: Four stories on an edge](2194-four-stories-on-an-edge.md)
+- [3031: Retries of declined pulls kept a cluster down](3031-declined-pulls-kept-a-cluster-down.md)
+- [3034: A full line starved some workers](3034-a-full-line-starved-workers.md)
 
 ## Memory
 
@@ -251,6 +262,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
 - [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
 - [2520: Another client's push ended a waiting client's hold on expiry](2520-another-push-ended-the-hold-on-expiry.md)
+- [3032: Overload expired the rows of workers that were pushing to them](3032-overload-expired-rows.md)
+- [3033: A team's refused push kept no rows, and anybody else's kept all](3033-a-teams-refused-push-kept-no-rows.md)
+- [3035: Each second of a shard's age waited in line](3035-each-second-waited-in-line.md)
+- [3036: A killed clone stopped the expiry of all tables](3036-a-killed-clone-stopped-all-expiry.md)
 
 ## Hostile input, tokens and secrets
 
@@ -276,6 +291,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [869: Open at first: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
+- [3220: Another local user took over a handshake, or collected the owner's pushes](3220-a-relayed-handshake.md)
 
 ## The client and writers
 
@@ -299,6 +315,21 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
 - [2032: A gateway served a swapped table](2032-a-gateway-served-a-swapped-table.md)
+
+## Changes to tables
+
+- [A drop hit a renamed table](3060-a-drop-hit-a-renamed-table.md)
+- [A name was opened from an old map](3061-a-name-was-opened-from-an-old-map.md)
+- [An alter returned before the shards had it](3062-an-alter-returned-before-the-shards-had-it.md)
+- [A restore brought back an old wire](3063-a-restore-brought-back-an-old-wire.md)
+- [A snapshot held a namesake](3064-a-snapshot-held-a-namesake.md)
+- [A new rate turned a cursor back](3065-a-new-rate-turned-a-cursor-back.md)
+- [Stats were of another table](3066-stats-were-of-another-table.md)
+- [An alter left the rate](3067-an-alter-left-the-rate.md)
+- [One alter command undid another](3068-one-alter-command-undid-another.md)
+- [A rate that timed out overruled the next](3069-a-rate-that-timed-out-overruled-the-next.md)
+- [A repeated swap swapped back](3070-a-repeated-swap-swapped-back.md)
+- [A reserved name became free](3071-a-reserved-name-became-free.md)
 
 ## PyTorch
 
@@ -368,6 +399,18 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
 - [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
 - [2300: A batch that was overwritten past its start](2300-a-batch-overwritten-past-its-start.md)
+- [3160: A load replaced rows before the optimizer refused](3160-a-load-replaced-rows-before-the-optimizer-refused.md)
+- [3161: Loading a part of a model took back all tables](3161-loading-a-part-of-a-model-took-back-all-tables.md)
+- [3162: A load replaced a table of another definition](3162-a-load-replaced-a-table-of-another-definition.md)
+- [3163: A detached feature counted as trained](3163-a-detached-feature-counted-as-trained.md)
+- [3164: The pipeline dropped a batch when it raised](3164-the-pipeline-dropped-a-batch-when-it-raised.md)
+- [3165: Workers decided by their share of the norm](3165-workers-decided-by-their-share-of-the-norm.md)
+- [3166: A joined rank pushed its last batch again](3166-a-joined-rank-pushed-its-last-batch-again.md)
+- [3167: A repeated combined step counted twice](3167-a-repeated-combined-step-counted-twice.md)
+- [3168: Prefetched rows lacked many steps](3168-prefetched-rows-lacked-many-steps.md)
+- [3169: Prefetch missed reused lengths and weights](3169-prefetch-missed-reused-lengths-and-weights.md)
+- [3170: Prefetch swallowed lost pushes](3170-prefetch-swallowed-lost-pushes.md)
+- [3171: A save through another client mixed two steps](3171-a-save-through-another-client-mixed-two-steps.md)
 
 ## Snapshots, restores and imports
 
@@ -398,6 +441,14 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
 - [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
 - [2491: What a restore and a schedule could delete](2491-what-a-restore-and-a-schedule-could-delete.md)
+- [3100: A backup to S3 succeeded and lacked a file](3100-a-copy-that-s3-had-not-made.md)
+- [3101: An export that was run again succeeded with the failed run's rows](3101-an-export-with-the-failed-runs-rows.md)
+- [3102: A backup to `Path("s3://...")` landed on the local disk](3102-a-url-taken-for-a-folder.md)
+- [3103: A restore replaced the tables of another cluster](3103-a-client-in-another-cluster.md)
+- [3104: `embedps.ray.start` returned another job's cluster](3104-another-jobs-cluster-on-ray.md)
+- [3106: Loads, imports, restores and clones succeeded, though `max_rows` had evicted their rows](3106-loads-that-evicted-their-rows.md)
+- [3107: A clone that added `max_rows` to an expiring table evicted its hottest rows](3107-a-clone-that-evicted-hot-rows.md)
+- [3108: An `alter` after the cut took ranks and ages out of a snapshot](3108-an-alter-after-the-cut.md)
 
 ## Following
 

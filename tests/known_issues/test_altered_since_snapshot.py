@@ -10,7 +10,9 @@ from test_recover_plans import IDS, counts, shard_apart_from_the_catalog
 from test_regrowth import MINUS_ONES
 
 
-@pytest.mark.open_bug("After `recover`, a named writer's replay may be inexact", always=False)
+@pytest.mark.open_bug(
+    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
+)
 @pytest.mark.parametrize("altered", ["after_the_snapshot", "control_before_it"])
 def test_a_replay_is_exact_unless_recover_has_objected(start_cluster: StartCluster, altered: str) -> None:
     """An operator adds clipping to a table, and a shard is later loaded from a snapshot."""

@@ -31,7 +31,9 @@ def lose_rows(cluster: Cluster, checkpoint: str) -> None:
     cluster.run("recover", "--yes", "--empty")
 
 
-@pytest.mark.open_bug("After `recover`, a named writer's replay may be inexact", always=False)
+@pytest.mark.open_bug(
+    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
+)
 @checkpoints
 def test_a_worker_that_has_lost_a_push_is_warned(start_cluster: StartCluster, checkpoint: str) -> None:
     """The worker stays connected throughout."""
@@ -47,7 +49,9 @@ def test_a_worker_that_has_lost_a_push_is_warned(start_cluster: StartCluster, ch
     assert is_warned, f"{lacking} rows lack the worker's acknowledged push, and it got no PushesLost"
 
 
-@pytest.mark.open_bug("After `recover`, a named writer's replay may be inexact", always=False)
+@pytest.mark.open_bug(
+    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
+)
 @checkpoints
 def test_a_writer_does_not_resume_after_a_batch_that_is_lost(
     start_cluster: StartCluster, checkpoint: str

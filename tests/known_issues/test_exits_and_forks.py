@@ -38,7 +38,7 @@ def run(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:
     )
 
 
-@pytest.mark.open_bug("A lost push can go unreported", always=False)
+@pytest.mark.open_bug("A lost push can leave the exit code at 0", always=False)
 @pytest.mark.parametrize("handler", ["control", "sys.exit"])
 def test_a_signal_during_the_last_flush_does_not_hide_the_loss(
     start_cluster: StartCluster, handler: str

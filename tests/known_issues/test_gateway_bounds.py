@@ -109,7 +109,9 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
     assert grown < 3 * 128, f"waiting calls have made the gateway take {grown} MiB"
 
 
-@pytest.mark.open_bug("After a swap, a gateway briefly serves a name's former table", always=False)
+@pytest.mark.open_bug(
+    "For about a second after a swap, a gateway can serve a name's former table", always=False
+)
 @pytest.mark.parametrize("is_paused", [False, True], ids=["control", "paused"])
 def test_a_call_long_after_a_swap_gets_the_new_table(start_cluster: StartCluster, is_paused: bool) -> None:
     """The call begins five seconds after the swap has returned."""

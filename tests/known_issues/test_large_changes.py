@@ -1,13 +1,12 @@
 """Known limits of lifetimes, deletions and snapshots."""
 
-import subprocess
 import time
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, StartCluster, eventually
+from cluster import PATIENCE_S, StartCluster
 from tallies import IDS, connected, count, error_of, repeating
 
 
@@ -60,30 +59,3 @@ def test_alter_holds_up_no_push(start_cluster: StartCluster, case: str) -> None:
                 large.alter(lifetime=embedps.Lifetime(max_rows=rows // 2))
             time.sleep(3)
         assert max(waits) < max(1, 3 * before), f"a step took {max(waits):.2f} s, against {before:.2f} s"
-
-
-@pytest.mark.open_bug("Rows can expire much later than `expire_after`", always=False)
-@pytest.mark.parametrize("is_killed", [False, True], ids=["control", "killed"])
-def test_rows_expire_beside_the_remains_of_another_tables_clone(
-    start_cluster: StartCluster, is_killed: bool
-) -> None:
-    """A row with a lifetime of 2 s must be gone after 4.25 s, since its shard saves pushes."""
-    cluster = start_cluster(shards=1)
-    with cluster.connect() as client:
-        source = client.table("source", 64, lifetime=embedps.Lifetime(expire_after=86_400))
-        source.load(np.ones((200_000, 64), np.float32), timeout=PATIENCE_S)
-        brief = client.table("brief", 1, lifetime=embedps.Lifetime(expire_after=2))
-        version = cluster.status()["map_version"]
-        with subprocess.Popen(
-            [PROGRAM, "tables", "clone", "source", "copy"], env=cluster.environment
-        ) as clone:
-            if is_killed:
-                eventually(lambda: cluster.status()["map_version"] > version, "the clone to begin")
-                clone.kill()
-        assert ("copy" in client.tables()) != is_killed
-        count(brief).result(PATIENCE_S)
-        began = time.monotonic()
-        with repeating(lambda: count(source, [1]).result(PATIENCE_S), 0.1):
-            eventually(lambda: not brief.lookup(IDS)[1].any(), "the rows to expire")
-        lived = time.monotonic() - began
-        assert lived < 10, f"rows with a lifetime of 2 s lived for {lived:.0f} s"

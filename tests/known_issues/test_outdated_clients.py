@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, eventually
+from cluster import PATIENCE_S, Cluster
 
 IDS = np.arange(100)
 ONES = np.ones((len(IDS), 1), np.float32)
@@ -30,58 +30,7 @@ second.pull(ids)
 """
 
 
-@pytest.mark.open_bug(
-    "A client can round to a table's former `wire` after a restore or an `alter`", always=False
-)
-@pytest.mark.parametrize("is_restored", [False, True], ids=["control", "restored"])
-def test_a_reader_keeps_the_tables_wire_through_a_restore(
-    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, is_restored: bool
-) -> None:
-    """After a restore, a reader falls back to the wire that the table had when it was opened."""
-    row = np.array([[100, 0.25, -0.125, 0.0625]], np.float32)
-    table = client.table(name, dim=4, wire="int8")
-    table.assign([7], row).result(PATIENCE_S)
-    with cluster.connect() as reader:
-        served = reader.table(name)
-        table.alter(wire="float32")
-        eventually(lambda: np.array_equal(served.pull([7]), row), "the reader to take the new wire")
-        client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
-        if is_restored:
-            client.restore(tmp_path)
-        assert reader.tables()[name].wire == "float32"
-        assert served.pull([7]).tolist() == row.tolist(), (
-            "a float32 table gives rows that are rounded to int8"
-        )
-
-
-@pytest.mark.open_bug(
-    "After a drop or a swap, `stats`, `changes` and `snapshot` can use a table's namesake", always=False
-)
-@pytest.mark.parametrize("change", ["control", "swap", "rename", "swap and drop"])
-def test_stats_are_those_of_the_objects_own_table(
-    cluster: Cluster, client: embedps.Client, name: str, change: str
-) -> None:
-    """`Table.stats` goes by a name from an old map, and so finds another table or none."""
-    table = client.table(name, dim=1)
-    table.push(IDS, ONES).result(PATIENCE_S)
-    assert table.stats()["rows"] == len(IDS)
-    with cluster.connect() as operator:
-        operator.table(f"{name}-b", dim=1).push(IDS[:5], ONES[:5]).result(PATIENCE_S)
-        if change == "rename":
-            operator.rename_table(name, f"{name}-c")
-        elif change != "control":
-            operator.rename_table(name, f"{name}-b", swap=True)
-        if change == "swap and drop":
-            operator.drop_table(f"{name}-b")
-            client.tables()
-    try:
-        rows = table.stats()["rows"]
-    except embedps.TableNotFound:
-        rows = None
-    assert rows == (None if change == "swap and drop" else len(IDS)), "stats() has not asked its own table"
-
-
-@pytest.mark.open_bug("A lost push can go unreported", always=False)
+@pytest.mark.open_bug("A lost push can leave the exit code at 0", always=False)
 @pytest.mark.parametrize("fault", ["control: dropped", "restored"])
 def test_a_push_that_another_tables_restore_has_refused_is_not_lost_in_silence(
     cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, fault: str
@@ -132,7 +81,7 @@ def test_stats_takes_an_endless_timeout(client: embedps.Client, name: str, timeo
 
 
 @pytest.mark.open_bug(
-    "A client can round to a table's former `wire` after a restore or an `alter`", always=False
+    "After an `alter`, an idle worker's next push is rounded to the former `wire`", always=False
 )
 @pytest.mark.parametrize("is_idle", [False, True], ids=["control", "idle"])
 def test_an_idle_worker_takes_the_new_wire(

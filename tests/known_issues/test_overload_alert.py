@@ -47,7 +47,7 @@ def would_fire(folder: Path, before: dict[str, float], after: dict[str, float]) 
     return subprocess.run([needs("promtool"), "test", "rules", folder / "story.yml"]).returncode == 0
 
 
-@pytest.mark.open_bug("Alerts and `status` miss some overloads, stuck rebuilds and hung disks", always=False)
+@pytest.mark.open_bug("Alerts miss some overloads and stuck rebuilds", always=False)
 @pytest.mark.parametrize("checkpoints", ["slow", "control_fast"])
 def test_the_alert_fires_when_workers_wait(
     start_cluster: StartCluster, tmp_path: Path, checkpoints: str

@@ -2,15 +2,12 @@
 
 import time
 from contextlib import suppress
-from pathlib import Path
 
-import numpy as np
 import pytest
 
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster
 from network import Network
-from small_disks import mount
 from tallies import IDS, connected, count, error_of, tally
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 
@@ -65,35 +62,6 @@ def test_in_memory_mode_one_crash_beside_an_orderly_reboot_needs_no_operator(
         error = error_of(lambda: table.pull(IDS, 30))
         assert error is None, f"all nodes are up, and two have every push: {cluster.status()['problems']}"
         assert tally(table.pull(IDS)) == {1: len(IDS)}
-
-
-@pytest.mark.open_bug("Moves, very large pushes and admission counts can fill the disks", always=False)
-@pytest.mark.isolated
-@pytest.mark.parametrize("way", ["control", "clone", "restore"])
-def test_a_bounded_table_that_the_disk_cannot_hold_stops_no_other_table(
-    start_cluster: StartCluster, mounts: list[Path], tmp_path: Path, way: str
-) -> None:
-    """The control creates the same table, which is refused."""
-    lifetime = embedps.Lifetime(max_rows=1_000_000)
-    with start_cluster(1, replicas=1).connect() as elsewhere:
-        elsewhere.table("large", 64, lifetime=lifetime)
-        elsewhere.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
-    cluster = start_cluster(1, replicas=1, prepare=lambda node: mount(node, 200, mounts))
-    with connected(cluster) as client, connected(cluster) as other:
-        count(small := other.table("small", 64)).result(PATIENCE_S)
-        make = {
-            "control": lambda: client.table("large", 64, lifetime=lifetime),
-            "clone": lambda: client.clone_table("small", "large", lifetime=lifetime),
-            "restore": lambda: client.restore(tmp_path / "snapshot"),
-        }
-        if error_of(make[way]) is None:
-            large = client.table("large")
-            for ids in np.arange(900_000).reshape(-1, 10_000):
-                if error_of(lambda: count(large, ids).result(10)):  # noqa: B023
-                    break
-        stuck = error_of(lambda: count(small).result(20))
-        dropping = stuck and error_of(lambda: cluster.connect().drop_table("large", 15))
-        assert stuck is None, f"a push to old rows of another table hangs, and a drop says: {dropping}"
 
 
 @pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)

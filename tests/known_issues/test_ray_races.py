@@ -1,7 +1,5 @@
 """Races in `embedps.ray`. Cases named "control" lack the trigger."""
 
-import contextlib
-import os
 import time
 from pathlib import Path
 from typing import Any
@@ -64,35 +62,3 @@ def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
             assert rows(cluster.address, timeout=20) == [1]
         except embedps.Error as error:
             pytest.fail(f"all the data is in Ray, but only {cluster.address} has a node: {error}")
-
-
-@pytest.fixture
-def start_up_s(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Path:
-    """A file with the seconds that Python takes to start a node, as from a cold network file system."""
-    file, site = tmp_path / "seconds", tmp_path / "site"
-    file.write_text("0")
-    site.mkdir()
-    (site / "sitecustomize.py").write_text(
-        f"import sys, time\nif 'serve' in sys.orig_argv:\n    time.sleep(float(open({str(file)!r}).read()))\n"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
-    return file
-
-
-@pytest.mark.heavy
-@pytest.mark.open_bug("`embedps.ray.start` can return another job's cluster", always=False)
-@pytest.mark.parametrize("seconds", [0, 3], ids=["control", "slow start"])
-def test_a_job_does_not_get_another_jobs_cluster(
-    start_up_s: Path, machines: Any, tmp_path: Path, port: int, seconds: int
-) -> None:
-    """Two jobs have folders of their own and the same port, as they do by default."""
-    ours, theirs = str(tmp_path / "ours"), str(tmp_path / "theirs")
-    machines.remove_node(machine_of(machines, "127.0.0.6:"))
-    with start(ours, create=True, nodes=3, port=port) as cluster:
-        fill(cluster.address)
-    with start(theirs, create=True, nodes=3, port=port) as other:
-        fill(other.address)
-        fill(other.address)
-        start_up_s.write_text(str(seconds))
-        with contextlib.suppress(embedps.Error), start(ours, nodes=3, port=port) as cluster:
-            assert rows(cluster.address) == [1], "start() has returned the address of another job's cluster"

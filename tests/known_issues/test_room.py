@@ -1,16 +1,14 @@
 """Known limits of memory."""
 
-import subprocess
 import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, PROGRAM, StartCluster, eventually
+from cluster import PATIENCE_S, StartCluster
 from tallies import connected, count, error_of
 from test_filling_up import fill, fullest
-from test_recover_plans import shard_apart_from_the_catalog
 
 SMALL = ["--memory-limit", "128MiB"]
 
@@ -53,38 +51,3 @@ def test_an_import_that_does_not_fit_changes_nothing(
         added = table.stats()["rows"] - before
         error = error_of(lambda: count(table, [10**9]).result(PATIENCE_S))
     assert not added, f"the failed import has left {added} of {rows} rows, and a new ID is told: {error}"
-
-
-@pytest.mark.open_bug("Alerts and `status` miss some overloads, stuck rebuilds and hung disks", always=False)
-@pytest.mark.parametrize("is_staged", [False, True], ids=["control", "staged"])
-def test_status_says_that_a_copy_lacks_memory(
-    start_cluster: StartCluster, tmp_path: Path, is_staged: bool
-) -> None:
-    """The catalog is lost during a restore, or in the control after it. A small node then copies."""
-    cluster = start_cluster(6, shards=2, serve_arguments=["--memory-limit", "512MiB", "--log-limit", "64MiB"])
-    shard, path = shard_apart_from_the_catalog(cluster), str(tmp_path / "snapshot")
-    small, catalog = cluster.replicas(shard)[0], cluster.status()["catalog"]["replicas"]
-    with start_cluster(1, replicas=1).connect() as elsewhere:
-        elsewhere.table("large", 64).load(np.ones((900_000, 64), np.float32))
-        elsewhere.snapshot(path).result(PATIENCE_S)
-    with connected(cluster) as client:
-        live = client.table("live", 64)
-        count(live, ids := np.flatnonzero(live.shard_of(np.arange(20_000)) == shard)).result(PATIENCE_S)
-        small.stop()
-        with subprocess.Popen([PROGRAM, "restore", path], env=cluster.environment) as restore:
-            if is_staged:
-                eventually(lambda: cluster.status()["shards"][shard]["rows"] > 220_000, "half of the rows")
-            else:
-                assert restore.wait(PATIENCE_S) == 0
-            for address in catalog:
-                cluster.node(address).kill()
-            restore.kill()
-        assert any(it["name"] == "large" for it in cluster.status()["tables"]) != is_staged
-        for _ in range(60):
-            count(live, ids).result(PATIENCE_S)
-    small.arguments = ["--memory-limit", "64MiB"]
-    small.start()
-    eventually(lambda: "copying the shard" in small.log.read_text(), "the copy")
-    time.sleep(10)
-    about = [it for it in cluster.status()["problems"] if small.address in it]
-    assert not about or "memory" in str(about), f"the copy stands still, and status only says: {about}"

@@ -42,7 +42,7 @@ def test_the_examples_advice_to_roll_back_helps(
         assert again("--roll-back") == 0, "the job has rolled the rows back as it advised, and refuses again"
 
 
-@pytest.mark.open_bug("`embedps.torch.save` can mix two steps", always=False)
+@pytest.mark.open_bug("During a replay, `embedps.torch.save` has the rows of a later step", always=False)
 @pytest.mark.parametrize("reached", [2, 5], ids=["control", "the rows are ahead"])
 def test_a_save_during_a_replay_is_of_one_step_or_says_otherwise(
     cluster: Cluster, name: str, tmp_path: Path, reached: int

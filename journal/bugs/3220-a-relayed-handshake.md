@@ -22,6 +22,7 @@ compare, and the proofs cover those too, so a relay cannot pass for an older rel
 
 A client now takes a node without a secret only with `EMBEDPS_INSECURE=1`, or if it knows the node otherwise: by a certificate, or because the kernel
 says that its own user holds the other end of a direct connection. The first fix lacked the last, and so locked users out of their own open nodes.
+The second read all of `/proc/net/tcp` for each connection, and the tester of this fix saw 300 clients take 50 s instead of one. Now the kernel is asked for the one socket.
 
 **Cost.** A forwarded connection takes one round trip more, and what TLS costs. Callers of `serve --insecure` nodes from other machines or users must set the variable.
 

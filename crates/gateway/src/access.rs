@@ -1,8 +1,8 @@
 //! Finds the client under which a call reaches the cluster, before a byte of its message is read.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -12,7 +12,6 @@ use axum::middleware::Next;
 use axum::response::Response;
 use embedps_client::Client;
 use embedps_net::Sources;
-use tokio::sync::OnceCell;
 use tonic::Status;
 
 use crate::clients::Clients;
@@ -39,7 +38,7 @@ pub(crate) enum Guests {
 pub(crate) struct Caller {
     theirs: SocketAddr,
     ours: SocketAddr,
-    is_own_user: OnceCell<bool>,
+    is_own_user: OnceLock<bool>,
     was_admitted: AtomicBool,
 }
 
@@ -79,7 +78,7 @@ impl Access {
         match (authorization.as_ref().map(bearer_token), self.guests) {
             (Some(Some(token)), _) => self.clients.of(token).await,
             (None, Guests::Anybody) => Ok(self.clients.own.clone()),
-            (None, Guests::OwnUser) if caller.is_own_user().await => Ok(self.clients.own.clone()),
+            (None, Guests::OwnUser) if caller.is_own_user() => Ok(self.clients.own.clone()),
             _ => Err(Status::unauthenticated(SEND_A_TOKEN)),
         }
     }
@@ -92,7 +91,7 @@ fn bearer_token(authorization: &HeaderValue) -> Option<&str> {
 
 impl Caller {
     pub(crate) fn new(theirs: SocketAddr, ours: SocketAddr) -> Self {
-        Self { theirs, ours, is_own_user: OnceCell::new(), was_admitted: false.into() }
+        Self { theirs, ours, is_own_user: OnceLock::new(), was_admitted: false.into() }
     }
 
     /// Whether any of its calls was.
@@ -100,7 +99,7 @@ impl Caller {
         self.was_admitted.load(Relaxed)
     }
 
-    async fn is_own_user(&self) -> bool {
-        *self.is_own_user.get_or_init(|| embedps_net::is_own_user(self.theirs, self.ours)).await
+    fn is_own_user(&self) -> bool {
+        *self.is_own_user.get_or_init(|| embedps_net::is_own_user(self.theirs, self.ours))
     }
 }

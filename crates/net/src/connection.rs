@@ -210,7 +210,7 @@ async fn enter(
     } else {
         let greetings = Greetings::call(&mut stream, purpose, secret, ours).await?;
         let route = if greetings.know_routes() { Route::choose(&mut stream).await? } else { Route::UNKNOWN };
-        if !credentials.trusts(secret) && !route.ends_at_own_user(&stream).await? {
+        if !credentials.trusts(secret) && !route.ends_at_own_user(&stream)? {
             return Err(Error::WrongSecret);
         }
         if let Route::Direct(binding) = route {

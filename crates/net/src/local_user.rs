@@ -1,63 +1,87 @@
 //! Asks the kernel which user is at the other end of a connection on loopback.
+//!
+//! It asks for that one socket, as sock_diag(7) describes. The list in /proc takes time for every socket of the machine, and can skip one.
 
 use std::net::{IpAddr, SocketAddr};
 
-/// The kernel's list of sockets can skip one if others close while it is read.
-const LIST_READS: usize = 3;
+use rustix::net::{
+    AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
+};
 
-/// The kernel lists this machine's sockets with their users. A socket for IPv6 can call an address of IPv4.
-pub async fn is_own_user(theirs: SocketAddr, ours: SocketAddr) -> bool {
-    let find = async || {
-        for _ in 0..LIST_READS {
-            let mut sockets = String::new();
-            for list in ["/proc/net/tcp", "/proc/net/tcp6"] {
-                sockets += &tokio::fs::read_to_string(list).await.unwrap_or_default();
-            }
-            if let Some(user) = user_in(&sockets, theirs, ours) {
-                return user == rustix::process::geteuid().as_raw();
-            }
-        }
-        false
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+/// A socket that has been closed is shown as root's, and in place of one that is gone the kernel shows the listener.
+const ESTABLISHED: u8 = 1;
+/// An `nlmsghdr` and an `inet_diag_req_v2`.
+const REQUEST_BYTES: u32 = 72;
+/// Places in the answer, which is an `nlmsghdr` and an `inet_diag_msg`.
+const KIND_AT: usize = 4;
+const STATE_AT: usize = 17;
+const USER_AT: usize = 80;
+
+/// Whether the other end is open, and belongs to this process's user.
+pub fn is_own_user(theirs: SocketAddr, ours: SocketAddr) -> bool {
+    theirs.ip().to_canonical().is_loopback()
+        && user_at(theirs, ours) == Some(rustix::process::geteuid().as_raw())
+}
+
+/// The kernel answers within the call that asks, so nothing waits.
+fn user_at(theirs: SocketAddr, ours: SocketAddr) -> Option<u32> {
+    let kernel = socket_with(
+        AddressFamily::NETLINK,
+        SocketType::DGRAM,
+        SocketFlags::CLOEXEC,
+        Some(netlink::SOCK_DIAG),
+    )
+    .ok()?;
+    send(&kernel, &request(theirs, ours), SendFlags::empty()).ok()?;
+    let mut answer = [0u8; USER_AT + 4];
+    recv(&kernel, &mut answer, RecvFlags::DONTWAIT).ok()?;
+    let is_open =
+        answer[KIND_AT..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes()) && answer[STATE_AT] == ESTABLISHED;
+    is_open.then_some(u32::from_ne_bytes(*answer.last_chunk()?))
+}
+
+/// By mapped addresses, the kernel finds sockets of IPv4 too.
+fn request(theirs: SocketAddr, ours: SocketAddr) -> Vec<u8> {
+    let octets = |end: SocketAddr| match end.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
     };
-    theirs.ip().to_canonical().is_loopback() && find().await
-}
-
-fn user_in(sockets: &str, theirs: SocketAddr, ours: SocketAddr) -> Option<u32> {
-    // One that has been closed is listed as root's.
-    const ESTABLISHED: &str = "01";
-    let is = |listed, end: SocketAddr| listed_end(listed) == Some((end.ip().to_canonical(), end.port()));
-    sockets.lines().find_map(|line| match *Vec::from_iter(line.split_whitespace()) {
-        [_, from, to, ESTABLISHED, _, _, _, user, ..] if is(from, theirs) && is(to, ours) => {
-            user.parse().ok()
-        }
-        _ => None,
-    })
-}
-
-/// The kernel prints an address as 32-bit words in its own byte order.
-fn listed_end(text: &str) -> Option<(IpAddr, u16)> {
-    let (words, port) = text.split_once(':')?;
-    let word = |at: usize| Some(u32::from_str_radix(words.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
-    let bytes = (0..words.len()).step_by(8).map(word).collect::<Option<Vec<_>>>()?.concat();
-    let ip =
-        <[u8; 4]>::try_from(&*bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(&*bytes).map(IpAddr::from));
-    Some((ip.ok()?.to_canonical(), u16::from_str_radix(port, 16).ok()?))
+    let (no_sequence_or_sender, any_state, any_interface, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    [
+        &REQUEST_BYTES.to_ne_bytes()[..],
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
+        &no_sequence_or_sender,
+        &[libc::AF_INET6 as u8, libc::IPPROTO_TCP as u8, 0, 0],
+        &any_state,
+        &theirs.port().to_be_bytes(),
+        &ours.port().to_be_bytes(),
+        &octets(theirs),
+        &octets(ours),
+        &any_interface,
+        &no_cookie,
+    ]
+    .concat()
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
 
     #[test]
     fn only_the_callers_open_socket_names_its_user() {
-        let (theirs, ours) = ("127.0.0.1:16".parse().unwrap(), "127.0.0.1:32".parse().unwrap());
-        let user = |ip: &str, from, to, state| {
-            user_in(&format!("0: {ip}:{from} {ip}:{to} {state} 0:0 0:0 0 1000 0 1"), theirs, ours)
-        };
-        assert_eq!(user("0100007F", "0010", "0020", "01"), Some(1000));
-        assert_eq!(user("0000000000000000FFFF00000100007F", "0010", "0020", "01"), Some(1000));
-        assert_eq!(user("0100007F", "0020", "0010", "01"), None, "that is our own end");
-        assert_eq!(user("0100007F", "0010", "0020", "05"), None, "that one is closed");
-        assert_eq!(user("0200007F", "0010", "0020", "01"), None);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ours = listener.local_addr().unwrap();
+        let caller = TcpStream::connect(ours).unwrap();
+        let (_accepted, theirs) = listener.accept().unwrap();
+        assert!(is_own_user(theirs, ours) && is_own_user(ours, theirs));
+        assert!(is_own_user(SocketAddr::new("::ffff:127.0.0.1".parse().unwrap(), theirs.port()), ours));
+        let absent = SocketAddr::from(([127, 0, 0, 2], theirs.port()));
+        assert_eq!((user_at(absent, ours), user_at(ours, absent)), (None, None));
+        drop(caller);
+        assert_eq!(user_at(theirs, ours), None, "that one is closed");
     }
 }

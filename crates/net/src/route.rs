@@ -43,9 +43,9 @@ impl Route {
     }
 
     /// Behind the user's own forwarder there may be anybody.
-    pub(crate) async fn ends_at_own_user(&self, stream: &TcpStream) -> Result<bool, Error> {
+    pub(crate) fn ends_at_own_user(&self, stream: &TcpStream) -> Result<bool, Error> {
         let is_direct = matches!(self, Self::Direct(binding) if !binding.is_empty());
-        Ok(is_direct && is_own_user(stream.peer_addr()?, stream.local_addr()?).await)
+        Ok(is_direct && is_own_user(stream.peer_addr()?, stream.local_addr()?))
     }
 
     /// The node's side.

@@ -16,3 +16,5 @@ A handover without the usual delay was tried, to shorten the time with four vote
 **Cost.** A finished copy may wait for another. A swap still has four voters for a moment, two in one zone. Losing that zone then stops the shard, but loses no push; only joint consensus would avoid that.
 
 **Test.** The simulator checks every change of members (`sim/spread.rs`). The story is `no_step_of_growing_or_shrinking_gives_a_zone_a_majority`.
+
+**A second route.** Seed 3885, and seed 1929 with `--lasting`, removed a given-up voter in the middle of a swap, which left one zone two of three. That removal now obeys the same rule.

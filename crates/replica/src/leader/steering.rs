@@ -38,6 +38,9 @@ impl Trial {
             Self::GivenUp => {
                 let is_complete = (1..=members.voters.len()).contains(&view.target().len());
                 members.voters.remove(given_up_voter(view).filter(|_| is_complete)?);
+                if !spread(view)?.allows(&members) {
+                    return None;
+                }
             }
             Self::LastSeat => members = promotion(view, |learner| fills_last_seat(view, learner.id))?,
         }

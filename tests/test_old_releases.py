@@ -75,7 +75,10 @@ def test_the_folders(start_cluster: StartCluster, sample: Path) -> None:
 @pytest.mark.parametrize("sample", ["656121a", "level-1"], indirect=True)
 def test_the_folders_can_be_split(start_cluster: StartCluster, sample: Path) -> None:
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
-    cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
+    split = ["split", "--shards", str(2 * len(cluster.status()["shards"]))]
+    assert "embedps upgrade finalize" in cluster.run(*split, check=False).stderr
+    eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    cluster.run(*split)
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
     cluster.verify()

@@ -4,7 +4,7 @@
         sh -c 'ip link set lo up && .venv/bin/python tests/old/make_sample.py tests/old/NAME'
 
 RELEASE is a built checkout of it. Never make a sample again with a later release.
-The samples of 564d07e and 656121a were made without the split. Only those since level 2 have bfloat16 state.
+That of level 1 is by b4c82adb. Only those since level 2 were made with the split and bfloat16 state.
 
 | in NAME.tar.xz | what it is |
 |---|---|

@@ -285,13 +285,14 @@ impl Links {
         &self,
         node: &Address,
         mut link: Connection,
-        request: Request,
+        mut request: Request,
         hear: &impl Fn(Sign),
     ) -> Result<Response, Error> {
         let id = request.id;
         if let Some(refusal) = link.pass.access.levels.refuse_for(node, &request.op) {
             return Ok(Response::bare(id, Ok(refusal)));
         }
+        request.op.adapt_to(link.pass.access.levels);
         link.writer.write(request).await?;
         loop {
             let arrived_bytes = link.reader.arrived_bytes();

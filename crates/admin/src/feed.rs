@@ -195,6 +195,13 @@ impl Feed {
                                 feeds[0].0.turn_to(&node, shard, &voters);
                                 missed.insert(node.clone());
                             }
+                            // A node of level 1 answers only the first.
+                            Ok(Ok(Answer::Changes { pages, .. }))
+                                if (1..feeds.len()).contains(&pages.len()) =>
+                            {
+                                feeds.truncate(pages.len());
+                                continue 'question;
+                            }
                             Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                             Ok(Err(Decline::Outdated(old, fate)))
                                 if feeds.iter().any(|(feed, _)| feed.has_seen(old)) =>

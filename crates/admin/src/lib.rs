@@ -13,6 +13,7 @@ mod group;
 mod histories;
 mod init;
 mod lately;
+mod level;
 mod orders;
 mod outliers;
 mod ownership;

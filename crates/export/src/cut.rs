@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::{PARALLEL_REQUESTS, ask_every_shard};
-use embedps_protocol::{ClusterId, ShardId, SignedClaim, WorkerMap};
+use embedps_protocol::{ClusterId, Level, Ranges, ShardId, SignedClaim, WorkerMap};
 use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
@@ -29,6 +29,8 @@ pub struct Ticket {
     pub(crate) key: u64,
     pub(crate) notes: Notes,
     pub(crate) tables: Vec<(TableId, Described)>,
+    /// Which programs must be able to read the snapshot.
+    pub(crate) level: Level,
     /// For each shard, the entry at which it was cut.
     pub(crate) cuts: Vec<(ShardRange, SignedClaim)>,
 }
@@ -92,15 +94,19 @@ impl FromStr for Ticket {
 pub async fn cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Result<Ticket> {
     ensure!(serde_json::from_str::<IgnoredAny>(&notes.metadata).is_ok(), "the metadata is not JSON");
     let (tables, map, key) = (choose_tables(job, names).await?, job.client.map(), embedps_net::random());
+    let reached = job.admin.level(&map).await;
     let shards: Vec<_> = map.shard_ids().map(|shard| (shard, Cursor::START.into())).collect();
     let ids = Vec::from_iter(tables.iter().map(|table| table.id));
     let cuts =
         ask_every_shard(&map, |owner| job.admin.cut(owner.map, owner.shard, key, ids.clone(), job.patience));
     let cuts = hold(job, key, &shards, async { Ok(cuts.await?) }).await?;
+    let even = Ranges::even(cuts.len());
+    let is_split = cuts.iter().any(|(owner, _)| even.of(owner.shard) != Some(owner.range));
+    let level = if is_split { Level::SECOND } else { Level::of_tables(&tables) }.max(reached);
     let cuts =
         cuts.into_iter().map(|(owner, cut)| (ShardRange::new(owner.shard, owner.range), cut)).collect();
     let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
-    Ok(Ticket { cluster: map.cluster, key, notes, tables, cuts })
+    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts })
 }
 
 /// In the order of their IDs, which is that of a cut's cursors.

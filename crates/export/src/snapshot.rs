@@ -3,7 +3,7 @@
 //! The files are [published](crate::publish) at the end, so a part is whole and of one run, or has no manifest.
 
 use anyhow::{Result, ensure};
-use embedps_protocol::{ShardId, SignedClaim};
+use embedps_protocol::{Level, ShardId, SignedClaim};
 use embedps_table::{Cursor, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -85,7 +85,8 @@ async fn draft(
     let all =
         Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
     let writers = ticket.read_positions(job, cuts, &all).await?;
-    let (is_shared, prefix) = (all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
+    let is_past_level_1 = ticket.level > Level::FIRST;
+    let (is_shared, prefix) = (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
     let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
 
     let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {
@@ -114,7 +115,7 @@ async fn draft(
     files.sort_by(|a, b| a.name.cmp(&b.name));
     let (tables, ranges) = (
         ticket.tables.iter().map(|(_, it)| it.clone()).collect(),
-        cuts.iter().map(|(range, _)| *range).collect(),
+        cuts.iter().filter(|_| is_past_level_1).map(|(range, _)| *range).collect(),
     );
     let about = Snapshot { notes: ticket.notes.clone(), tables, writers, ranges, shared_rows };
     Ok(Manifest::new(ticket.source()?, about, job.part, files))

@@ -31,7 +31,7 @@ pub(crate) trait Subject: Clone + PartialEq + Serialize + DeserializeOwned {
     /// The least that has its tables.
     fn level(&self) -> Level;
 
-    /// The one to write. Without a table of level 2, it is that of release 0.3.0.
+    /// The one to write. Only a table of level 2 needs the newest.
     fn format(&self) -> u32 {
         Self::FORMAT - u32::from(self.level() == Level::FIRST)
     }
@@ -124,6 +124,15 @@ impl Subject for Snapshot {
     const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
     const IF_OTHER_SOURCE: &str = "it was begun with another ticket";
     const IS_OF_A_CUT: bool = true;
+
+    /// One that is taken at level 1 names no ranges, and has the format of release 0.3.0.
+    fn format(&self) -> u32 {
+        if self.level() > Level::FIRST {
+            Self::FORMAT
+        } else {
+            1 + u32::from(!self.ranges.is_empty() || !self.shared_rows.is_empty())
+        }
+    }
 
     fn level(&self) -> Level {
         Level::of_specs(self.tables.iter().map(|table| &table.definition))

@@ -251,7 +251,7 @@ impl<'a> Copy<'a> {
                 (shard.feed.bookmark, shard.leftovers) = (None, Leftovers::Possible);
             }
             (shard.feed.seen, shard.has_more, shard.has_begun) = (feed.seen, page.more, true);
-            let has_news = begins || !page.batch.is_empty();
+            let has_news = begins || !page.is_empty();
             shard.has_news |= has_news;
             pages.push((request, began, has_news, feed, allowance));
         }

@@ -282,8 +282,10 @@ fn respond(
     store: &Store,
 ) {
     let send = |clients: &Clients, mut response: Response| {
-        if let (Some(access), Ok(answer)) = (clients.access(id), &mut response.result) {
-            access.fit(answer, map);
+        match (clients.access(id), &mut response.result) {
+            (Some(access), Ok(answer)) => access.fit(answer, map),
+            (Some(access), Err(decline)) => decline.adapt_to(access.levels),
+            (None, _) => {}
         }
         clients.respond(id, response);
     };

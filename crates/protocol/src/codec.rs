@@ -6,7 +6,7 @@
 //!
 //! The head is the message and the lengths of its payloads, in postcard's encoding. The payloads are the
 //! bulk fields, which serde skips: they are sent from the buffers they lie in, and decoded as slices of the
-//! buffer they arrived in.
+//! buffer they arrived in. The highest bit of the head's length names its [layout](crate::layout).
 //!
 //! Whoever needs a size asks here, and the answer comes from the encoding itself. So a field that is added to a
 //! message counts without anybody having to remember it.
@@ -15,6 +15,8 @@ use bytes::{Buf, Bytes};
 use embedps_table::TableId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::layout::Layout;
 
 /// The most bytes in one shard's part of a push, or in its answer to a pull.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
@@ -27,6 +29,9 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_HEAD_BYTES;
 /// The most bytes in a request from the holder of a read token: four million IDs.
 pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 
+/// Added to the length of a head in [`Layout::Full`].
+const FULL_LAYOUT: u32 = 1 << 31;
+
 /// Opens what stands for a payload that was left out. A batch is made of whole words, so this can be none.
 const LEFT_OUT: &[u8; 7] = b"omitted";
 /// Likewise, for one that is [barred](bar).
@@ -34,6 +39,11 @@ const BARRED: &[u8; 7] = b"barred:";
 
 /// Something that can be sent or stored.
 pub trait Message: Serialize + DeserializeOwned {
+    /// The one that it is encoded in.
+    fn layout(&self) -> Layout {
+        Layout::First
+    }
+
     /// Shows every `#[serde(skip)]` field to `visit`, always in the same order.
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         let _ = visit;
@@ -88,7 +98,12 @@ pub fn message_bytes(message: &mut impl Message) -> usize {
 }
 
 /// Encodes a message.
-pub fn encode(mut message: impl Message) -> Encoded {
+pub fn encode(message: impl Message) -> Encoded {
+    encode_in(message.layout(), message)
+}
+
+/// The same in a given layout.
+pub fn encode_in(layout: Layout, mut message: impl Message) -> Encoded {
     let mut chunks = vec![Bytes::new()];
     let mut lengths = Vec::new();
     message.payloads(&mut |payload| {
@@ -97,23 +112,36 @@ pub fn encode(mut message: impl Message) -> Encoded {
             chunks.push(std::mem::take(payload));
         }
     });
-    chunks[0] = encode_head(message, &lengths);
+    chunks[0] = encode_head_in(layout, message, &lengths);
     Encoded { chunks }
 }
 
 /// What goes in front of a message's payloads, if they have these lengths.
 pub fn encode_head(message: impl Message, lengths: &[usize]) -> Bytes {
+    encode_head_in(message.layout(), message, lengths)
+}
+
+fn encode_head_in(layout: Layout, message: impl Message, lengths: &[usize]) -> Bytes {
     let mut head = Vec::with_capacity(128);
     head.extend([0; 4]);
-    let mut head = postcard::to_extend(&(message, lengths), head).expect("a Vec accepts every message");
-    let head_bytes = (head.len() - 4) as u32;
+    let mut head = layout
+        .during(|| postcard::to_extend(&(message, lengths), head))
+        .expect("a Vec accepts every message");
+    let head_bytes = (head.len() - 4) as u32 | if layout == Layout::Full { FULL_LAYOUT } else { 0 };
     head[..4].copy_from_slice(&head_bytes.to_le_bytes());
     head.into()
 }
 
 /// How long an encoded message says that its head is.
 pub fn head_bytes(encoded: &[u8]) -> usize {
-    encoded.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize)
+    encoded.first_chunk().map_or(0, |length| (u32::from_le_bytes(*length) & !FULL_LAYOUT) as usize)
+}
+
+/// The layout that an encoded message says that its head has.
+pub fn layout_of(encoded: &[u8]) -> Layout {
+    Layout::full_if(
+        encoded.first_chunk().is_some_and(|length| u32::from_le_bytes(*length) & FULL_LAYOUT != 0),
+    )
 }
 
 /// Decodes exactly one message. Safe on hostile bytes.
@@ -146,7 +174,7 @@ pub fn decode_head<M: Message>(mut head: Bytes, payload_bytes: usize) -> Result<
 /// Decodes a message's first fields from its first bytes.
 pub(crate) fn decode_start<T: DeserializeOwned>(start: &[u8]) -> Result<T, DecodeError> {
     let head = start.get(size_of::<u32>()..).ok_or(DecodeError("it has no head"))?;
-    postcard::from_bytes(head).map_err(|_| DecodeError("its head does not parse"))
+    layout_of(start).during(|| postcard::from_bytes(head)).map_err(|_| DecodeError("its head does not parse"))
 }
 
 /// Appends to the head of a message that is over `max_bytes` what stands for its payloads: the limit, and the batch `kept`.
@@ -197,11 +225,12 @@ fn split_stand_in<'a>(mark: &[u8], payload: &'a [u8]) -> Option<(u64, &'a [u8])>
 
 /// The message without its payloads, and their lengths.
 fn take_head<M: Message>(bytes: &mut Bytes) -> Result<(M, Vec<usize>), DecodeError> {
-    let head_bytes = bytes.try_get_u32_le().map_err(|_| DecodeError("it has no head"))? as usize;
+    let (layout, head_bytes) = (layout_of(bytes), head_bytes(bytes));
+    bytes.try_get_u32_le().map_err(|_| DecodeError("it has no head"))?;
     if head_bytes > bytes.len().min(MAX_HEAD_BYTES) {
         return Err(DecodeError("its head is too long"));
     }
-    let Ok((head, [])) = postcard::take_from_bytes(&bytes[..head_bytes]) else {
+    let Ok((head, [])) = layout.during(|| postcard::take_from_bytes(&bytes[..head_bytes])) else {
         return Err(DecodeError("its head does not parse"));
     };
     bytes.advance(head_bytes);

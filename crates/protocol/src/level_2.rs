@@ -1,13 +1,14 @@
-//! What level 2 adds: tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], and [`Op::DiskSize`].
+//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], and [`Op::DiskSize`].
 //!
-//! A program of level 1 cannot decode either. So a request with such a table is neither sent to such a node nor taken in before the level is
+//! A program of level 1 can decode none of them. So a request for a split or such a table is neither sent to such a node nor taken in before the level is
 //! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
 
 use std::sync::Arc;
 
 use embedps_table::{StateStorage, Table, TableEdit, TableSpec};
 
-use crate::{Address, Answer, Change, Level, Levels, Op, Order, Refusal, RestoreStep};
+use crate::layout::Layout;
+use crate::{Address, Answer, Change, CutFate, Decline, Level, Levels, Op, Order, Refusal, RestoreStep};
 
 impl Level {
     /// That of release 0.4.0.
@@ -27,7 +28,7 @@ impl Level {
     /// The answer to a request of this level that comes too early. `fact` says how that shows.
     pub fn refuse(self, fact: &str) -> Answer {
         Answer::Refused(Refusal::Invalid(format!(
-            "bfloat16 state needs level {self}, and {fact}; restart all nodes with release 0.4.0 or later, and run \
+            "a split or bfloat16 state needs level {self}, and {fact}; restart all nodes with release 0.4.0 or later, and run \
              `embedps upgrade finalize`"
         )))
     }
@@ -67,7 +68,14 @@ impl RestoreStep {
 impl Order {
     /// The level that the cluster has reached. Its tables may be from a later map than its own.
     pub fn level(&self) -> Level {
-        self.map.level.max(Level::of_tables(&self.map.tables.tables)).max(Level::of_tables(&self.tables))
+        let is_split =
+            self.found.is_some() || self.range.is_some_and(|it| Some(it) != self.map.first_range(self.shard));
+        let least = if is_split { Level::SECOND } else { Level::FIRST };
+        self.map
+            .level
+            .max(least)
+            .max(Level::of_tables(&self.map.tables.tables))
+            .max(Level::of_tables(&self.tables))
     }
 }
 
@@ -76,6 +84,7 @@ impl Change {
     pub fn level(&self) -> Level {
         match self {
             Self::Level(level) => *level,
+            Self::Split(_) => Level::SECOND,
             Self::CreateTable(_, spec) => Level::of_specs([spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),
@@ -85,10 +94,30 @@ impl Change {
 }
 
 impl Op {
-    /// The least that has the tables which it defines.
+    /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
+    pub fn adapt_to(&mut self, levels: Levels) {
+        match self {
+            _ if levels.newest >= Level::SECOND => {}
+            Self::Scan { then, .. } => then.clear(),
+            Self::Changes { queries, .. } => queries.truncate(1),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        match self {
+            Self::Scan { then, .. } => Layout::full_if(!then.is_empty()),
+            Self::Changes { queries, .. } => Layout::full_if(queries.len() != 1),
+            Self::Recover(order) => Layout::of(order.level()),
+            _ => Layout::First,
+        }
+    }
+
+    /// The least at which it may be carried out.
     #[inline]
     pub fn level(&self) -> Level {
         match self {
+            Self::SetShards { .. } | Self::Split { .. } => Level::SECOND,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),
@@ -97,7 +126,34 @@ impl Op {
     }
 }
 
+impl Decline {
+    /// Makes it one that a worker of these levels can decode.
+    pub fn adapt_to(&mut self, levels: Levels) {
+        match self {
+            _ if levels.newest >= Level::SECOND => {}
+            Self::WrongEpoch(said) => said.heir = None,
+            Self::NoCut(fate @ (CutFate::SlowDisk | CutFate::FullDisk | CutFate::BadDisk)) => {
+                *fate = CutFate::OutOfRoom
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        Layout::full_if(matches!(self, Self::WrongEpoch(said) if said.heir.is_some()))
+    }
+}
+
 impl Answer {
+    /// No program of level 1 gets a report once level 2 is active, or asks for the changes of several tables.
+    pub(crate) fn layout(&self) -> Layout {
+        match self {
+            Self::Changes { pages, .. } => Layout::full_if(pages.len() != 1),
+            Self::Report(report) => Layout::of(report.folder_levels.active),
+            _ => Layout::First,
+        }
+    }
+
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
         let hide = |table: &mut Table| table.spec.state = StateStorage::Float32;

@@ -9,6 +9,7 @@ pub mod disk;
 pub mod disk_need;
 mod entry;
 mod history;
+pub mod layout;
 mod level;
 mod level_2;
 mod map;

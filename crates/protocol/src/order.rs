@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, ClusterMap, HashRange, History, Placement, Position, Ranges, ReplicaId, ShardId, WriterState,
+    layout,
 };
 
 /// A node gives its turn to one run of `embedps recover` at a time, until that has not renewed it for so long.
@@ -25,8 +26,10 @@ pub struct Order {
     /// What the operator has accepted. A node that has less refuses the order.
     pub source: Source,
     /// What a shard is to own. Its source may be from before any number of splits.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub range: Option<HashRange>,
     /// For the catalog.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub found: Option<FoundShards>,
     /// The newest that any node holds.
     pub map: Arc<ClusterMap>,

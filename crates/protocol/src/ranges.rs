@@ -9,7 +9,7 @@ use std::sync::Arc;
 use embedps_table::mix;
 use serde::{Deserialize, Serialize};
 
-use crate::{Op, Settings, ShardId};
+use crate::{Op, Settings, ShardId, layout};
 
 /// With two buckets for each range, few buckets hold more than one boundary.
 const BUCKETS_PER_RANGE: usize = 2;
@@ -77,12 +77,30 @@ impl HashRange {
 
 /// What a shard says of itself when it [declines](crate::Decline::WrongEpoch) a request that was made for another range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Ownership {
     /// Of its own range.
     pub epoch: Epoch,
     /// The child to which it last ceded a range, once a majority of its replicas know of that. The asker could not tell from
     /// its map, whose pending child may since have been given up for another.
     pub heir: Option<ShardId>,
+}
+
+/// The first [layout] has only the epoch.
+impl Serialize for Ownership {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if layout::is_first() { self.epoch.serialize(to) } else { Self::serialize(self, to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Ownership {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if layout::is_first() {
+            Ok(Self { epoch: Epoch::deserialize(from)?, heir: None })
+        } else {
+            Self::deserialize(from)
+        }
+    }
 }
 
 /// What one shard owns.

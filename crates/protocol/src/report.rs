@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Address, Claim, ClusterId, FolderLevels, History, Level, Levels, Loss, Member, Membership,
-    Position, ReplicaId, ShardId, Shortfall, Tenancy,
+    Position, ReplicaId, ShardId, Shortfall, Tenancy, layout,
 };
 
 /// One node, now.
@@ -52,6 +52,7 @@ pub struct NodeReport {
     /// From the catalog's leader, while some moves wait for memory.
     pub shortfall: Option<Shortfall>,
     /// From the catalog's leader, while more shards are wanted and no split can begin: why not.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub split_hold_up: Option<String>,
     /// Filled in by the node's driver.
     pub activity: Activity,
@@ -128,8 +129,10 @@ pub struct ReplicaReport {
     /// As of that entry.
     pub level: Level,
     /// Likewise. The catalog has none, and nor has a child's replica before its copy begins.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,
     /// The rows that it has ceded and not yet freed. They count in `row_bytes` alone.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub ceded_rows: u64,
     /// The newest that it knows.
     pub members: Membership,
@@ -243,6 +246,7 @@ pub struct Relic {
     /// Whether all its pushes were surely committed.
     pub is_committed: bool,
     /// `None` if no split has touched the shard, which then owns its [first range](crate::ClusterMap::first_range).
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,
 }
 

@@ -11,6 +11,7 @@ use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableE
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
+use crate::layout::{self, Layout};
 use crate::{
     Address, Claim, ClusterId, CutFate, CutStep, DiskSize, Epoch, Fill, FillContent, HistoryAge, KnownMap,
     Level, MapUpdate, NodeReport, NodeState, Order, Ownership, Prefix, PushTag, Refusal, RestoreStep,
@@ -102,7 +103,14 @@ pub enum Op {
     /// As [`Op::Pull`], for [`Answer::Rows`] that are [pages](embedps_table::batch::Page::all): the one that starts at `from`, and
     /// while tables end, the first of as many of `then` as fit. The rows are as they are, or as they were at the `cut` with that
     /// index, whose claim must then be among `claims`.
-    Scan { shard: ShardId, claims: Claims, from: Cursor, then: Vec<TableId>, cut: Option<u64> },
+    Scan {
+        shard: ShardId,
+        claims: Claims,
+        from: Cursor,
+        #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+        then: Vec<TableId>,
+        cut: Option<u64>,
+    },
     /// To the leader, for [`Answer::Saved`].
     Cut { shard: ShardId, step: CutStep },
     /// To any voter, for the [`Answer::CutWriters`] of the cut with this key and index, after the first `skip`.
@@ -112,7 +120,12 @@ pub enum Op {
     /// To the leader, for an [`Answer::Saved`] whose entry follows this version of the tables in the log.
     AwaitTables { shard: ShardId, tables_version: u64 },
     /// As [`Op::Pull`], for [`Answer::Changes`].
-    Changes { shard: ShardId, claims: Claims, queries: Vec<ChangeQuery> },
+    Changes {
+        shard: ShardId,
+        claims: Claims,
+        #[serde(with = "layout::one_or_list")]
+        queries: Vec<ChangeQuery>,
+    },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's standing grant, or before several.
     /// The tag's sequence number is that of the last push which the client has queued.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
@@ -252,6 +265,7 @@ pub enum Answer {
     /// does not reach back to its bookmark.
     Changes {
         claim: SignedClaim,
+        #[serde(with = "layout::one_or_list")]
         pages: Vec<Option<ChangePage>>,
     },
     /// Acknowledged: every state that holds `claim` holds it.
@@ -380,6 +394,10 @@ pub enum ClaimFate {
 }
 
 impl Message for Request {
+    fn layout(&self) -> Layout {
+        self.op.layout()
+    }
+
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } | Op::Split { payload, .. } =
             &mut self.op
@@ -396,6 +414,10 @@ impl Message for Request {
 }
 
 impl Message for Response {
+    fn layout(&self) -> Layout {
+        self.result.as_ref().map_or_else(Decline::layout, Answer::layout)
+    }
+
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Ok(Answer::Rows(rows)) = &mut self.result {
             visit(rows);

@@ -70,6 +70,8 @@ pub(crate) type Fault = dyn Fn(Action, &Path) -> io::Result<()> + Send + Sync;
 pub(crate) struct Disk {
     /// To the log and to checkpoints, with their padding.
     pub(crate) written_bytes: Arc<AtomicU64>,
+    /// Whether the folder's floor keeps out the programs of level 1.
+    pub(crate) is_past_level_1: Arc<std::sync::atomic::AtomicBool>,
     /// See [`Options::buffer_bytes`](crate::Options::buffer_bytes).
     pub(crate) buffer_bytes: Option<usize>,
     pub(crate) read_gate: Option<Arc<dyn ReadGate>>,

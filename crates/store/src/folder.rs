@@ -84,6 +84,11 @@ pub(crate) fn identify(
 }
 
 impl Identity {
+    /// Call it once the floor is on the disk.
+    pub(crate) fn announce_floor(&self, disk: &Disk) {
+        disk.is_past_level_1.store(self.levels.floor > Level::FIRST, std::sync::atomic::Ordering::Release);
+    }
+
     /// Closes an old folder to the release that wrote it, which would take newer records for damage. Call it before any is written.
     pub(crate) fn upgrade(&self, disk: &Disk) -> Result<(), FileError> {
         let path = self.folder.join(IDENTITY);

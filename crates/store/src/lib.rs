@@ -153,6 +153,7 @@ impl Store {
             let (mut checkpoints, heads) = Checkpoints::open(disk, readers.clone(), folder)?;
             spool::clear(disk, folder)?;
             identity.upgrade(disk)?;
+            identity.announce_floor(disk);
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
             let (writer, found) = log::open(disk, identity, mark.clone(), options.log_file_bytes)?;

@@ -53,7 +53,7 @@ pub struct ChangePage {
     pub next: Bookmark,
     /// Whether it has left out changes up to that entry, or rows of a scan.
     pub more: bool,
-    /// A deletion, and then an assignment in the wire form that was asked for. It is empty if both would be.
+    /// A deletion, and then an assignment in the wire form that was asked for.
     #[serde(skip)]
     pub batch: Bytes,
 }
@@ -98,6 +98,11 @@ impl Bookmark {
 }
 
 impl ChangePage {
+    /// Whether it names no row.
+    pub fn is_empty(&self) -> bool {
+        self.batch.len() <= 2 * HEADER_BYTES
+    }
+
     /// What `read` gives for the first queries, up to about `max_bytes` in all.
     pub fn join(
         queries: Vec<ChangeQuery>,
@@ -121,9 +126,6 @@ impl ChangePage {
 impl Changes {
     /// Adds a page of rows that have `dim` weights.
     pub fn extend(&mut self, page: &ChangePage, dim: u32, wire: Wire) -> Result<(), Malformed> {
-        if page.batch.is_empty() {
-            return Ok(());
-        }
         let sections = sections(&page.batch).collect::<Result<Vec<_>, _>>()?;
         let [deleted, assigned] = sections[..] else { return Err(Malformed) };
         if assigned.dim != wire.words(dim) {
@@ -241,9 +243,6 @@ impl ChangeLog {
         let (found, mut deleted) = rows.look_up(&ids);
         deleted.extend(rows.look_up(&to_check.collect::<Vec<_>>()).1);
         let more = rest.is_some() || next.is_scanning();
-        if found.is_empty() && deleted.is_empty() {
-            return Some(ChangePage { next, more, batch: Bytes::new() });
-        }
         let mut batch =
             Vec::with_capacity(2 * HEADER_BYTES + size_of_val(&*deleted) + found.len() * row_bytes);
         batch.extend(Action::Delete.header(query.table, 0, deleted.len() as u32));

@@ -1,4 +1,7 @@
-//! The answer to a scan is a run of pages: `next hash: u32 | flags: u32 | the table's usage | rows | counts | uses`.
+//! The answer to a scan is a run of pages: `next: u64 | the table's usage | rows | counts | uses`.
+//!
+//! `next` is beyond 32 bits on a table's last page. The uses of the run's last page are all that is left, so a run of one is what
+//! level 1 sends. Each page before it ends a table, and says in `next` whether it has uses.
 
 use bytemuck::{bytes_of, cast_slice};
 use bytes::Bytes;
@@ -8,8 +11,8 @@ use crate::cpu::{Spot, prefetch};
 use crate::store::{AHEAD_ROWS, Mark, slot_state_bytes};
 use crate::{Cursor, TableId, TableSpec, Tally, USE_FLOATS, Usage};
 
-const IS_LAST: u64 = 1 << 32;
-const HAS_USES: u64 = 1 << 33;
+const FOLLOWED: u64 = 1 << 32;
+const FOLLOWED_AFTER_USES: u64 = FOLLOWED + 1;
 
 /// A row as it is stored.
 pub(crate) struct Exported<'a> {
@@ -76,7 +79,18 @@ impl<'a> Page<'a> {
                 break;
             }
         }
-        if pages.len() == 1 { pages.remove(0) } else { pages.concat().into() }
+        let last = pages.pop().unwrap_or_default();
+        if pages.is_empty() {
+            return last;
+        }
+        let mut run = Vec::with_capacity(pages.iter().map(Bytes::len).sum::<usize>() + last.len());
+        for page in pages {
+            let has_uses = Page::parse(&page).is_ok_and(|it| !it.uses.is_empty());
+            run.extend(if has_uses { FOLLOWED_AFTER_USES } else { FOLLOWED }.to_le_bytes());
+            run.extend_from_slice(&page[size_of::<u64>()..]);
+        }
+        run.extend_from_slice(&last);
+        run.into()
     }
 
     fn split(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
@@ -86,9 +100,13 @@ impl<'a> Page<'a> {
         let usage = Usage { rows, bytes, reserved_bytes, tally: Tally { deleted, evicted, expired } };
         let (rows, rest) = split_section(rest).ok_or(Malformed)?;
         let (counts, rest) = split_section(rest).filter(|(counts, _)| counts.dim == 1).ok_or(Malformed)?;
-        let use_floats = if next & HAS_USES == 0 { 0 } else { rows.ids.len() * USE_FLOATS as usize };
+        let use_floats = if next == FOLLOWED || (next != FOLLOWED_AFTER_USES && rest.is_empty()) {
+            0
+        } else {
+            rows.ids.len() * USE_FLOATS as usize
+        };
         let (uses, rest) = rest.split_at_checked(use_floats * size_of::<f32>()).ok_or(Malformed)?;
-        let next_hash = (next & IS_LAST == 0).then_some(next as u32);
+        let next_hash = next.try_into().ok();
         Ok((Self { rows, uses: uses.as_chunks().0, counts, usage, next_hash }, rest))
     }
 
@@ -109,7 +127,7 @@ impl<'a> Page<'a> {
         }
 
         let Usage { bytes, reserved_bytes, tally: Tally { deleted, evicted, expired }, .. } = usage;
-        let next = next_hash.map_or(IS_LAST, u64::from) | if has_uses { HAS_USES } else { 0 };
+        let next = next_hash.map_or(u64::MAX, u64::from);
         let mut out =
             bytes_of(&[next, usage.rows, bytes, reserved_bytes, deleted, evicted, expired]).to_vec();
         out.extend(Action::Assign.header(table, spec.whole_row_floats(), rows.len() as u32));

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use embedps_protocol::codec::{self, Message};
 use embedps_protocol::disk::{CheckpointHead, Record};
+use embedps_protocol::layout::Layout;
 use embedps_protocol::peer::{Frame, Hello, Note, Stripe};
 use embedps_protocol::{Entry, HashRange, Level, Levels, Ranges, Request, Response, ShardId, Tenure};
 use embedps_table::{Piece, mix};
@@ -73,7 +74,7 @@ impl Search {
             count += 1;
             *payload = Bytes::from(vec![count as u8; count]);
         });
-        let bytes = codec::encode(message).to_bytes();
+        let bytes = codec::encode_in(Layout::Full, message).to_bytes();
         let Ok(mut message) = codec::decode::<M>(bytes.clone()) else { return };
         let text = meaning(&mut message);
         let lines = format!("{}\n{text}", hex::encode(bytes));
@@ -128,9 +129,13 @@ fn check_with<M: Message>(name: &str, given: &str, shown: &mut BTreeSet<String>)
         assert!(level > Level::FIRST || !samples.is_empty(), "no {name} could be forged");
         for [title, bytes, text] in samples {
             let place = format!("a {name} of level {level} has changed: {title} {text}");
-            let mut message: M = codec::decode(hex::decode(bytes).unwrap().into()).expect(&place);
-            assert_eq!(meaning(&mut message), *text, "{place}");
-            assert_eq!(hex::encode(codec::encode(message).to_bytes()), *bytes, "{place}");
+            let encoded = hex::decode(bytes).unwrap();
+            let layout = codec::layout_of(&encoded);
+            let mut message: M = codec::decode(encoded.into()).expect(&place);
+            // A variant's fields may have moved into a struct, which changes no byte.
+            let flat = |text: &str| text.replace(['(', ')'], "");
+            assert_eq!(flat(&layout.during(|| meaning(&mut message))), flat(text), "{place}");
+            assert_eq!(hex::encode(codec::encode_in(layout, message).to_bytes()), *bytes, "{place}");
             shown.extend(title.split(' ').map(String::from).chain(shapes(text)));
         }
     }

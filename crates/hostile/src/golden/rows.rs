@@ -105,7 +105,7 @@ fn outcome(rows: &Rows, index: u64) -> String {
 }
 
 /// Halfway, the table gets another lifetime.
-fn replay(name: &str, mut spec: TableSpec) -> String {
+fn replay(name: &str, mut spec: TableSpec) -> (String, Rows, Table) {
     let table = |spec| Table::new(TABLE, "table".into(), spec);
     let (mut rows, mut lines) = (Rows::new(7), String::new());
     rows.set_tables(&TableSet { version: 1, tables: vec![table(spec)] });
@@ -124,16 +124,16 @@ fn replay(name: &str, mut spec: TableSpec) -> String {
             lines += &format!("{name}, entry {index}: {}\n", outcome(&rows, index));
         }
     }
-    lines + &format!("{name}, later: {}\n", replay_rare_entries(rows, table(spec)).join(", "))
-}
-
-/// The outcomes of a [`rare_push`], of a step towards a lower capacity, and of a split.
-fn replay_rare_entries(mut rows: Rows, table: Table) -> Vec<String> {
-    let (push_of_all_kinds, spec) = (rare_push(&table), table.spec);
+    let push_of_all_kinds = rare_push(&table(spec));
     assert!(batch::sections(&push_of_all_kinds).all(|it| it.is_ok_and(|it| it.fits(&spec))));
     rows.sweep(81, &Sweep { age_s: 85, part: 0, parts: 1 });
     rows.apply(82, &push_of_all_kinds);
-    let mut outcomes = vec![outcome(&rows, 82)];
+    (lines + &format!("{name}, entry 82: {}\n", outcome(&rows, 82)), rows, table(spec))
+}
+
+/// The outcomes of a step towards a lower capacity, and of a split.
+fn replay_second_level(mut rows: Rows, table: Table) -> Vec<String> {
+    let (spec, mut outcomes) = (table.spec, Vec::new());
     rows.shrink(83, TABLE, ShrinkStep::Hold(2500));
     (84..90).for_each(|index| rows.apply(index, &push(index, &spec)));
     rows.shrink(90, TABLE, ShrinkStep::Advance(Shrinking { max_rows: 2100, next_max_rows: 2000, hash: 0 }));
@@ -160,16 +160,21 @@ fn replay_rare_entries(mut rows: Rows, table: Table) -> Vec<String> {
 #[test]
 fn a_log_leaves_the_same_rows_on_the_same_shards() {
     let mut now = format!("routing: {:016x?}\n", [0, 1, u64::MAX].map(|id| routing_hash(7, id)));
-    now.extend(specs().into_iter().map(|(name, spec)| replay(&name, spec)));
+    now.extend(specs().into_iter().map(|(name, spec)| replay(&name, spec).0));
     check(Level::FIRST, now);
 }
 
 #[test]
-fn a_log_leaves_the_same_bfloat16_state() {
+fn a_log_leaves_the_same_bfloat16_state_and_the_same_rows_after_a_split() {
     let with_state = specs().into_iter().filter(|(_, spec)| spec.optimizer.has_state_per_weight());
-    let narrow =
-        |(name, spec): (String, _)| replay(&name, TableSpec { state: StateStorage::Bfloat16, ..spec });
-    check(Level::SECOND, with_state.map(narrow).collect());
+    let narrow = with_state
+        .map(|(name, spec)| (name + ", narrow", TableSpec { state: StateStorage::Bfloat16, ..spec }));
+    let lines = specs().into_iter().chain(narrow).map(|(name, spec)| {
+        let (lines, rows, table) = replay(&name, spec);
+        let lines = if Level::of_specs([&spec]) == Level::FIRST { String::new() } else { lines };
+        lines + &format!("{name}, later: {}\n", replay_second_level(rows, table).join(", "))
+    });
+    check(Level::SECOND, lines.collect());
 }
 
 fn check(level: Level, now: String) {

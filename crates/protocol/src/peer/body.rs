@@ -6,7 +6,7 @@ use embedps_table::Cursor;
 use serde::{Deserialize, Serialize};
 
 use super::{Fetch, Parcel, RaftMessage, Status};
-use crate::{Entry, Loss, Membership, Position, ReplicaId};
+use crate::{Entry, Loss, Membership, Position, ReplicaId, layout};
 
 /// What one replica says to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub enum Body {
     /// Names the last `Fetch` that its sender has had. Without a parcel it refuses that.
     Parcel {
         nonce: u64,
+        #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
         number: u64,
         parcel: Option<Box<Parcel>>,
     },

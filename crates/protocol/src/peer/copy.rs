@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use embedps_table::{Cursor, Piece};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Entry, Position};
+use crate::{Entry, Position, layout};
 
 /// How far a copy has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,12 +17,19 @@ pub struct Reached {
     pub rows: Cursor,
 }
 
+impl Default for Reached {
+    fn default() -> Self {
+        Self { committed: Position::default(), has_begun: false, rows: Cursor::START }
+    }
+}
+
 /// Confirms the parcels that a copier has taken, and asks for at least one more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Fetch {
     /// Drawn anew for each copy.
     pub nonce: u64,
-    /// Counts its requests. A repeat has the same.
+    /// Counts its requests, unless it is [`Self::SINGLE`]. A repeat has the same.
     pub number: u64,
     /// Where the next parcel must start.
     pub reached: Reached,
@@ -32,10 +39,48 @@ pub struct Fetch {
     pub row_bytes: u32,
 }
 
+impl Fetch {
+    /// The number of every request at level 1. Each has a nonce of its own, and gets one parcel, which need not say where it starts.
+    pub const SINGLE: u64 = 0;
+}
+
+/// A [`Fetch`] in the first [layout].
+#[derive(Serialize, Deserialize)]
+struct SingleFetch {
+    nonce: u64,
+    committed: Position,
+    begun: bool,
+    /// [`Cursor::END`] asks for entries alone.
+    rows_from: Cursor,
+}
+
+impl Serialize for Fetch {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if !layout::is_first() {
+            return Self::serialize(self, to);
+        }
+        let Reached { committed, has_begun: begun, rows } = self.reached;
+        let rows_from = if self.row_bytes == 0 { Cursor::END } else { rows };
+        SingleFetch { nonce: self.nonce, committed, begun, rows_from }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Fetch {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if !layout::is_first() {
+            return Self::deserialize(from);
+        }
+        let SingleFetch { nonce, committed, begun, rows_from } = SingleFetch::deserialize(from)?;
+        let reached = Reached { committed, has_begun: begun, rows: rows_from };
+        Ok(Self { nonce, number: Self::SINGLE, reached, window_bytes: 0, row_bytes: u32::MAX })
+    }
+}
+
 /// The next part of a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
     /// It fits only a copy that has got exactly this far.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub from: Reached,
     /// In the first parcel.
     pub start: Option<Start>,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Note;
 use crate::codec::Message;
+use crate::layout::Layout;
 use crate::{Address, ClusterId, LevelOffer};
 
 /// Two nodes keep a connection for each, so that votes never wait behind rows, nor statuses behind slow ones.
@@ -65,6 +66,10 @@ pub struct Frame {
 }
 
 impl Message for Frame {
+    fn layout(&self) -> Layout {
+        Layout::of(self.levels.active.unwrap_or_default())
+    }
+
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         self.notes.iter_mut().for_each(|note| note.payloads(visit));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Claim, ClusterMap, HistoryId, Membership, ReplicaId, ShardId, Verdict};
+use crate::{Address, Claim, ClusterMap, HistoryId, Membership, ReplicaId, ShardId, Verdict, layout};
 
 /// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,10 +79,13 @@ pub struct Announcement {
     /// What the larger tables take in one replica of each shard, to judge by one of this node's.
     pub table_bytes: Vec<(TableId, u64)>,
     /// Drawn at each start. Only the process that the catalog has heard may found a child's replica.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub process: u64,
     /// The pending children that it leads, and that a majority know to be open.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub opened: Vec<(ShardId, HistoryId)>,
     /// Those whose parents it leads, and that a majority know to be renounced.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub renounced: Vec<(ShardId, HistoryId)>,
 }
 

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Announcement, Body, Holding, Lane, Lives, LobbyNote, MapBasis, RaftKind, RaftMessage};
 use crate::codec::Message;
+use crate::layout::Layout;
 use crate::{
     Address, Answer, Claim, Epoch, HistoryId, Loss, MapUpdate, Membership, Op, Position, Progress, ReplicaId,
-    Response, ShardId,
+    Response, ShardId, layout,
 };
 
 /// One thing that a node says.
@@ -141,6 +142,20 @@ impl Note {
 }
 
 impl Message for Note {
+    /// Outside a frame, as when it is forwarded or sent in fragments.
+    fn layout(&self) -> Layout {
+        Layout::full_if(matches!(
+            self,
+            Self::Announce(_)
+                | Self::Relay(_)
+                | Self::Relayed { .. }
+                | Self::Replica {
+                    body: Body::Raft(_) | Body::Status(_) | Body::Fetch(_) | Body::Parcel { .. },
+                    ..
+                }
+        ))
+    }
+
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         match self {
             Self::Replica { body: Body::Raft(message), .. } => {
@@ -187,6 +202,7 @@ pub struct RelayedRequest {
     pub id: u64,
     pub epoch: Epoch,
     /// The number under which the relay keeps the payload of this push, so that it need not be sent back.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub kept: Option<u64>,
     pub op: Op,
 }

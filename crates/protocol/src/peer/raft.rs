@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Position};
+use crate::{Entry, Position, layout};
 
 /// A message of the Raft library, in our own encoding.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct RaftMessage {
     pub handover: bool,
     pub entries: Vec<Entry>,
     /// The entries that lack their payloads, in order. It is empty except on the way between two nodes.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub kept: Vec<KeptPayload>,
 }
 

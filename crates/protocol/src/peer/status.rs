@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{RaftKind, RaftMessage};
-use crate::Position;
+use crate::{Position, layout};
 
 /// How a replica is, as of the moment when the frame left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,7 @@ pub struct Status {
     /// A majority of these has new rows refused.
     pub disk_shortage: DiskShortage,
     /// Whether it is of a child in memory mode, and has yet to write the rows that it inherits to a checkpoint.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub owes_checkpoint: bool,
 }
 

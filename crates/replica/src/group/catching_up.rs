@@ -254,7 +254,11 @@ impl Replica {
         let Stage::Copying(copy) = &mut self.stage else { return };
         let must_start_over = match parcel {
             _ if !copy.has_nonce(nonce) => false,
-            Some(parcel) => {
+            _ if number == Fetch::SINGLE && !copy.awaits(number) => false,
+            Some(mut parcel) => {
+                if number == Fetch::SINGLE {
+                    parcel.from = copy.reached(&self.meta, self.engine.log().last());
+                }
                 copy.keep_parcel(&cx.limits, *parcel);
                 self.unpack_all(cx, from).is_none()
             }

@@ -1,6 +1,6 @@
 //! The leader's part in [shrinking](embedps_table::Shrinking) a table. It knows how many rows there are, so it sizes the steps.
 
-use embedps_protocol::Command;
+use embedps_protocol::{Command, Level};
 use embedps_table::{Portion, ShrinkStep, Shrinking, Table, TableId, TableSet};
 
 use crate::view::View;
@@ -36,7 +36,7 @@ fn steps(view: &View, table: TableId) -> Option<u64> {
 }
 
 impl Shrinker {
-    /// The entries that must go right before the one that changes the tables from `old` to `new`.
+    /// The entries that must go right before the one that changes the tables from `old` to `new`. At level 1 a table shrinks at once.
     pub(super) fn hold(&mut self, view: &View, old: &TableSet, new: &[Table]) -> Vec<Command> {
         let portion = view.range().map_or(Portion::ALL, Portion::from);
         let hold = |table: &Table| {
@@ -47,7 +47,8 @@ impl Shrinker {
             steps(view, table.id).filter(|_| held_rows > new_rows)?;
             Some(Command::Shrink(table.id, ShrinkStep::Hold(held_rows)))
         };
-        let holds = Vec::from_iter(new.iter().filter_map(hold));
+        let holds =
+            Vec::from_iter(new.iter().filter(|_| view.env.levels.active >= Level::SECOND).filter_map(hold));
         self.proposed_index = view.log().last().index + holds.len() as u64 + 1;
         holds
     }

@@ -1,4 +1,4 @@
-//! What a log does to the state at level 1. Replicas of two releases must agree on every byte of it; see golden/README.md.
+//! What a log does to the state at each level. Replicas of two releases must agree on every byte of it; see golden/README.md.
 
 use bytes::Bytes;
 use embedps_protocol::{
@@ -18,7 +18,6 @@ fn log() -> Vec<Command> {
         let batch = Some(Batch { number, tables: vec![(TABLE, after)] });
         Command::Write(tag(second, sequence), Box::new(WriterTag { name: "w".into(), holder, batch }))
     };
-    let split = |step| Command::Split(Box::new(step));
     vec![
         open.clone(),
         open.clone(),
@@ -37,12 +36,6 @@ fn log() -> Vec<Command> {
         Command::KeepAll,
         open,
         Command::Push(tag(first, 3)),
-        split(SplitStep::Renounce { child: ShardId(1) }),
-        split(SplitStep::Cede {
-            child: ShardId(2),
-            range: HashRange { first: 1 << 63, last: u64::MAX },
-            seal: position(19),
-        }),
         Command::Tables(TableChanges { version: 2, defined: Vec::new(), dropped: vec![TABLE] }),
         Command::Push(tag(second, 4)),
         writers(WriterOp::Forget { name: "w".into(), seen: 4 }),
@@ -51,16 +44,36 @@ fn log() -> Vec<Command> {
     ]
 }
 
-#[test]
-fn a_log_leaves_the_same_states() {
+fn states(log: Vec<Command>) -> String {
     let mut scene = Scene::new();
     let mut now = String::new();
-    for command in log() {
+    for command in log {
         let has_rows = matches!(command, Command::Push(_) | Command::Write(..));
         scene.apply(command, if has_rows { gradient() } else { Bytes::new() });
         let bytes = scene.machine.state().encode();
         assert_eq!(State::decode(&bytes).unwrap().encode(), bytes);
         now += &format!("entry {}: {}\n", scene.machine.applied(), hex::encode(bytes));
     }
+    now
+}
+
+#[test]
+fn a_log_leaves_the_same_states() {
+    let now = states(log());
     assert!(now == include_str!("../../../../golden/level-1/states.txt"), "the states are now:\n{now}");
+}
+
+#[test]
+fn a_split_leaves_the_same_states() {
+    let split = |step| Command::Split(Box::new(step));
+    let now = states(vec![
+        Command::Level(Level::SECOND),
+        split(SplitStep::Renounce { child: ShardId(1) }),
+        split(SplitStep::Cede {
+            child: ShardId(2),
+            range: HashRange { first: 1 << 63, last: u64::MAX },
+            seal: position(19),
+        }),
+    ]);
+    assert!(now == include_str!("../../../../golden/level-2/states.txt"), "the states are now:\n{now}");
 }

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::peer::{Parcel, Reached};
+use embedps_protocol::peer::{Fetch, Parcel, Reached};
 use embedps_protocol::{Position, ReplicaId, Time};
 use embedps_table::Cursor;
 
@@ -38,6 +38,8 @@ pub(crate) struct Copy {
     nonce: Option<u64>,
     /// The number of the last request.
     requests: u64,
+    /// Whether its further requests are numbered, and not [single](Fetch::SINGLE).
+    may_chain: bool,
     request: Option<Request>,
     /// Those that have overtaken the parcel before them.
     early: Vec<Parcel>,
@@ -147,6 +149,11 @@ impl Copy {
         }
     }
 
+    /// From level 2 on, several parcels may be under way.
+    pub(crate) fn allow_chains(&mut self) {
+        self.may_chain = true;
+    }
+
     /// Whom to ask, and with which nonce and number. A request that was not answered goes to the next source.
     pub(crate) fn ask(
         &mut self,
@@ -161,7 +168,10 @@ impl Copy {
         }
         self.source = self.source.filter(|id| meta.members.is_voter(*id)).or(first_choice);
         let source = self.source?;
-        self.requests += u64::from(self.request.is_none());
+        if self.request.is_none() {
+            self.nonce.take_if(|_| self.requests == Fetch::SINGLE);
+            self.requests += u64::from(self.may_chain);
+        }
         let first_sent = self.request.map_or(now, |it| it.first_sent);
         let doublings = self.request.map_or(0, |it| it.doublings + u32::from(is_source_alive));
         self.request = Some(Request { first_sent, last_sent: now, doublings });

@@ -1,7 +1,7 @@
 //! What a [copier](struct@Copy) asks for.
 
 use embedps_protocol::peer::{Body, Fetch, Headway};
-use embedps_protocol::{Member, ReplicaId};
+use embedps_protocol::{Level, Member, ReplicaId};
 use embedps_table::Cursor;
 
 use super::{Copy, Transfers};
@@ -57,7 +57,11 @@ impl Copy {
         let voters = view.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != view.meta.id);
         // The leader has the most to do, so a follower is asked first.
         let first_choice = voters.max_by_key(|id| (lively(*id), Some(*id) != last_leader));
+        if env.levels.active >= Level::SECOND {
+            self.allow_chains();
+        }
         let (source, nonce, number) = self.ask(env.now, view.meta, first_choice, is_alive, nonce)?;
+        let window_bytes = if number == Fetch::SINGLE { 0 } else { window_bytes };
         let reached = self.reached(view.meta, view.log().last());
         Some((source, Body::Fetch(Fetch { nonce, number, reached, window_bytes, row_bytes })))
     }

@@ -68,7 +68,9 @@ impl Source {
         is_in_use: bool,
     ) {
         let (mut under_way, mut cutting, mut pace) = (VecDeque::new(), None, CopyPace::default());
-        if let Some(old) = self.chains.get_mut(&copier).filter(|old| old.fetch.nonce == fetch.nonce) {
+        let goes_on =
+            |old: &Fetch| old.nonce == fetch.nonce || [old.number, fetch.number] == [Fetch::SINGLE; 2];
+        if let Some(old) = self.chains.get_mut(&copier).filter(|old| goes_on(&old.fetch)) {
             if fetch.number < old.fetch.number {
                 return;
             }

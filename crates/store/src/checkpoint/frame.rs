@@ -20,7 +20,7 @@ use crate::checksum::{body_checksum, decode_body, decode_words, encode_body, enc
 use crate::files::{Buffer, File, IN_PLACE_BYTES, Result, Window, ZEROS, whole_blocks};
 
 const HEADER_BYTES: u64 = 32;
-/// Formats 5 and 6 have one length for the fields and the rows together.
+/// Level 1 and all before it have one length for the fields and the rows together.
 const OLD_HEADER_BYTES: u64 = 24;
 
 /// The start of a frame.
@@ -54,11 +54,18 @@ impl Frame {
         file: &mut File,
         buffer: &mut Buffer,
         place: Place,
+        is_of_level_1: bool,
         fields: &impl Serialize,
         rows: &[u8],
     ) -> Result<Self> {
         let (fields, checksum) = encode_body(place.seed, fields, rows);
         let (fields_bytes, rows_bytes) = (fields.len() as u64, rows.len() as u64);
+        if is_of_level_1 {
+            let frame = Self { place, fields_bytes: None, rows_bytes: fields_bytes + rows_bytes, checksum };
+            let header = encode_words(place.seed, &[frame.rows_bytes, checksum]);
+            file.write(buffer, place.offset, frame.next().offset, [&header, &fields, rows])?;
+            return Ok(frame);
+        }
         let frame = Self { place, fields_bytes: Some(fields_bytes), rows_bytes, checksum };
         let header = encode_words(place.seed, &[fields_bytes, rows_bytes, checksum]);
         let gap = &ZEROS[..(frame.rows_start() - HEADER_BYTES - fields_bytes) as usize];

@@ -36,6 +36,7 @@ type Reading<T> = Pending<Result<Option<(T, Bytes)>>>;
 struct Draft {
     end: Place,
     synced_bytes: u64,
+    is_of_level_1: bool,
 }
 
 impl Draft {
@@ -46,7 +47,7 @@ impl Draft {
         fields: &impl Serialize,
         rows: &[u8],
     ) -> Result<()> {
-        let next = Frame::write(file, buffer, self.end, fields, rows)?.next();
+        let next = Frame::write(file, buffer, self.end, self.is_of_level_1, fields, rows)?.next();
         self.end = next;
         if next.offset - self.synced_bytes >= UNSYNCED_BYTES {
             file.sync()?;
@@ -198,7 +199,8 @@ impl Checkpoints {
     fn begin(&mut self, shard: ShardId, head: &CheckpointHead) -> Result<bool> {
         let path = self.path(shard, "draft");
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
-        self.drafts.insert(shard, Draft { end: Place::first(shard), synced_bytes: 0 });
+        let is_of_level_1 = !self.disk.is_past_level_1.load(Ordering::Acquire);
+        self.drafts.insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0 });
         let cluster = head.cluster.iter().flat_map(|id| id.0.to_le_bytes());
         self.add(shard, head, &Vec::from_iter(cluster.chain(head.is_committed.then_some(1))))
     }

@@ -79,6 +79,7 @@ impl Writer {
             if let Record::Levels(levels) = record {
                 self.identity.levels = *levels;
                 self.identity.write(&self.shelf.disk)?;
+                self.identity.announce_floor(&self.shelf.disk);
             }
         }
         let (batch_bytes, least_bytes) =

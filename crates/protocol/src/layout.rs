@@ -1,0 +1,81 @@
+//! The two layouts of a message's head: that of level 1, which release 0.3.0 reads, and the full one.
+//!
+//! Level 2 has added fields to messages, and postcard cannot pass over a field. So each head says which layout it has, and
+//! [`Message::layout`](crate::codec::Message::layout) chooses it. In the first layout the added fields are left out, and arrive as their
+//! defaults. Nothing that is stored has such a field.
+//!
+//! Serde hands no context down to a field, so the layout is the thread's for as long as the codec works on one head.
+
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer};
+
+use crate::Level;
+
+/// Which fields a head has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// Those of level 1.
+    First,
+    /// All.
+    Full,
+}
+
+thread_local!(static CURRENT: Cell<Layout> = const { Cell::new(Layout::Full) });
+
+impl Layout {
+    /// Serializes and deserializes in this layout during `work`.
+    pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+        struct Restore(Layout);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0);
+            }
+        }
+        let _restore = Restore(CURRENT.replace(self));
+        work()
+    }
+
+    /// The fullest that every node of a cluster at this level reads.
+    pub fn of(level: Level) -> Self {
+        Self::full_if(level > Level::FIRST)
+    }
+
+    pub(crate) fn full_if(is_needed: bool) -> Self {
+        if is_needed { Self::Full } else { Self::First }
+    }
+}
+
+pub(crate) fn is_first() -> bool {
+    CURRENT.get() == Layout::First
+}
+
+/// The `skip_serializing_if` of an added field.
+pub(crate) fn omits<T>(_: &T) -> bool {
+    is_first()
+}
+
+/// Its `deserialize_with`.
+pub(crate) fn added<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    if is_first() { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// For a list in whose place the first layout has exactly one item.
+pub(crate) mod one_or_list {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub(crate) fn serialize<S: Serializer, T: Serialize>(list: &[T], to: S) -> Result<S::Ok, S::Error> {
+        match list {
+            [item] if super::is_first() => item.serialize(to),
+            _ => list.serialize(to),
+        }
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+        from: D,
+    ) -> Result<Vec<T>, D::Error> {
+        if super::is_first() { Ok(vec![T::deserialize(from)?]) } else { Vec::deserialize(from) }
+    }
+}

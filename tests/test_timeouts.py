@@ -1,6 +1,7 @@
 """A call of several steps has one deadline."""
 
 import contextlib
+import math
 import os
 import threading
 import time
@@ -73,3 +74,9 @@ def test_writers_keeps_its_timeout(start_cluster: StartCluster) -> None:
         node.pause()
         threading.Timer(1.7, node.resume).start()
         assert seconds_of(lambda: client.writers(timeout=2)) < 3
+
+
+@pytest.mark.parametrize("timeout", [1e19, math.inf])
+def test_a_timeout_may_be_endless(client: embedps.Client, name: str, timeout: float) -> None:
+    table = client.table(name, dim=1, timeout=timeout)
+    assert table.stats(timeout)["rows"] == len(table.changes(timeout=timeout).ids) == 0

@@ -82,7 +82,8 @@ class _Own:
             self.close(timeout)
         except Exception as error:
             (_exit_code.warn if is_expected else _exit_code.fail)(_exit_code.lost(error))
-        except KeyboardInterrupt:
+        except BaseException:
+            # A signal's handler has ended the wait, with Ctrl-C's exception or with `sys.exit`.
             self.close_unattended(0.0)
             raise
 

@@ -10,7 +10,7 @@ import threading
 import weakref
 from collections.abc import Callable
 from contextlib import ExitStack
-from multiprocessing import util
+from multiprocessing import parent_process, util
 
 from embedps import _native
 
@@ -61,7 +61,8 @@ def _arm(_: object = None) -> None:
 def _at_exit() -> None:
     if not any(process == _native.this_process() for process, _ in _open.copy().values()):
         return
-    if set(_users()) <= {threading.current_thread()}:
+    # The main process has waited for its threads. If any are left, a signal has ended that wait for good.
+    if parent_process() is None or set(_users()) <= {threading.current_thread()}:
         close_all()
     else:
         # To wait here would be for ever, since a pool's threads are told to end only after the finalizers.

@@ -1,5 +1,6 @@
 """Starts snapshots, restores and clones, which the native module carries out on threads of their own."""
 
+import atexit
 import json
 import operator
 import os
@@ -16,8 +17,6 @@ from embedps._table import Table, follow_renames, renew
 
 # As for the commands: time enough for a shard to be rebuilt.
 PATIENCE_S = 120.0
-# Any wait that is longer than this is as good as endless, and cannot overflow a clock.
-MAX_PATIENCE_S = 1e9
 
 Location = str | os.PathLike[str]
 # The names of the tables, the metadata as JSON, and the subfolder of dense parameters.
@@ -46,7 +45,7 @@ def cut(
 ) -> str:
     contents = _contents(metadata, tables, dense, timeout)
     connection.flush(timeout)
-    with _interruptible(connection.native.cut(contents, min(timeout, MAX_PATIENCE_S))) as transfer:
+    with _interruptible(connection.native.cut(contents, timeout)) as transfer:
         return transfer.ticket()
 
 
@@ -91,7 +90,7 @@ def write_part(
 ) -> Handle[None]:
     """`of` is a ticket, or what to cut now."""
     location, (index, count) = os.fspath(path), map(operator.index, part)
-    transfer = connection.native.snapshot(location, f"{index}/{count}", of, min(timeout, MAX_PATIENCE_S))
+    transfer = connection.native.snapshot(location, f"{index}/{count}", of, timeout)
     with _interruptible(transfer):
         transfer.wait_for_cut()
     failure = _native.Failure()
@@ -107,11 +106,21 @@ def write_part(
 
 
 def _see_through(transfer: _native.Transfer, location: str, failure: _native.Failure) -> None:
+    process = _native.this_process()
+
+    def cut_short() -> None:
+        """A signal has ended the interpreter's wait for this thread."""
+        if process == _native.this_process():
+            _exit_code.fail(f"the snapshot to {location} has failed: the process was ended first", failure)
+
+    atexit.register(cut_short)
     try:
         transfer.check()
     except Error as error:
         # Nobody may be waiting for the handle, and a backup that is missing must not go unnoticed.
         _exit_code.fail(f"the snapshot to {location} has failed: {error}", failure)
+    finally:
+        atexit.unregister(cut_short)
 
 
 def restore(
@@ -127,7 +136,7 @@ def restore(
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    arguments = location, f"{index}/{count}", names, drop_first, min(timeout, MAX_PATIENCE_S)
+    arguments = location, f"{index}/{count}", names, drop_first, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:
@@ -141,7 +150,7 @@ def clone(connection: Connection, source: Table, name: str, given: dict[str, Any
     """`given` are the parts of its definition that are not the source's."""
     definition, keeps_rate = source._definition().with_parts(given), "optimizer" not in given
     connection.flush(timeout)
-    arguments = source._native, name, definition, keeps_rate, min(timeout, MAX_PATIENCE_S)
+    arguments = source._native, name, definition, keeps_rate, timeout
     with _interruptible(connection.native.clone_table(*arguments)) as transfer:
         _, (table,), warnings = transfer.restored()
     for warning in warnings:

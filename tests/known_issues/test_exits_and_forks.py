@@ -7,18 +7,6 @@ import pytest
 
 from cluster import PATIENCE_S, Cluster, StartCluster
 
-# Its push waits for a paused node when a signal asks it to end, as a scheduler's SIGTERM does.
-TERMINATED = """
-import os, signal, sys, time, numpy as np, embedps
-client = embedps.connect()
-table = client.table("t", dim=1)
-os.kill(int(sys.argv[1]), signal.SIGSTOP)
-time.sleep(0.5)
-table.push([7], np.ones((1, 1), np.float32))
-handler = signal.default_int_handler if sys.argv[2] == "control" else lambda *_: sys.exit(0)
-signal.signal(signal.SIGALRM, handler)
-signal.alarm(2)
-"""
 DAEMON = """
 import os, sys, embedps
 table = embedps.connect().table("t", dim=1)
@@ -36,22 +24,6 @@ def run(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(
         command, env=cluster.environment, capture_output=True, text=True, timeout=PATIENCE_S
     )
-
-
-@pytest.mark.open_bug("A lost push can leave the exit code at 0", always=False)
-@pytest.mark.parametrize("handler", ["control", "sys.exit"])
-def test_a_signal_during_the_last_flush_does_not_hide_the_loss(
-    start_cluster: StartCluster, handler: str
-) -> None:
-    """`KeyboardInterrupt` leads to a warning and exit code 1, and `SystemExit` to neither."""
-    cluster = start_cluster(1, shards=1, replicas=1)
-    (node,) = cluster.nodes
-    assert node.process
-    done = run(cluster, TERMINATED, str(node.process.pid), handler)
-    node.resume()
-    with cluster.connect() as client:
-        is_saved = client.table("t", timeout=PATIENCE_S).stats(PATIENCE_S)["rows"] == 1
-    assert is_saved or done.returncode != 0, "a push is lost, and the process has exited with 0"
 
 
 @pytest.mark.open_bug("A few valid inputs are mishandled", always=False)

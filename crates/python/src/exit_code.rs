@@ -50,7 +50,8 @@ impl Failure {
 pub(crate) fn exit_code(code: c_int) -> c_int {
     let is_unknown =
         |(process, is_known): &(_, Arc<AtomicBool>)| *process == this_process() && !is_known.load(Relaxed);
-    if code == 0 && failures().iter().any(is_unknown) { 1 } else { code }
+    // The parent is told only the lowest byte.
+    if code as u8 == 0 && failures().iter().any(is_unknown) { 1 } else { code }
 }
 
 #[allow(unsafe_code)]

@@ -21,6 +21,8 @@ use crate::errors;
 const MAX_THREADS: usize = 4;
 /// How long a signal may go unnoticed.
 const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+/// As good as endless, and it overflows no clock.
+const ENDLESS: Duration = Duration::from_secs(1_000_000_000);
 
 /// A number alone is not enough: a child can have that of an ancestor, as in a new PID namespace.
 pub(crate) type Process = (u32, u64);
@@ -99,5 +101,5 @@ pub(crate) fn block_on<T: Send>(py: Python, future: impl Future<Output = T> + Se
 
 /// The package has checked that it is not negative, so only infinity is left to go wrong.
 pub(crate) fn seconds(timeout: f64) -> Duration {
-    Duration::try_from_secs_f64(timeout).unwrap_or(Duration::MAX)
+    Duration::try_from_secs_f64(timeout).map_or(ENDLESS, |it| it.min(ENDLESS))
 }

@@ -384,11 +384,13 @@ impl Driver {
                 }
             }
             Output::Pushed(call, report) => {
-                if let Some(Waiter::Push(Unanswered { ack, makers, .. })) = state.waiters.remove(&call) {
+                if let Some(Waiter::Push(Unanswered { ack, makers, tables, .. })) =
+                    state.waiters.remove(&call)
+                {
                     let failure = (!report.is_saved()).then(|| report.clone());
                     ack.finish(report);
                     if let Some(report) = failure {
-                        state.failures.keep(call, report, makers, Some(ack.seen()));
+                        state.failures.keep(call, report, &tables, makers, Some(ack.seen()));
                     }
                 }
                 self.changed.notify_waiters();

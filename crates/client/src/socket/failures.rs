@@ -73,6 +73,8 @@ struct Failure {
     /// Unless it stands for several.
     call: Option<CallId>,
     report: PushReport,
+    /// All that it was for. A shard refuses the whole push if one of them is gone.
+    tables: BTreeSet<TableId>,
     is_reported: bool,
     untold: Callers,
     /// A push that was given up has none, since whoever gave it up tells its maker.
@@ -97,7 +99,8 @@ impl Failure {
         let living = |callers: &Callers| -> BTreeSet<_> {
             callers.0.iter().filter(|it| it.strong_count() > 0).map(Weak::as_ptr).collect()
         };
-        let cause = (self.report.batch.is_some(), self.report.is_turned_down(), self.is_of_dropped(|_| true));
+        let tables = self.is_of_dropped(|_| true).then(|| self.tables.clone());
+        let cause = (self.report.batch.is_some(), self.report.is_turned_down(), tables);
         (self.is_reported, self.is_seen(), living(&self.untold), self.shown_to.as_ref().map(living), cause)
     }
 
@@ -109,7 +112,13 @@ impl Failure {
         })
     }
 
+    /// Whether restores have refused it, and would have undone all of it anyway.
+    fn is_undone(&self, origins: &BTreeMap<TableId, TableId>, known: &TableSet) -> bool {
+        self.is_of_dropped(|_| true) && self.tables.iter().all(|table| is_restored(*table, origins, known))
+    }
+
     fn absorb(&mut self, other: Self) {
+        self.tables.extend(&other.tables);
         self.seen = match [self.is_seen(), other.is_seen()] {
             [Some(true), Some(true)] => other.seen,
             // A look at one handle must not hide the other failure.
@@ -147,13 +156,21 @@ impl Failure {
 
 impl Failures {
     /// Unless the push was saved.
-    pub(super) fn keep(&mut self, call: CallId, report: PushReport, makers: Callers, seen: Option<Seen>) {
+    pub(super) fn keep(
+        &mut self,
+        call: CallId,
+        report: PushReport,
+        tables: &[TableId],
+        makers: Callers,
+        seen: Option<Seen>,
+    ) {
         if report.is_saved() {
             return;
         }
         self.kept.push(Failure {
             call: Some(call),
             report,
+            tables: tables.iter().copied().collect(),
             is_reported: false,
             untold: makers,
             seen,
@@ -184,7 +201,7 @@ impl Failures {
 
     /// Returns those of their failures that they have not learnt of in any way. A flush still reports them.
     ///
-    /// It leaves out what a restore may have refused: pulls go on through one, and the next push has its own error.
+    /// It leaves out what a restore would have undone, or may have: pulls go on through one, and the next push has its own error.
     pub(super) fn show(
         &mut self,
         callers: &Callers,
@@ -192,12 +209,12 @@ impl Failures {
         is_meant: impl Fn(&PushReport) -> bool,
     ) -> Vec<PushReport> {
         let mut shown = Vec::new();
-        let may_be_restored = |table| !known.has_dropped(table) || is_restored(table, &self.origins, known);
         for failure in &mut self.kept {
             if failure.is_seen() == Some(false)
                 && failure.is_for(callers)
                 && is_meant(&failure.report)
-                && !failure.is_of_dropped(may_be_restored)
+                && !failure.is_of_dropped(|table| !known.has_dropped(table))
+                && !failure.is_undone(&self.origins, known)
             {
                 failure.seen.iter().for_each(Seen::mark);
                 failure.shown_to = Some(callers.clone());
@@ -207,10 +224,10 @@ impl Failures {
         shown
     }
 
-    /// Also those that a restore has refused, since it would have undone them anyway.
+    /// Also those that [restores would have undone](Failure::is_undone).
     pub(super) fn dismiss_seen(&mut self, callers: &Callers, known: &TableSet) {
         let origins = self.origins.clone();
-        self.tell(callers, |it| it.is_of_dropped(|table| is_restored(table, &origins, known)));
+        self.tell(callers, |it| it.is_undone(&origins, known));
         let is_theirs = |shown_to: &Callers| shown_to.0.iter().all(|it| callers.has(it));
         self.tell(callers, |it| it.is_seen() == Some(true) && it.shown_to.as_ref().is_none_or(is_theirs));
     }

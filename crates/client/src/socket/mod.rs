@@ -323,7 +323,8 @@ impl Client {
         let mut report = PushReport { shards, halted: Vec::new(), batch, routing: Some(map.routing.clone()) };
         state.core.map().into_iter().for_each(|map| report.reroute(map));
         keys.iter().for_each(|it| state.failures.note_origin(it.table));
-        state.failures.keep(call, report, Callers::new(&self.callers), None);
+        let tables = Vec::from_iter(keys.iter().map(|it| it.table.id));
+        state.failures.keep(call, report, &tables, Callers::new(&self.callers), None);
         call
     }
 

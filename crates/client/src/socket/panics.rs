@@ -7,6 +7,7 @@ use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use embedps_protocol::{Batch, ShardId};
+use embedps_table::TableId;
 
 use super::Ack;
 use super::driver::{State, Waiter};
@@ -27,6 +28,7 @@ pub(super) fn error_of(panic: Box<dyn Any + Send>) -> Error {
 pub(super) struct Unanswered {
     pub ack: Ack,
     pub makers: Callers,
+    pub tables: Vec<TableId>,
     shards: Vec<ShardId>,
     batch: Option<Batch>,
 }
@@ -35,8 +37,10 @@ impl Unanswered {
     pub(super) fn new(plan: &PushPlan, skipped: &[Outage], ack: Ack, makers: Callers) -> Self {
         let shards = plan.parts.iter().map(|(shard, _)| *shard);
         let shards = shards.filter(|shard| !skipped.iter().any(|it| it.shard == *shard)).collect();
-        let tables = || plan.tables.iter().map(|table| (table.id, 0)).collect();
-        Self { ack, makers, shards, batch: plan.number.map(|number| Batch { number, tables: tables() }) }
+        let tables = Vec::from_iter(plan.tables.iter().map(|table| table.id));
+        let batch =
+            plan.number.map(|number| Batch { number, tables: tables.iter().map(|id| (*id, 0)).collect() });
+        Self { ack, makers, tables, shards, batch }
     }
 
     fn report(&self) -> PushReport {
@@ -70,7 +74,7 @@ impl State {
         }
         // Last, since the panic may have come from there.
         for (call, push) in pushes {
-            self.failures.keep(call, push.report(), push.makers, Some(push.ack.seen()));
+            self.failures.keep(call, push.report(), &push.tables, push.makers, Some(push.ack.seen()));
         }
     }
 }

@@ -8,6 +8,7 @@ fn fail(failures: &mut Failures, shard: u32, maker: &Caller) {
     failures.keep(
         CallId(0),
         PushReport { shards, ..PushReport::default() },
+        &[],
         only(maker),
         Some(Seen::default()),
     );
@@ -68,7 +69,13 @@ fn a_resume_answers_for_the_tables_that_its_own_have_replaced_and_for_no_other()
         let shards = vec![(ShardId(table.id.0 as u32), Outcome::InDoubt)];
         let batch = Some(Batch { number: 0, tables: vec![(table.id, 0)] });
         failures.note_origin(table);
-        failures.keep(CallId(0), PushReport { shards, batch, ..PushReport::default() }, only(&maker), None);
+        failures.keep(
+            CallId(0),
+            PushReport { shards, batch, ..PushReport::default() },
+            &[table.id],
+            only(&maker),
+            None,
+        );
     }
     failures.dismiss_batches(&only(&maker), &tables[4..5]);
     assert_eq!(flush(failures, &maker), [2, 4, 6]);

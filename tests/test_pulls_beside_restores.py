@@ -1,13 +1,15 @@
 """A table that is being restored may be late for a pull, but it is never missing."""
 
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import embedps
-from cluster import StartCluster
+from cluster import PATIENCE_S, Cluster, StartCluster
 from proxies import Proxies
 from proxies import proxies as proxies
 
@@ -38,3 +40,27 @@ def test_a_pull_that_cannot_ask_the_catalog_does_not_call_a_restored_table_dropp
         finally:
             release.set()
         assert whole.pull([ID]).item() == partial.pull([ID]).item() == 1
+
+
+def test_a_prefetch_goes_on_through_a_restore_while_nobody_waits(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    (table := client.table(name, dim=1)).load(np.ones((100, 1)))
+    with cluster.connect() as operator:
+        operator.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+        operator.restore(tmp_path)
+    handle = table.prefetch(range(100), timeout=10)
+    time.sleep(11)
+    assert (handle.result(PATIENCE_S) == 1).all()
+
+
+def test_a_change_to_a_restored_table_says_that_it_was_restored(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    table = client.table(name, 2)
+    cluster.run("snapshot", str(tmp_path), name)
+    cluster.run("restore", str(tmp_path))
+    with pytest.raises(embedps.TableRestored):
+        table.set_lr(0.5)
+    with pytest.raises(embedps.TableRestored):
+        table.alter(wire="bfloat16")

@@ -275,7 +275,7 @@ class Client:
         self, ids: Mapping[Table, ArrayLike], timeout: float | None = None
     ) -> Handle[dict[Table, Rows]]:
         """As `Table.prefetch` for several tables, with one request to each shard."""
-        pull = Pull(self._connection, ids, as_seconds(timeout, math.inf))
+        pull = Pull(self._connection, ids, as_seconds(timeout, math.inf), is_awaited=False)
         return Handle(self._connection, pull.native, pull.rows)
 
     def lookup_many(

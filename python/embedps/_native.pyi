@@ -123,6 +123,7 @@ class Client:
         partial: bool,
         timeout: float,
         lookup: bool = False,
+        is_awaited: bool = True,
     ) -> Pull: ...
     def push(
         self,

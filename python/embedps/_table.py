@@ -128,7 +128,7 @@ class Table:
 
         Without a `timeout` it keeps trying for as long as you keep the handle.
         """
-        pull = Pull(self._connection, {self: ids}, as_seconds(timeout, math.inf))
+        pull = Pull(self._connection, {self: ids}, as_seconds(timeout, math.inf), is_awaited=False)
         return Handle(self._connection, pull.native, lambda: pull.rows()[self])
 
     def pull_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
@@ -384,11 +384,12 @@ class Pull:
         timeout: float,
         partial: bool = False,
         lookup: bool = False,
+        is_awaited: bool = True,
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
         native, left_s = connection.within(timeout)
-        self.native = native.pull(batches, partial, left_s, lookup)
+        self.native = native.pull(batches, partial, left_s, lookup, is_awaited)
 
     def rows(self) -> dict[Table, Rows]:
         arrays = zip(self._tables, self.native.rows(), strict=True)

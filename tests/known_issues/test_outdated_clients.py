@@ -1,7 +1,6 @@
 """A worker's `Table` objects, while another client swaps, alters and restores the tables."""
 
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,24 +10,6 @@ from cluster import PATIENCE_S, Cluster
 
 IDS = np.arange(100)
 ONES = np.ones((len(IDS), 1), np.float32)
-
-
-@pytest.mark.open_bug("A table that exists can be called dropped or unavailable", always=False)
-@pytest.mark.parametrize("is_restored", [False, True], ids=["control", "restored"])
-def test_a_prefetch_goes_on_through_a_restore_while_nobody_waits(
-    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, is_restored: bool
-) -> None:
-    """A small prefetch asks for the restored table only in `result`, which may be too late."""
-    table = client.table(name, dim=1)
-    table.push(IDS, ONES).result(PATIENCE_S)
-    with cluster.connect() as operator:
-        operator.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
-        if is_restored:
-            operator.restore(tmp_path)
-    handle = table.prefetch(IDS, timeout=3)
-    time.sleep(4)
-    assert handle.exception(PATIENCE_S) is None, "healthy shards are called unavailable"
-    assert (handle.result() == -1).all()
 
 
 @pytest.mark.open_bug(

@@ -5,71 +5,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Node, StartCluster, eventually
-from network import Network
-from token_holders import IDS, Holder, failure, ones
+from cluster import PATIENCE_S, StartCluster, eventually
+from token_holders import IDS, Holder, ones
 
-BESIDE_A_PLAIN_TOKEN = pytest.mark.parametrize("prefix", ["ads.", ""], ids=["prefix", "control"])
 BESIDE_THE_SECRET = pytest.mark.parametrize("prefix", ["ads.", None], ids=["prefix", "control"])
-
-
-@pytest.mark.open_bug("A table that exists can be called dropped or unavailable", always=False)
-@BESIDE_A_PLAIN_TOKEN
-def test_a_table_that_was_renamed_into_a_prefix_takes_its_pushes(
-    start_cluster: StartCluster, prefix: str
-) -> None:
-    """One node is paused for a tenth of a second, in which a table is renamed and then pushed
-    to."""
-    cluster = start_cluster(shards=6)
-    with cluster.connect() as operator, Holder(cluster, prefix).connect() as team:
-        assert failure(team.table("ads.other", 1)) is None
-        for nth in range(60):
-            assert failure(operator.table(f"staging.t{nth}", 1)) is None
-            leader = cluster.catalog_leader()
-            node = [node for node in cluster.nodes if node is not leader][nth % 2]
-            node.pause()
-            operator.rename_table(f"staging.t{nth}", f"ads.t{nth}")
-            push = team.table(f"ads.t{nth}").push(IDS, ones(IDS))
-            time.sleep(0.02)
-            node.resume()
-            error = push.exception(PATIENCE_S)
-            assert error is None, f"a push that was made after rename {nth} had returned is lost: {error}"
-
-
-@pytest.mark.open_bug("A table that exists can be called dropped or unavailable", always=False)
-@pytest.mark.isolated
-@BESIDE_A_PLAIN_TOKEN
-def test_a_cut_off_node_does_not_call_a_teams_table_dropped(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, prefix: str
-) -> None:
-    """One node of three is cut off from the others, and a table is then renamed into the prefix."""
-    network, secret = Network(), secrets.token_hex(32)
-
-    def attach(node: Node) -> None:
-        network.attach(node)
-        node.arguments.remove("--insecure")
-
-    monkeypatch.setenv("EMBEDPS_TOKEN", secret)
-    cluster = start_cluster(shards=6, prepare=attach, token=secret)
-    with cluster.connect() as operator:
-        assert failure(operator.table("staging.t", 1)) is None
-        leader = cluster.catalog_leader()
-        network.cut([next(node for node in cluster.nodes if node is not leader)])
-        operator.rename_table("staging.t", "ads.t", timeout=PATIENCE_S)
-    holder, errors = Holder(cluster, prefix), []
-    for _ in range(10):
-        with holder.connect() as team:
-            table = team.table("ads.t", timeout=PATIENCE_S)
-            for _ in range(10):
-                try:
-                    assert (table.pull(IDS, PATIENCE_S) == -1).all()
-                except embedps.TableNotFound as error:
-                    errors.append(error)
-    assert not errors, f"{len(errors)} pulls of 100 were told: {errors[0]}"
 
 
 @pytest.mark.open_bug("Tokens with a prefix fail in large pulls, large restores and rotations", always=False)
@@ -151,21 +93,3 @@ def test_a_restore_warns_of_the_writers_that_it_unlists(
     assert "WARNING" in capfd.readouterr().err, (
         "the restore has stopped the table's writers without a warning"
     )
-
-
-@pytest.mark.open_bug("Tokens with a prefix fail in large pulls, large restores and rotations", always=False)
-@BESIDE_A_PLAIN_TOKEN
-def test_a_teams_reader_gets_a_pull_that_is_too_large_for_one_request(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, prefix: str
-) -> None:
-    """The node must say that the pull is too large, so that the client asks in slices."""
-    cluster = start_cluster(1, replicas=1, shards=1, serve_arguments=["--memory-limit", "128MiB"])
-    with cluster.connect() as operator:
-        assert failure(operator.table("ads.t", 1)) is None
-    terms = ["--prefix", prefix] if prefix else []
-    monkeypatch.setenv("EMBEDPS_TOKEN", cluster.run("token", "--role", "read", *terms).stdout.strip())
-    with cluster.connect() as reader:
-        try:
-            assert reader.table("ads.t").pull(np.arange(300_000), 20).sum() == -len(IDS)
-        except embedps.ShardUnavailable as error:
-            pytest.fail(f"a healthy shard never answers the pull: {error}")

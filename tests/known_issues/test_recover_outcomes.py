@@ -2,20 +2,16 @@
 
 import itertools
 import time
-from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
 
-import embedps
 from cluster import PATIENCE_S, StartCluster, eventually
-from slow_disks import slow_syncs
 from tallies import IDS, connected, count, error_of, repeating, tally
 from test_recover_from_snapshot import destroy, first_to_log, snapshot
 from test_recover_plans import (
     IN_MEMORY,
     add,
-    counts,
     reboot_onto,
     recovering,
     shard_apart_from_the_catalog,
@@ -95,51 +91,6 @@ def test_a_replay_after_recover_from_a_snapshot_is_exact_or_blocked(
             return  # It is blocked, as docs/recovery.md says.
     got = job(second_name, 8)
     assert got == {13: len(IDS)}, f"the writer was not blocked, and its replay left these counts: {got}"
-
-
-@pytest.mark.open_bug("A table that exists can be called dropped or unavailable", always=False)
-@pytest.mark.parametrize("meanwhile", [False, True], ids=["control", "meanwhile"])
-def test_a_table_is_never_called_dropped_while_recover_runs(
-    start_cluster: StartCluster, meanwhile: bool
-) -> None:
-    """Workers pull a table that a rolled-back catalog has made. The control's wait for `recover`."""
-    cluster = start_cluster(6, shards=4)
-    others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
-    old_disks = {node: node.save_disk() for node in cluster.nodes if node not in others}
-    for node in old_disks:
-        node.start()
-    cluster.wait_healthy()
-    with cluster.connect() as client:
-        # So many, that their version is surely higher than that of "new".
-        for nth in range(8):
-            counts(client, f"true{nth}").pull(IDS, PATIENCE_S)
-    cluster.verify()
-    for node in others:
-        node.kill()
-    reboot_onto(old_disks)
-    errors: list[Exception | None] = []
-    with connected(cluster) as client, ExitStack() as slow:
-        table = counts(client, "new")
-        for node in others:
-            node.start()
-        eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
-        eventually(lambda: cluster.status()["shards"][shard]["healthy"], "the sound shard")
-        for node in others:
-            slow.enter_context(slow_syncs(node, 0.4))
-
-        ids = IDS[table.shard_of(IDS) == shard]
-
-        def start_a_worker() -> None:
-            with connected(cluster) as worker, suppress(embedps.ShardUnavailable):
-                if len(tables := worker.tables(timeout=0.1)) == 9:
-                    errors.append(error_of(lambda: tables["new"].pull(ids, 0.1)))
-
-        with repeating(start_a_worker if meanwhile else lambda: None, 0.001):
-            cluster.run("recover", "--yes")
-        eventually(lambda: start_a_worker() or errors[-1:] == [None], "a pull")
-    assert errors[-1] is None
-    wrong = [it for it in errors if isinstance(it, embedps.TableNotFound)]
-    assert not wrong, f"{len(wrong)} of {len(errors)} pulls of a listed table were told: {wrong[0]}"
 
 
 @pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)

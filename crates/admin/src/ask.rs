@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Error, PULSE_BYTES, Purpose};
-use embedps_protocol::{Address, Answer, ClusterId, Decline, Epoch, Identity, Op, Ranges, Request, Response};
+use embedps_protocol::{
+    Address, Answer, ClusterId, CutStep, Decline, Epoch, Identity, Op, Ranges, Refusal, Request, Response,
+};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -34,19 +36,26 @@ pub(crate) type Reply = Result<Result<Answer, Decline>, Error>;
 pub(crate) struct Question {
     op: Op,
     epoch: Epoch,
+    /// See [`Self::with_map_version`].
+    map_version: u64,
 }
 
 impl Question {
     /// For a shard that owns what these say.
     pub(crate) fn new(ranges: &Ranges, op: Op) -> Self {
-        Self { epoch: ranges.epoch_for(&op), op }
+        Self { epoch: ranges.epoch_for(&op), op, map_version: 0 }
+    }
+
+    /// For tables that the asker has from this map. A node with an older one is behind, whatever it says against them.
+    pub(crate) fn with_map_version(self, map_version: u64) -> Self {
+        Self { map_version, ..self }
     }
 }
 
 /// For a node or the catalog.
 impl From<Op> for Question {
     fn from(op: Op) -> Self {
-        Self { op, epoch: Epoch::NONE }
+        Self { op, epoch: Epoch::NONE, map_version: 0 }
     }
 }
 
@@ -261,24 +270,34 @@ impl Links {
         &self,
         node: &Address,
         callee: Callee,
-        Question { op, epoch }: Question,
+        Question { op, epoch, map_version }: Question,
         relay: bool,
         hear: &impl Fn(Sign),
     ) -> Reply {
         let cluster = if let Callee::Member(cluster) = callee { cluster } else { None };
+        let takes_cut = matches!(op, Op::Cut { step: CutStep::Take { .. }, .. });
+        let result_of = |response: Response| match response.result {
+            result if response.map_version >= map_version => result,
+            Ok(Answer::Refused(Refusal::TableDropped(_))) => Err(Decline::Behind),
+            // It may not know that the tables are this token's.
+            Ok(Answer::Refused(Refusal::Invalid(_))) if takes_cut && response.map_version > 0 => {
+                Err(Decline::Behind)
+            }
+            result => result,
+        };
         let request = Request { cluster, relay, id: embedps_net::random(), epoch, op };
         // A kept connection may lead to a process that has since been restarted.
         if let Some(connection) = self.take_idle(node)
             && callee.check(node, &connection.identity).is_ok()
             && let Ok(response) = self.exchange(node, connection, request.clone(), hear).await
         {
-            return Ok(response.result);
+            return Ok(result_of(response));
         }
         let began = Instant::now();
         let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
         self.note_connected(began.elapsed());
         hear(Sign::Connected);
-        Ok(self.exchange(node, connection, request, hear).await?.result)
+        Ok(result_of(self.exchange(node, connection, request, hear).await?))
     }
 
     async fn exchange(

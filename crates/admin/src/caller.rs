@@ -101,7 +101,7 @@ impl<'a> Caller<'a> {
                 | Op::CutWriters { .. }
                 | Op::Cut { step: CutStep::Advance { .. }, .. }
         );
-        let question = Question::new(&self.map.ranges, op.clone());
+        let question = Question::new(&self.map.ranges, op.clone()).with_map_version(self.map.version);
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         let mut maps = FuturesUnordered::new();
         // Of each voter's last reply, and whether that said that it lacks the cut.

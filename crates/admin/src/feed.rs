@@ -142,7 +142,8 @@ impl Feed {
                         feeds.iter().for_each(|(feed, _)| add_claim(&mut claims, feed.seen));
                         let claims = claims.into_iter().chain(barrier).collect();
                         let queries = feeds.iter().map(|(feed, request)| feed.query(request)).collect();
-                        let op = Question::new(&map.ranges, Op::Changes { shard, claims, queries });
+                        let op = Question::new(&map.ranges, Op::Changes { shard, claims, queries })
+                            .with_map_version(map.version);
                         let (node, cluster, pulse) = (node.clone(), map.cluster, pulse.clone());
                         requests.push(async move {
                             (links.ask_in_turn((&node, cluster), (op, false), &pulse, silence).await, node)

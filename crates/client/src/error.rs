@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use embedps_protocol::{Refusal, ShardId};
-use embedps_table::TableSpec;
+use embedps_table::{Table, TableSet, TableSpec};
 
 use crate::PushReport;
 
@@ -41,7 +41,7 @@ pub enum Error {
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
     TableDropped(String),
     #[error(
-        "table {0:?} has been restored from a snapshot; to push to it as it now is, open it again by its name"
+        "table {0:?} has been restored from a snapshot; to change it as it now is, open it again by its name"
     )]
     TableRestored(String),
     #[error("table {name:?} exists, but {}; open it by its name alone, alter it, or drop it", differences(.existing, .asked))]
@@ -63,6 +63,12 @@ pub enum Error {
 impl Error {
     pub(crate) fn no_writer() -> Self {
         Self::Invalid("only a writer has batches; connect with writer=NAME in the process that pushes".into())
+    }
+
+    /// For a table that these no longer have.
+    pub(crate) fn of_missing(table: &Table, known: &TableSet) -> Self {
+        let error = if known.successor(table).is_some() { Self::TableRestored } else { Self::TableDropped };
+        error(table.name.clone())
     }
 
     /// Whether it says that the client no longer holds its writer's name.

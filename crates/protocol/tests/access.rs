@@ -169,3 +169,20 @@ fn a_worker_of_level_1_is_told_of_a_table_with_bfloat16_state_as_if_that_were_fl
         assert_eq!(told, answers(state));
     }
 }
+
+#[test]
+fn a_node_bars_no_table_by_an_older_map_than_the_senders() {
+    for version in [9, 10] {
+        for id in [OWN, FOREIGN] {
+            let (shard, tables_version, keys) = (ShardId(0), version, Bytes::from(keys(&[id])));
+            let tag = PushTag { session: SessionId { index: 1, key: 1 }, sequence: 0, answered_below: 0 };
+            for mut op in [
+                Op::Push { shard, tag, writer: None, claims: [].into(), tables_version, batch: keys.clone() },
+                Op::Pull { shard, claims: [].into(), tables_version, hedge: false, keys },
+                Op::SetRate { id, version, rate: Rate::chosen(1.0) },
+            ] {
+                assert_eq!(admit(&mut op) == Break(Err(Decline::Behind)), (version, id) == (10, FOREIGN));
+            }
+        }
+    }
+}

@@ -231,7 +231,7 @@ impl Client {
         Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
     }
 
-    #[pyo3(signature = (batches, partial, timeout, lookup = false))]
+    #[pyo3(signature = (batches, partial, timeout, lookup = false, is_awaited = true))]
     fn pull(
         &self,
         py: Python,
@@ -239,6 +239,7 @@ impl Client {
         partial: bool,
         timeout: f64,
         lookup: bool,
+        is_awaited: bool,
     ) -> PyResult<Pull> {
         let keys =
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
@@ -250,7 +251,7 @@ impl Client {
             self.pull_wait.time(|| detach(py, || start(client, &keys, skip(partial), seconds(timeout))))?;
         let floats = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).sum();
         Ok(Pull::new(
-            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats),
+            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats, is_awaited),
             self.pull_wait.clone(),
             client.losses(),
         ))

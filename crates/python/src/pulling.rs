@@ -30,12 +30,13 @@ enum Arrays {
 }
 
 impl Pulling {
-    /// `floats` is the size of all its rows.
-    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize) -> Self {
+    /// `floats` is the size of all its rows. Unless it `is_awaited` at once, a task takes it through any restore.
+    pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize, is_awaited: bool) -> Self {
         let arrays = Mutex::new(Arrays::Due);
         let shared = Arc::new(Shared { prefetch: prefetch.into(), result: OnceCell::new(), arrays });
         let is_large = floats >= MIN_EARLY_FLOATS;
-        let early = is_large.then(|| runtime.spawn(shared.clone().fill_early()).abort_handle());
+        let early = (is_large || !is_awaited)
+            .then(|| runtime.spawn(shared.clone().see_through(is_large)).abort_handle());
         Self { shared, early }
     }
 
@@ -65,8 +66,11 @@ impl Shared {
         self.arrays.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn fill_early(self: Arc<Self>) {
+    async fn see_through(self: Arc<Self>, fills_arrays: bool) {
         self.result().await;
+        if !fills_arrays {
+            return;
+        }
         spawn_blocking(move || {
             let Some(Ok(rows)) = self.result.get() else { return };
             let mut arrays = self.lock();

@@ -20,12 +20,21 @@ pub(crate) async fn table_stats(
     timeout: Duration,
 ) -> Result<TableStats, Error> {
     let began = Instant::now();
+    let (mut left, mut missing) = (timeout, None);
     loop {
-        let table = client.present_table(opened, timeout).await?;
+        let table = client.present_table(opened, left).await?;
+        let id = table.id;
         let max_rows = table.spec.capacity.map_or(u64::MAX, |it| it.max_rows);
-        let usage = usage(client, admin, table, timeout).await?;
+        let usage = usage(client, admin, table, left).await;
+        left = timeout.saturating_sub(began.elapsed());
+        if matches!(usage, Err(Error::TableDropped(_))) && missing.replace(id) != Some(id) {
+            // A restore may have replaced it, which only the catalog can tell.
+            client.tables(left).await?;
+            continue;
+        }
+        let usage = usage?;
         // Otherwise some shard has yet to hear of a lower `max_rows`.
-        if usage.rows <= max_rows || began.elapsed() >= timeout {
+        if usage.rows <= max_rows || left.is_zero() {
             return Ok(usage.named().into());
         }
         sleep(PAUSE).await;

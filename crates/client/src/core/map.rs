@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Claim, Decline, Epoch, KnownMap, Op, Ownership, Ranges, Routing, ShardId, SignedClaim,
-    Time, Verdict, WorkerMap, WorkerMapUpdate,
+    Address, Answer, Claim, Decline, Epoch, HistoryId, KnownMap, Op, Ownership, Ranges, Routing, ShardId,
+    SignedClaim, Time, Verdict, WorkerMap, WorkerMapUpdate,
 };
-use embedps_table::Table;
+use embedps_table::{Table, TableId};
 use rand::seq::IndexedRandom;
 
 use super::budget::Retry;
@@ -37,6 +37,8 @@ pub(super) struct MapState {
     pub declines: BTreeMap<Address, Decline>,
     /// The tables as this client last changed them. Its requests wait for a shard to know as much.
     pub own_tables_version: u64,
+    /// Those in the first map that the client has had since `embedps recover` last started the catalog anew.
+    recovered_tables_version: u64,
     /// For the present map, and for any other that has been sent and that it has not come from. Oldest first.
     claims: Vec<SignedClaim>,
     seeds: Vec<Address>,
@@ -85,6 +87,18 @@ impl MapState {
     /// request from waiting for a table that somebody else has just created.
     pub(super) fn tables_version(&self, tables: &[Table]) -> u64 {
         tables.iter().map(|table| table.version).fold(self.own_tables_version, u64::max)
+    }
+
+    /// Likewise for a push, whose refusal is final. A shard that has yet to hear of a `recover` of the catalog can have a
+    /// later version than a table's, and still lack that table.
+    pub(super) fn tables_version_to_push(&self, tables: &[Table]) -> u64 {
+        self.tables_version(tables).max(self.recovered_tables_version)
+    }
+
+    /// That of the client's tables if this one is among them, or else 0.
+    pub(super) fn version_listing(&self, table: TableId) -> u64 {
+        let tables = self.current.as_ref().map(|map| &map.tables);
+        tables.filter(|it| it.get(table).is_some()).map_or(0, |it| it.version)
     }
 }
 
@@ -205,6 +219,11 @@ impl Context {
         let updated = update.apply(self.map.received.as_ref());
         self.map.broken = updated.is_none();
         let Some(map) = updated else { return false };
+        if map.claim().history
+            != self.map.received.as_ref().map_or(HistoryId::default(), |old| old.claim().history)
+        {
+            self.map.recovered_tables_version = map.tables.version;
+        }
         if self.map.received.replace(map.clone()).is_none_or(|old| old.version != map.version) {
             let mut ranges = map.ranges.clone();
             for owner in self.map.current.iter().flat_map(|old| old.shard_ids()) {

@@ -402,10 +402,7 @@ impl Core {
             return Err(Error::Connect(reason.clone()));
         }
         let known = &self.map().ok_or_else(|| Error::Connect("no node has sent the map yet".into()))?.tables;
-        match tables.iter().find(|table| known.has_dropped(table.id)) {
-            Some(table) if known.successor(table).is_some() => Err(Error::TableRestored(table.name.clone())),
-            Some(table) => Err(Error::TableDropped(table.name.clone())),
-            None => Ok(()),
-        }
+        let missing = tables.iter().find(|table| known.has_dropped(table.id));
+        missing.map_or(Ok(()), |table| Err(Error::of_missing(table, known)))
     }
 }

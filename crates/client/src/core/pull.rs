@@ -296,6 +296,16 @@ impl Pulls {
                     }
                 });
             }
+            Ok(Answer::Refused(Refusal::TableDropped(table)))
+                if cx.map.version_listing(table) > part.tables_version =>
+            {
+                // Only a node that knows as much as the client can say that. Any other now declines.
+                part.tables_version = cx.map.version_listing(table);
+                while !part.copies.is_empty() {
+                    part.forget_copy(cx, 0);
+                }
+                cx.wake(Task::Pull(serial));
+            }
             Ok(Answer::Refused(refusal)) => {
                 cx.route(shard).unavailable_at = None;
                 if let Refusal::TooLarge { max_bytes } = refusal

@@ -87,7 +87,7 @@ impl Pushes {
         self.pieces.extend(shards.filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
         self.lag.add(call, &plan.trained);
         cx.stats.unacknowledged_pushes += 1;
-        let tables_version = cx.map.tables_version(&plan.tables);
+        let tables_version = cx.map.tables_version_to_push(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let (writer, admitted) = (writer.clone(), cx.now);
             let mut part = Part {

@@ -285,8 +285,12 @@ impl Call {
 
 /// The table as the client's map has it now.
 fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
-    let known = cx.map.current.as_ref().and_then(|map| map.tables.get(table.id));
-    known.filter(|it| it.staged.is_none()).cloned().ok_or_else(|| Error::TableDropped(table.name.clone()))
+    let known = &cx.map.current.as_ref().expect("no call begins without a map").tables;
+    known
+        .get(table.id)
+        .filter(|it| it.staged.is_none())
+        .cloned()
+        .ok_or_else(|| Error::of_missing(table, known))
 }
 
 /// Makes the client's later requests wait for this version of the table.

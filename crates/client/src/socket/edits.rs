@@ -35,8 +35,11 @@ impl Client {
         loop {
             let table = self.ask_catalog(TableCall::Open(name.into()), left()).await?.remove(0);
             let edit = TableEdit::Alter(alter(&table)?.into());
-            if let Some(altered) = self.ask_catalog(TableCall::EditVersion(table, edit), left()).await?.pop()
-            {
+            let altered = match self.ask_catalog(TableCall::EditVersion(table, edit), left()).await {
+                Err(Error::TableDropped(_) | Error::TableRestored(_)) => None,
+                other => other?.pop(),
+            };
+            if let Some(altered) = altered {
                 return Ok(self.await_shards(&altered, left()).await?);
             }
         }

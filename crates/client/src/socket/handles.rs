@@ -14,7 +14,7 @@ use super::failures::Seen;
 use super::matrices::Rooms;
 use crate::{Error, PullPlan, Pulled, PushPlan, PushReport, Rows, Skip};
 
-/// A pull under way. It goes on whether or not it is polled, until it is dropped.
+/// A pull under way. It goes on until it is dropped, but follows a restore only while it is polled.
 pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
 
 impl Prefetch {

@@ -117,7 +117,7 @@ impl Client {
             let (result, after) = (self.ask_catalog(call, left()).await, self.map());
             match result.map(|mut tables| tables.pop()) {
                 Ok(Some(renamed)) => return Ok(renamed),
-                Ok(None) | Err(Error::TableDropped(_)) => {}
+                Ok(None) | Err(Error::TableDropped(_) | Error::TableRestored(_)) => {}
                 Err(Error::Refused(_)) if !swaps && after.tables.named(new_name).is_some() => {
                     return Err(Error::TableExists(new_name.clone()));
                 }

@@ -2,6 +2,8 @@
 //!
 //! Requests name tables by ID, and the node's map says whose they are. To a request for rows, a table outside the prefix is one
 //! that has been dropped, as it is in the maps that the token is shown. A dropped table is barred too: a replica may still have it.
+//!
+//! A rename can bring a table into the prefix. So a node bars none while its map is older than the tables that the request names.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -46,8 +48,19 @@ impl Prefix {
     }
 
     pub(super) fn confine(&self, op: &mut Op, tables: &TableSet) -> Admission {
-        let within = Within { prefix: self, tables };
+        let named_version = if let Op::Pull { tables_version: version, .. }
+        | Op::Push { tables_version: version, .. }
+        | Op::SetRate { version, .. }
+        | Op::EditTable { version, .. } = *op
+        {
+            version
+        } else {
+            0
+        };
+        let within = Within { prefix: self, tables, named_version };
         match op {
+            // It has no keys left, and its shard says that it was too large.
+            Op::Pull { keys, .. } if codec::left_out(keys).is_some() => Continue(()),
             Op::Pull { keys, .. } => tables_in(keys).try_for_each(|id| within.read(id)),
             Op::Scan { from, then, .. } => {
                 [&from.table].into_iter().chain(&*then).try_for_each(|id| within.read(*id))
@@ -110,6 +123,8 @@ fn tables_in(batch: &[u8]) -> impl Iterator<Item = TableId> {
 struct Within<'a> {
     prefix: &'a Prefix,
     tables: &'a TableSet,
+    /// Of the tables, as far as the request says which its sender knows.
+    named_version: u64,
 }
 
 impl Within<'_> {
@@ -129,14 +144,20 @@ impl Within<'_> {
         if version > self.tables.version { Break(Err(Decline::Behind)) } else { Continue(()) }
     }
 
+    /// Declines if the table is not the token's in the node's map, but may be in the sender's.
+    fn await_owner(&self, id: TableId) -> Admission {
+        let is_own = self.prefix.has(id, self.tables);
+        self.await_version(if is_own { 0 } else { id.0.max(self.named_version) })
+    }
+
     /// For a request that does nothing to a dropped table.
     fn table(&self, id: TableId) -> Admission {
-        self.await_version(id.0)?;
+        self.await_owner(id)?;
         self.require(self.prefix.has(id, self.tables) || self.tables.has_dropped(id), "the table")
     }
 
     fn read(&self, id: TableId) -> Admission {
-        self.await_version(id.0)?;
+        self.await_owner(id)?;
         if self.prefix.has(id, self.tables) {
             Continue(())
         } else {
@@ -157,7 +178,7 @@ impl Within<'_> {
             batch::keeping_only(rows, &unread, |id| self.prefix.has(id, self.tables))
         };
         if let Some(id) = barred {
-            self.await_version(id.0)?;
+            self.await_owner(id)?;
             *payload = codec::bar(id, &own());
         } else if let Some(id) = codec::barred(payload) {
             *payload = codec::bar(id, &own());

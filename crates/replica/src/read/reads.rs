@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embedps_protocol::{
-    Answer, Decline, Epoch, HashRange, LeaderHint, MapUpdate, Position, ReplicaId, ShardId, Time,
+    Answer, Decline, Epoch, HashRange, LeaderHint, MapUpdate, Position, Refusal, ReplicaId, ShardId, Time,
 };
 
 use super::barriers::{Barrier, Barriers, Have};
@@ -179,6 +179,9 @@ impl Reads {
             view.machine.rows().largest_crowd(),
         ) {
             Ok(size) => size,
+            Err(Refusal::TableDropped(table)) if view.awaits_table(table) => {
+                return Some(decline_pull(out, pull.asker, Decline::Behind));
+            }
             Err(refusal) => return Some((pull.asker, Ok(Answer::Refused(refusal)))),
         };
         if let Wanted::Pages { from, cut: Some(index), .. } = pull.wanted

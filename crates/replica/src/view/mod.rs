@@ -54,6 +54,16 @@ impl<'a> View<'a> {
         state.tables_claim.filter(is_later).map_or(map.version, |claim| claim.position.index)
     }
 
+    /// Whether the node's map lists it among later tables than the applied ones. `embedps recover` can bring back a table
+    /// that is older than those.
+    pub(crate) fn awaits_table(&self, table: embedps_table::TableId) -> bool {
+        let applied = self.machine.state().tables.version;
+        self.env
+            .map
+            .as_ref()
+            .is_some_and(|map| map.tables.version > applied && map.tables.get(table).is_some())
+    }
+
     /// As of the applied entry. Those in `meta` may be newer.
     pub(crate) fn members(&self) -> &'a Membership {
         self.machine.members()

@@ -99,3 +99,19 @@ fn without_a_regrowing_catalog_of_five_no_table_is_opened() {
         assert_eq!(is_opened, voters == 4, "a table that a minority may hold is opened");
     }
 }
+
+#[test]
+fn only_a_node_that_knows_the_clients_tables_can_call_one_dropped() {
+    let mut story = Story::new(1, Limits::default());
+    story.ask(TableCall::List);
+    let ([look], delta) = (story.expect(), story.change(Change::CreateTable("t2".into(), table(2, 3).spec)));
+    story.reply(&look, Ok(delta));
+    story.tables().unwrap();
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    for version in [1, 2] {
+        let [pull] = story.expect();
+        assert!(matches!(pull.1.op, Op::Pull { tables_version, .. } if tables_version == version));
+        story.reply(&pull, Ok(Answer::Refused(embedps_protocol::Refusal::TableDropped(TableId(1)))));
+    }
+    assert!(matches!(story.ended[..], [Output::Pulled(_, Err(Error::TableDropped(_)))]));
+}

@@ -1,6 +1,7 @@
 """The short names of the promises, and the scenarios that are known to break some."""
 
-# Each limit: its title in the README or docs/limits.md, the promises that it breaks, and the scenarios that show it.
+# Each limit: its title in the README or docs/limits.md, the promises that it breaks,
+# and the scenarios that show it.
 BUGS = [
     (
         "Removed nodes that return on old disks can form a second cluster",

@@ -85,3 +85,31 @@ def test_swapped_addresses_take_no_table_that_is_about_to_be_trained(pair: Pair,
     said = follow(serving, training).error()
     assert "swapped" in said and '--overwrite "t"' in said
     assert contents(training) == {}
+
+
+def test_a_table_that_cannot_be_copied_does_not_stop_a_restarted_follower(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    count_up(source)
+    (follower := follow(source, destination)).wait_until_level()
+    follower.kill()
+    for value, cluster in enumerate(pair):
+        with cluster.connect() as client:
+            client.table("scratch", dim=1).load(np.full((1, 1), value))
+    count_up(source)
+    assert_level(follow(source, destination), source, destination)
+    assert contents(destination, "scratch") == {0: [1.0]}
+
+
+def test_followers_of_two_teams_do_not_fence_each_other(pair: Pair, follow: Follow, tmp_path: Path) -> None:
+    source, destination = pair
+    followers = {}
+    with source.connect() as client:
+        for team in "ads.", "feed.":
+            client.table(f"{team}t", 2)
+            token = tmp_path / team
+            token.write_text(source.run("token", "--role", "read", "--prefix", team).stdout)
+            followers[team] = follow(source, destination, "--from-token-file", str(token))
+            followers[team].wait_until_level(f"{team}t")
+        for team, follower in followers.items():
+            client.table(f"{team}new", 2).load(np.ones((3, 2)))
+            assert_level(follower, source, destination, f"{team}new")

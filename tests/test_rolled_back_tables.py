@@ -1,6 +1,7 @@
 """A catalog that was rolled back lacks tables, and sound shards keep them all the same."""
 
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -56,3 +57,27 @@ def test_a_catalog_that_was_rolled_back_deletes_no_rows_in_a_sound_shard(start_c
     time.sleep(8)
     rows = {it: cluster.status()["shards"][it]["rows"] for it in sound}
     assert sound and all(rows.values()), rows
+
+
+def test_a_snapshot_of_a_table_object_has_its_rows_after_a_swap_is_undone(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, minus_ones = start_cluster(shards=2), -np.ones((len(IDS), 1), np.float32)
+    with cluster.connect() as client:
+        counts(client, "live").push(IDS, minus_ones)
+        counts(client, "trial").push(IDS, 100 * minus_ones)
+    volumes = save(cluster.nodes)
+    cluster.run("tables", "rename", "trial", "live", "--swap")
+    with cluster.connect() as worker:
+        table = worker.table("live", timeout=PATIENCE_S)
+        for node in cluster.nodes:
+            node.stop()
+        reboot_onto(volumes)
+        cluster.wait_healthy()
+        cluster.run("recover", "--force", "all", "--yes")
+        cluster.wait_healthy()
+        table.push(IDS, minus_ones, PATIENCE_S).result(PATIENCE_S)
+        worker.snapshot(tmp_path / "snapshot", tables=[table]).result(PATIENCE_S)
+    with start_cluster(1, replicas=1).connect() as reader:
+        reader.restore(tmp_path / "snapshot")
+        assert [set(it.pull(IDS).flat) for it in reader.tables().values()] == [{101}]

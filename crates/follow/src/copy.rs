@@ -121,7 +121,7 @@ impl<'a> Copy<'a> {
         })
     }
 
-    /// Returns once a restore, a `recover` or a split calls for resuming anew.
+    /// Returns once an `alter`, a restore, a `recover` or a split calls for resuming anew.
     pub(crate) async fn run(mut self) -> Result<(), Error> {
         let mut due = Instant::now();
         while self.is_current() {
@@ -133,10 +133,11 @@ impl<'a> Copy<'a> {
             self.seek_leftovers()?;
             let reads = self.read(is_due).await;
             self.write(reads).await?;
-            self.meter.set_level_at(
-                self.shards.values().map(|shard| shard.level_at).min().flatten(),
-                self.pair.basis,
-            );
+            let level_at = self.shards.values().map(|shard| shard.level_at).min().flatten();
+            self.meter.set_level_at(level_at.filter(|_| !self.pair.rounds), self.pair.basis);
+            if self.pair.rounds {
+                self.meter.complain(Error::Rounds { table: self.pair.table.name.clone() });
+            }
             if !self.has_more() {
                 let pause = if self.search.is_some() { LISTING_PERIOD } else { HEARTBEAT };
                 sleep_until(due.min(Instant::now() + pause)).await;
@@ -152,6 +153,7 @@ impl<'a> Copy<'a> {
     fn is_current(&self) -> bool {
         let (source, destination) = (self.ends.source.map(), self.client.map());
         source.tables.keeps_name_of(&self.pair.original)
+            && source.tables.latest(&self.pair.original).spec.wire == self.pair.original.spec.wire
             && self.pair.source.ranges.changed_in(&source.ranges).next().is_none()
             && destination.tables.keeps_name_of(&self.pair.table)
             && self.pair.basis.holds_in(&destination)

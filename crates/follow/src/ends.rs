@@ -1,17 +1,18 @@
 //! The two clusters, and which table at the destination may hold the copy of one at the source.
 //!
 //! A follower overwrites and deletes rows. So it takes only a table that a follower has recorded as its copy, that the user has given
-//! up by name, or that is empty and cannot be trained. And it never takes the table of which its source is a copy.
+//! up by name, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more. And it never takes
+//! the table of which its source is a copy.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embedps_admin::{Admin, Owner};
-use embedps_client::Error::{NoSuchTable, TableRenamed};
+use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
 use embedps_client::{Client, Config, Keys};
-use embedps_protocol::{ClusterId, MAX_STALENESS};
-use embedps_table::{Optimizer, Storage, Table, TableId, TableSpec, Wire};
+use embedps_protocol::{ClusterId, MAX_STALENESS, Prefix};
+use embedps_table::{Alteration, Aspects, Optimizer, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -57,14 +58,16 @@ pub struct Options {
 pub(crate) struct Ends {
     pub(crate) options: Options,
     pub(crate) source: Client,
+    /// That of the source's token.
+    pub(crate) prefix: Option<Prefix>,
     /// All tables' writers share it.
     pub(crate) destination: Client,
     pub(crate) budget: Budget,
     pub(crate) pool: Pool,
     pub(crate) started_at: Instant,
     pub(crate) last_look: tokio::sync::Mutex<LastLook>,
-    /// The [origins](Table::origin) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
-    pub(crate) adopted: Mutex<BTreeSet<TableId>>,
+    /// The [tags](record::tag) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
+    pub(crate) adopted: Mutex<BTreeSet<u32>>,
     pub(crate) source_admin: Arc<Admin>,
     pub(crate) destination_admin: Arc<Admin>,
 }
@@ -77,7 +80,7 @@ impl Ends {
     }
 
     /// The tables to begin with. One that is missing or has an unfit copy is the sign of a mistake, unless it has been
-    /// followed from this source before: then it must not keep the others from being followed.
+    /// followed from this source before, by its name or as one of all. Then it must not stop the others.
     pub(crate) async fn check(&self) -> Result<Vec<String>, Error> {
         let destination = &self.destination;
         let unfit = |why: String| Err(Error::Unfit(why));
@@ -107,10 +110,7 @@ impl Ends {
                     | Error::Occupied(_)
                     | Error::Client(NoSuchTable(_) | TableRenamed { .. })),
                 ) => {
-                    if first_record(destination, name)
-                        .await?
-                        .is_none_or(|it| it.source != self.source.map().cluster)
-                    {
+                    if !self.has_followed(name).await? {
                         return Err(error);
                     }
                     unfit_copies.extend(Some(error).filter(Error::is_unfit_copy));
@@ -127,6 +127,19 @@ impl Ends {
         Ok(names)
     }
 
+    async fn has_followed(&self, name: &str) -> Result<bool, Error> {
+        let record = first_record(&self.destination, name).await?;
+        Ok(record.is_some_and(|it| it.source == self.source.map().cluster)
+            || (self.options.tables.is_empty()
+                && self.destination.writers(PATIENCE).await?.contains_key(self.name_for_all().as_str())))
+    }
+
+    /// The writer's name that a follower of all tables takes once its first check has passed.
+    pub(crate) fn name_for_all(&self) -> String {
+        let team = self.prefix.as_ref().map(|it| format!("/{:016x}", name_hash(&it.to_string())));
+        format!("follow@{}{}", self.source.map().cluster, team.unwrap_or_default())
+    }
+
     /// The source's table, the [origin](Record::origin) for its copy, and that copy if there is one.
     pub(crate) async fn open(
         &self,
@@ -141,7 +154,7 @@ impl Ends {
         // This is what allows it to overwrite and delete rows at the destination.
         let origin = self.check_direction(client, &original).await?;
         let copy = self.find_copy(client, &original).await?;
-        self.adopted.lock().expect("nothing panics under it").extend(copy.as_ref().map(|it| it.origin));
+        self.adopted.lock().expect("nothing panics under it").extend(copy.as_ref().map(record::tag));
         Ok((original, origin, copy))
     }
 
@@ -168,12 +181,42 @@ impl Ends {
         let TableSpec { dim, init, seed, wire, storage, .. } = original.spec;
         let storage = self.options.storage.unwrap_or(storage);
         let spec = TableSpec { wire, storage, ..TableSpec::new(dim, FROZEN, init, seed) };
-        Ok(destination.create_table(&original.name, spec, PATIENCE).await?)
+        let copy = destination.create_table(&original.name, spec, PATIENCE).await?;
+        // An altered table that has just been given the name passes for one with this definition.
+        if copy.spec != spec || copy.is_retuned() {
+            return Err(Error::Changed(copy.name));
+        }
+        Ok(copy)
+    }
+
+    /// Whether the copy's wire rounds pulled rows in a way that neither the source nor `--wire` does.
+    pub(crate) fn rounds(&self, original: &Table, copy: &Table) -> bool {
+        ![Wire::Float32, original.spec.wire, self.options.wire].contains(&copy.spec.wire)
+    }
+
+    /// Gives a copy that [rounds](Self::rounds) the wire that its source has been altered to, if the token allows that.
+    pub(crate) async fn pass_on_wire(
+        &self,
+        client: &Client,
+        original: &Table,
+        copy: Table,
+    ) -> Result<Table, Error> {
+        if !(original.spec.altered.wire && self.rounds(original, &copy)) {
+            return Ok(copy);
+        }
+        let alteration =
+            Alteration { aspects: Aspects { wire: true, ..Aspects::NONE }, model: original.spec };
+        match client.alter_table(&copy, alteration, PATIENCE).await {
+            // Somebody else may have changed it at the same time, so it must be checked again.
+            Ok(_) => Err(Error::Changed(copy.name)),
+            Err(Refused(_)) => Ok(copy),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// The table that is to hold this one's rows, if there is one already.
     async fn find_copy(&self, destination: &Client, original: &Table) -> Result<Option<Table>, Error> {
-        let (name, TableSpec { dim, init, seed, wire, storage, .. }) = (&original.name, original.spec);
+        let (name, TableSpec { dim, init, seed, storage, .. }) = (&original.name, original.spec);
         let copy = match destination.open_table(name, PATIENCE).await {
             Err(NoSuchTable(_)) => return Ok(None),
             other => other?,
@@ -195,9 +238,7 @@ impl Ends {
             "has another storage than --storage"
         } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {
             "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
-        } else if ![Wire::Float32, wire, self.options.wire].contains(&copy.spec.wire)
-            && !original.spec.altered.union(copy.spec.altered).wire
-        {
+        } else if self.rounds(original, &copy) && !original.spec.altered.union(copy.spec.altered).wire {
             "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
         } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
             // A job that has only just begun has yet to push its first row.
@@ -209,7 +250,7 @@ impl Ends {
     }
 
     async fn standing(&self, destination: &Client, table: &Table) -> Result<Standing, Error> {
-        let is_adopted = self.adopted.lock().expect("nothing panics under it").contains(&table.origin);
+        let is_adopted = self.adopted.lock().expect("nothing panics under it").contains(&record::tag(table));
         if is_adopted
             || self.options.overwrite.contains(&table.name)
             || self.is_recorded_copy(destination, table).await?

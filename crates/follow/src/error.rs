@@ -21,14 +21,22 @@ pub enum Error {
     )]
     Swapped(String),
     #[error(
-        "table {0:?} at --to has rows or an optimizer, and is not recorded as a follower's copy. Check that --from and \
-         --to are not swapped. To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
+        "table {0:?} at --to has rows or an optimizer, and is not recorded as a follower's copy, or its optimizer or \
+         learning rate has been changed since. Check that nobody has trained it, and that --from and --to are not swapped. \
+         To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
     )]
     Occupied(String),
     #[error("{0}")]
     Unfit(String),
     #[error("table {table:?} at --to {flaw}; drop it there, and it is made anew")]
     UnfitCopy { table: String, flaw: &'static str },
+    #[error("table {0:?} at --to has changed since it was opened")]
+    Changed(String),
+    #[error(
+        "table {table:?} at --to would round the rows that are pulled, since it has another wire than at --from. Its rows \
+         are still copied. Run `embedps tables alter {table:?} --wire float32` there, or ask for its wire with --wire"
+    )]
+    Rounds { table: String },
     #[error(
         "{0} now leads to another cluster than at this follower's start; if that was made anew, start the follower again"
     )]

@@ -41,6 +41,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         options,
         source,
         destination,
+        prefix: credentials[0].prefix(),
         budget: Budget::new(),
         pool: Default::default(),
         started_at: Instant::now(),
@@ -52,7 +53,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
     // A follower that is started by mistake must not have fenced the right one when it finds out.
     let mut names = ends.check().await?;
     let follows_all = ends.options.tables.is_empty();
-    let mut owner = Writer::new(None, &ends);
+    let mut owner = Writer::of_new_tables(&ends);
     let confirm = async |client: Client| Ok(client.resume(&[], PATIENCE).await?);
     if follows_all {
         owner.run(confirm).await?;
@@ -104,7 +105,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
 
 /// Ends only with the whole follower.
 async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics: Metrics) -> Error {
-    let (mut writer, ends, name, meter) = (Writer::new(Some(&name), &ends), &ends, &name, &meter);
+    let (mut writer, ends, name, meter) = (Writer::of_table(&name, &ends), &ends, &name, &meter);
     tracing::info!("following table {name:?}");
     let mut next_pass = Instant::now();
     loop {
@@ -122,7 +123,9 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
         meter.set_unfit(result.as_ref().is_err_and(Error::is_unfit_copy));
         match result {
             Err(error) if error.is_unfit_copy() && metrics.are_all_unfit() => return error,
-            Ok(()) => tracing::info!("table {name:?} has been replaced, or a shard was split or recovered"),
+            Ok(()) => tracing::info!(
+                "table {name:?} has been altered or replaced, or a shard was split or recovered"
+            ),
             Err(error) if error.is_final() => return error,
             // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
             Err(Error::Client(error @ embedps_client::Error::Refused(Refusal::Invalid(_))))

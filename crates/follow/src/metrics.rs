@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_protocol::WorkerMap;
-use embedps_table::TableId;
+use embedps_table::{Table, TableId};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -31,20 +31,23 @@ pub struct Metrics {
 /// The destination's map, and when its catalog last vouched for it.
 type Sight = (Arc<WorkerMap>, Instant);
 
-/// What holds a copy's rows. A `restore`, a drop or a `recover` at the destination ends it, and may take rows of any age.
+/// What holds a copy's rows. An `alter`, a `restore`, a drop or a `recover` at the destination ends it, and may take rows of any age.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Basis {
     table: TableId,
+    version: u64,
     histories: u64,
 }
 
 impl Basis {
-    pub(crate) fn new(table: TableId, destination: &WorkerMap) -> Self {
-        Self { table, histories: histories(destination) }
+    pub(crate) fn new(table: &Table, destination: &WorkerMap) -> Self {
+        Self { table: table.id, version: table.version, histories: histories(destination) }
     }
 
     pub(crate) fn holds_in(&self, destination: &WorkerMap) -> bool {
-        !destination.tables.has_dropped(self.table) && self.histories == histories(destination)
+        let tables = &destination.tables;
+        (tables.version < self.version || tables.get(self.table).is_some_and(|it| it.version == self.version))
+            && self.histories == histories(destination)
     }
 }
 

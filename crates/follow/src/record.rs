@@ -4,7 +4,7 @@
 //! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
 use embedps_protocol::{ClusterId, Epoch, HashRange, Ranges, ShardId, SignedClaim, WorkerMap};
-use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix};
+use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix, name_hash};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const TABLE: &str = "_follow";
@@ -34,9 +34,10 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    /// A record outlives its copy, and must not vouch for a later table of that name. One without a tag cannot tell.
+    /// A record outlives its copy, and must not vouch for a later table of that name, or for one that has since been given
+    /// a learning rate. One without a tag can tell only the latter.
     pub(crate) fn is_of(&self, table: &Table) -> bool {
-        self.copy.is_none_or(|copy| copy == tag(table))
+        self.copy.map_or(!table.is_retuned(), |copy| copy == tag(table))
     }
 
     pub(crate) fn id(table: &str, shard: u32) -> u64 {
@@ -93,8 +94,11 @@ impl Record {
 }
 
 /// Tells a table from others of its name, and outlasts a restore over it. A whole ID would not fit in a record. Never 0.
+///
+/// It changes when a copy is given a learning rate. Taking that back does not restore it, since the rows may have been trained.
 pub(crate) fn tag(table: &Table) -> u32 {
-    mix(table.origin.0) as u32 | 1
+    let tuning = if table.is_retuned() { mix(1 << 32 | u64::from(table.rate.lr.to_bits())) } else { 0 };
+    mix(table.origin.0 ^ tuning) as u32 | 1
 }
 
 /// It changes with each `recover` of a shard, and with no split.
@@ -104,10 +108,6 @@ pub(crate) fn histories(map: &WorkerMap) -> u64 {
         .map(|shard| shard.history.0)
         .filter(|id| *id != 0)
         .fold(0, |hash, id| mix(mix(hash) ^ id))
-}
-
-pub(crate) fn name_hash(name: &str) -> u64 {
-    name.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte) ^ 0x100))
 }
 
 /// The seal to go on under. One that is of no use gives way to `blank`, and all records with it.

@@ -21,6 +21,8 @@ pub(crate) struct Pair {
     pub(crate) table: Table,
     /// Whether that has just been created, and so has no leftovers.
     pub(crate) is_new: bool,
+    /// Whether pulls of it are rounded more than anybody has asked for. It then never counts as level.
+    pub(crate) rounds: bool,
     pub(crate) records: Table,
     pub(crate) basis: Basis,
     /// What all shards' records have in common.
@@ -60,7 +62,7 @@ pub(crate) async fn resume(
         save(client, &records, &ids[..1], Edit::Weights(&first.encode()), meter).await?;
     }
     let (table, is_new) = match table {
-        Some(table) => (table, false),
+        Some(table) => (ends.pass_on_wire(client, &original, table).await?, false),
         // A restore may have put one there meanwhile, and that has a later version.
         None => ends.create_copy(client, &original).await.map(|it| (it.clone(), it.version == it.id.0))?,
     };
@@ -76,12 +78,15 @@ pub(crate) async fn resume(
     }
     let usable =
         source.shard_ids().zip(found).map(|(shard, it)| (shard, seal.usable(it, shard, &source.ranges)));
-    let (usable, basis) = (usable.collect(), Basis::new(table.id, &destination));
-    Ok((Pair { source, original, table, is_new, records, basis, seal }, usable))
+    let (usable, basis) = (usable.collect(), Basis::new(&table, &destination));
+    let rounds = ends.rounds(&original, &table);
+    Ok((Pair { source, original, table, is_new, rounds, records, basis, seal }, usable))
 }
 
 /// A bookmark is of no use once either table has been replaced, or `recover` may have cost the destination some rows.
+/// The same goes for any change of a copy that may have had a lifetime or a learning rate for a while.
 fn fingerprint(ends: &Ends, original: &Table, copy: &Table, destination: &WorkerMap) -> u64 {
     let words = [original.id.0, copy.id.0, ends.options.wire as u64, histories(destination)];
-    words.into_iter().fold(0, |hash, word| mix(mix(hash) ^ word))
+    let version = (copy.spec.altered.lifetime || copy.is_retuned()).then_some(copy.version);
+    words.into_iter().chain(version).fold(0, |hash, word| mix(mix(hash) ^ word))
 }

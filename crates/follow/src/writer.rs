@@ -7,17 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_client::{Client, Edit};
-use embedps_protocol::{HistoryId, ShardId};
+use embedps_protocol::{HistoryId, ShardId, WriterTag};
 use embedps_table::Table;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ends::{Ends, PATIENCE, connect};
 use crate::error::Error;
 use crate::metrics::Meter;
-use crate::record::{histories, name_hash};
+use crate::record::histories;
 
-/// What a writer's name leaves for a table's.
-const MAX_TABLE_BYTES: usize = 200;
 const MAP_PAUSE: Duration = Duration::from_millis(100);
 /// In one push, so that any node takes it.
 const MAX_EDIT_BYTES: usize = 4 << 20;
@@ -31,20 +29,13 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Of one table, or else of the right to take up the source's new ones.
-    pub(crate) fn new(table: Option<&str>, ends: &Arc<Ends>) -> Self {
-        let name = match table {
-            None => format!("follow@{}", ends.source.map().cluster),
-            Some(table) if table.len() <= MAX_TABLE_BYTES => format!("follow/{table}"),
-            Some(table) => {
-                format!(
-                    "follow/{}{:016x}",
-                    &table[..table.floor_char_boundary(MAX_TABLE_BYTES)],
-                    name_hash(table)
-                )
-            }
-        };
-        Self { name, is_of_table: table.is_some(), ends: ends.clone(), held: None }
+    pub(crate) fn of_table(table: &str, ends: &Arc<Ends>) -> Self {
+        Self { name: WriterTag::name_of_follower(table), is_of_table: true, ends: ends.clone(), held: None }
+    }
+
+    /// Of the right to take up the source's new tables.
+    pub(crate) fn of_new_tables(ends: &Arc<Ends>) -> Self {
+        Self { name: ends.name_for_all(), is_of_table: false, ends: ends.clone(), held: None }
     }
 
     /// Does the work as this writer. Whoever was it before is fenced on every shard by then.
@@ -100,11 +91,16 @@ pub(crate) async fn save(
             other => other,
         };
         loop {
+            // The shards refuse it if they know of a new optimizer that this client does not.
+            if client.map().tables.latest(table) != table {
+                result = Err(Error::Changed(table.name.clone()));
+                break 'sending;
+            }
             match client.edit(table, ids, edit, PATIENCE).await {
                 Ok(ack) => break acks.push(ack),
                 Err(error @ embedps_client::Error::Unavailable(_)) => meter.complain(error),
                 Err(error) => {
-                    result = Err(error);
+                    result = Err(error.into());
                     break 'sending;
                 }
             }
@@ -117,7 +113,7 @@ pub(crate) async fn save(
         }
         failures.extend(ack.report().filter(|report| !report.is_saved()).cloned());
     }
-    Ok(if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures)) }?)
+    if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures).into()) }
 }
 
 /// At the destination's histories. One look serves all tables that were waiting when it began.

@@ -24,6 +24,17 @@ pub struct WriterTag {
 }
 
 impl WriterTag {
+    /// The name under which `embedps follow` writes to the table of this name.
+    pub fn name_of_follower(table: &str) -> String {
+        /// What a writer's name leaves for a table's.
+        const MAX_TABLE_BYTES: usize = 200;
+        if table.len() <= MAX_TABLE_BYTES {
+            return format!("follow/{table}");
+        }
+        let hash = embedps_table::name_hash(table);
+        format!("follow/{}{hash:016x}", &table[..table.floor_char_boundary(MAX_TABLE_BYTES)])
+    }
+
     /// What it takes, in memory or encoded.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.name.len() + self.batch.as_ref().map_or(0, |batch| list_bytes(&batch.tables))

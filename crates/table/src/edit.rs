@@ -141,9 +141,10 @@ impl TableSet {
         table
     }
 
-    /// The table as it was last edited, as far as this set knows.
+    /// The table as it was last edited, as far as this set knows. The version that it has here says nothing about that, since
+    /// `embedps recover` may have undone the edit that gave it a higher one.
     pub fn latest<'a>(&'a self, table: &'a Table) -> &'a Table {
-        self.get(table.id).filter(|known| known.version > table.version).unwrap_or(table)
+        self.get(table.id).filter(|_| self.version >= table.version).unwrap_or(table)
     }
 
     /// What an opened table stands for: itself under any name, or what restores have put in its place, but never a namesake.

@@ -55,6 +55,11 @@ pub(crate) fn stripe_of(cursor_hash: u32, count: usize) -> usize {
     ((u64::from(cursor_hash) * count as u64) >> u32::BITS) as usize
 }
 
+/// Of a table's name. Followers' records depend on it.
+pub fn name_hash(name: &str) -> u64 {
+    name.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte) ^ 0x100))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -59,7 +59,7 @@ pub use convert::Conversion;
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use edit::TableEdit;
 pub use expiry::{Grace, Sweep};
-pub use hash::{mix, unmix};
+pub use hash::{mix, name_hash, unmix};
 pub use init::initial_row;
 pub use manifest::Manifest;
 pub use occupancy::Occupancy;

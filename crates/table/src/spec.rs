@@ -349,6 +349,11 @@ impl Table {
         self.spec.with_lr(self.rate.lr)
     }
 
+    /// Whether anybody has altered its optimizer or set its rate, even if that was taken back.
+    pub fn is_retuned(&self) -> bool {
+        self.spec.altered.optimizer || self.rate.is_chosen || self.has_old_rate()
+    }
+
     /// Whether release 0.2.0 has changed its rate, perhaps for a schedule, and nobody has set one since.
     pub fn has_old_rate(&self) -> bool {
         !self.rate.is_chosen && self.rate.lr != self.spec.optimizer.lr()

@@ -135,3 +135,14 @@ fn a_lost_voter_is_removed_only_while_a_majority_of_the_rest_are_there() {
     scene.hear(2);
     assert_eq!(steering::next_members(&scene.view()).unwrap().0.voters, [member(1), member(2)]);
 }
+
+#[test]
+fn only_a_followers_push_is_refused_for_being_older_than_its_tables_rate() {
+    let is_refused = |name: &str, tables_version| {
+        let mut tables = Scene::new().map_mut().tables.clone();
+        (tables.tables[0].rate, tables.tables[0].version) = (embedps_table::Rate::chosen(1.0), 2);
+        let writer = embedps_protocol::WriterTag { name: name.into(), holder: 1, batch: None };
+        vetting::check_follower(&tables, tables_version, &writer, &deletion()).is_err()
+    };
+    assert!(is_refused("follow/t", 1) && !is_refused("follow/t", 2) && !is_refused("follow/rank-0", 1));
+}

@@ -171,7 +171,8 @@ impl Vetting {
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
         let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {
-            Some(writer) => check_write(view, tables, writer, &batch, fit),
+            Some(writer) => check_follower(tables, tables_version, writer, &batch)
+                .and_then(|()| check_write(view, tables, writer, &batch, fit)),
             None => check_memory(fit),
         });
         match verdict {
@@ -191,6 +192,22 @@ impl Vetting {
 pub(super) fn check_size(view: &View, map: &ClusterMap, batch: &[u8]) -> Result<(), Refusal> {
     let max_bytes = map.max_part_bytes(view.members());
     if batch.len() as u64 > max_bytes { Err(Refusal::TooLarge { max_bytes }) } else { Ok(()) }
+}
+
+/// A follower's push may have been under way for as long as an outage has lasted, and the copy may have been trained meanwhile.
+pub(super) fn check_follower(
+    tables: &TableSet,
+    known_version: u64,
+    writer: &WriterTag,
+    batch: &[u8],
+) -> Result<(), Refusal> {
+    let copy = batch::sections(batch).flatten().next().and_then(|section| tables.get(section.table));
+    let promoted = copy.filter(|it| it.version > known_version && it.is_retuned());
+    let mut names = promoted.into_iter().flat_map(|it| it.former_names.iter().chain([&it.name]));
+    if names.any(|name| *writer.name == WriterTag::name_of_follower(name)) {
+        return Err(Refusal::Invalid("the copy's optimizer has changed since its follower opened it".into()));
+    }
+    Ok(())
 }
 
 /// A batch that the shard has already needs no memory, and must be reported as saved.

@@ -155,3 +155,17 @@ def test_a_former_name_stays_reserved_until_it_is_dropped(client: embedps.Client
     client.drop_table(f"{name}.new")
     with pytest.raises(embedps.TableNotFound):
         client.table(name, 1)
+
+
+@pytest.mark.parametrize("call", ["push", "pull"])
+def test_a_worker_that_has_paused_rounds_nothing_for_a_former_wire(
+    cluster: Cluster, client: embedps.Client, name: str, call: str
+) -> None:
+    idle, row = client.table(name, dim=2, wire="int8"), np.array([[100, 0.25]], np.float32)
+    with cluster.connect() as operator:
+        (altered := operator.table(name)).alter(wire="float32")
+        time.sleep(2)
+        pusher, puller = (idle, altered) if call == "push" else (altered, idle)
+        pusher.push([7], -row).result(PATIENCE_S)
+        time.sleep(0.25)
+        assert puller.pull([7]).tolist() == row.tolist()

@@ -18,7 +18,8 @@ class Changes:
         begun: The shards that start over with this batch. Before you apply it, mark all rows in your store
             that `Table.shard_of` puts there. Each row that arrives loses its mark.
         finished: The shards that have sent all their rows with this batch. After you have applied it, delete
-            their rows that still have the mark.
+            their rows that still have the mark. If a shard is split meanwhile, `Table.shard_of` adds the
+            new one to both lists, so that they always go with its result.
     """
 
     ids: Ids

@@ -98,6 +98,8 @@ class Connection:
         self._by_process: dict[tuple[int, int], _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
         self.tables: set[weakref.ref[Any]] = set()
+        # Likewise the `Changes`, for `shard_of` to keep in step.
+        self.changes: set[weakref.ref[Any]] = set()
         self._adopt(self._latest)
 
     @property

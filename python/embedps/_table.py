@@ -331,10 +331,13 @@ class Table:
         """
         native, left_s = self._connection.within(as_seconds(timeout))
         try:
-            return Changes(**native.changes(self._opened_as, cursor, wire, left_s))
+            changes = Changes(**native.changes(self._opened_as, cursor, wire, left_s))
         except TableNotFound:
             # It may have been renamed, with no other table in its place.
-            return Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
+            changes = Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
+        if changes.begun or changes.finished:
+            self._connection.changes.add(weakref.ref(changes, self._connection.changes.discard))
+        return changes
 
     def stats(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, int]:
         """Returns the table's size and totals, with every push that was acknowledged before the call.
@@ -354,7 +357,14 @@ class Table:
 
         It changes when the client learns that the shard has been split.
         """
-        return self._connection.native.shard_of(as_ids(ids))
+        native = self._connection.native
+        shards = native.shard_of(as_ids(ids))
+        # In place and afterwards, since the caller may already hold the lists that it compares these with.
+        for reference in self._connection.changes.copy():
+            if (changes := reference()) is not None:
+                for listed in changes.begun, changes.finished:
+                    listed[:] = native.heirs(changes.cursor, listed)
+        return shards
 
 
 def renew(connection: Connection, native: _native.Table) -> Table:

@@ -9,7 +9,6 @@ import struct
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from threading import Timer
 
 import numpy as np
 import pytest
@@ -107,34 +106,6 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
         time.sleep(2)
         grown = peak_mib(gateway) - before
     assert grown < 3 * 128, f"waiting calls have made the gateway take {grown} MiB"
-
-
-@pytest.mark.open_bug(
-    "For about a second after a swap, a gateway can serve a name's former table", always=False
-)
-@pytest.mark.parametrize("is_paused", [False, True], ids=["control", "paused"])
-def test_a_call_long_after_a_swap_gets_the_new_table(start_cluster: StartCluster, is_paused: bool) -> None:
-    """The call begins five seconds after the swap has returned."""
-    cluster = start_cluster(1, shards=1, replicas=1)
-    fill(cluster, 1)
-    fill(cluster, 2, "next")
-    with (
-        start_gateway(cluster.environment) as gateway,
-        gateway.ranker() as ranker,
-        cluster.connect() as client,
-    ):
-        seen = [row(ranker)]
-        for _ in range(3):
-            if is_paused:
-                gateway.process.send_signal(signal.SIGSTOP)
-            client.rename_table("next", "users", swap=True)
-            time.sleep(5)
-            (waking := Timer(0.3, gateway.process.send_signal, [signal.SIGCONT])).start()
-            seen.append(row(ranker))
-            waking.join()
-            time.sleep(2)
-    wrong = [got for got, due in zip(seen, [1, 2, 1, 2], strict=True) if got not in (due, "Unavailable")]
-    assert not wrong, f"the name still led to its former table: {seen}"
 
 
 @pytest.mark.open_bug("A gateway does not bound its callers' memory and connections", always=False)

@@ -1,6 +1,7 @@
 //! A table's changes for a program with a store of its own. All that a reader remembers is in the cursor that it hands out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -20,6 +21,8 @@ use crate::paging::Paging;
 const PARALLEL_SHARDS: usize = 64;
 /// After so long without an answer the catalog is asked again, since the shard may have moved.
 const ATTEMPT: Duration = Duration::from_secs(10);
+/// How often a call that is late looks for a newer map.
+const MAP_PERIOD: Duration = Duration::from_millis(500);
 /// Beyond the timeout, for the voters to say why they do not serve.
 const LAST_WORD_TIME: Duration = Duration::from_millis(500);
 /// Cursors outlive releases, in their readers' stores.
@@ -93,7 +96,11 @@ impl Reader {
         let (limit, mut pages) = (|| whole.saturating_sub(began.elapsed()), Pages::new());
         let result = loop {
             let table = self.client.open_table(name, left()).await?;
-            match self.read_table(&table, cursor.as_ref(), wire, &mut pages, left, limit).await {
+            let attempt = tokio::select! {
+                attempt = self.read_table(&table, cursor.as_ref(), wire, &mut pages, left, limit) => attempt,
+                never = self.keep_renewing_map(name) => match never {},
+            };
+            match attempt {
                 // A restore may have put another table in its place.
                 Err(Error::Unavailable(_) | Error::TableDropped(_)) if !left().is_zero() => {}
                 result => break result,
@@ -105,6 +112,23 @@ impl Reader {
             self.paging().note_success(began.elapsed(), whole);
         }
         result
+    }
+
+    /// The shards that the client now has for what these owned when the cursor was made.
+    pub fn heirs(&self, cursor: &[u8], shards: &[u32]) -> Result<Vec<u32>, Error> {
+        let (then, map) = (Cursor::decode(cursor)?.ranges, self.client.map());
+        let owned = shards.iter().filter_map(|shard| then.of(ShardId(*shard)));
+        let shares = owned.flat_map(|hashes| map.ranges.shares(hashes));
+        let heirs = shares.filter(|(shard, share)| map.ranges.of(*shard) == Some(*share));
+        Ok(BTreeSet::from_iter(heirs.map(|(shard, _)| shard.0)).into_iter().collect())
+    }
+
+    /// Feeds go by the client's map, but their requests pass the client by. So it would not hear of a split or a move.
+    async fn keep_renewing_map(&self, name: &str) -> Infallible {
+        loop {
+            tokio::time::sleep(MAP_PERIOD).await;
+            let _ = self.client.open_table(name, ATTEMPT).await;
+        }
     }
 
     fn paging(&self) -> MutexGuard<'_, Paging> {

@@ -131,7 +131,7 @@ async fn open(client: &Client, request: &LookupRequest, deadline: Instant) -> Re
     Ok(tables)
 }
 
-/// `None` unless the tables still have those names, by a map as new as that of any node which sent rows.
+/// `None` unless the tables still have those names and wires, by a map as new as that of any node which sent rows.
 async fn look_up(
     client: &Client,
     tables: &[Table],
@@ -143,8 +143,12 @@ async fn look_up(
     let skip = if request.skip_unavailable { Skip::Unavailable } else { Skip::Nothing };
     let rows = client.lookup_many(&keys, skip, timeout)?.await?;
     let Some(map) = client.map_as_of(rows.map_version(), MAP_PATIENCE).await? else { return Ok(None) };
-    let name_of = |table: &Table| map.tables.get(table.id).map(|it| &it.name);
-    if tables.iter().zip(&request.keys).any(|(table, keys)| name_of(table) != Some(&keys.table)) {
+    let now = |table: &Table| map.tables.get(table.id).map(|it| (&it.name, it.spec.wire));
+    if tables
+        .iter()
+        .zip(&request.keys)
+        .any(|(table, keys)| now(table) != Some((&keys.table, table.spec.wire)))
+    {
         return Ok(None);
     }
     let answer = |(nth, values): (usize, _)| proto::Rows {

@@ -66,6 +66,20 @@ struct SlowCall {
 }
 
 impl Client {
+    /// Returns the seconds that are left.
+    fn renew_wires<'a>(
+        &self,
+        py: Python,
+        tables: impl Iterator<Item = &'a embedps_table::Table>,
+        timeout: f64,
+    ) -> PyResult<f64> {
+        let client = self.client.get()?;
+        if !client.has_paused() {
+            return Ok(timeout);
+        }
+        Ok(block_on(py, client.renew_wires(&Vec::from_iter(tables), seconds(timeout)))?.as_secs_f64())
+    }
+
     fn reader(&self) -> PyResult<&Reader> {
         let reader = self.reader.get()?;
         if let Some(reader) = reader.get() {
@@ -156,8 +170,13 @@ impl Client {
             .map_err(exception)
     }
 
-    /// The tables with the wires that they have in the client's map.
-    fn with_present_wires<'py>(&self, tables: Vec<Bound<'py, Table>>) -> PyResult<Vec<Bound<'py, Table>>> {
+    /// The tables with the wires that they now have.
+    fn with_present_wires<'py>(
+        &self,
+        py: Python<'py>,
+        tables: Vec<Bound<'py, Table>>,
+    ) -> PyResult<Vec<Bound<'py, Table>>> {
+        self.renew_wires(py, tables.iter().map(|it| &it.get().0), f64::INFINITY)?;
         let known = &self.client.get()?.map().tables;
         let follow = |table: &Bound<'py, Table>| match known.with_present_wire(&table.get().0) {
             Cow::Borrowed(_) => Ok(table.clone()),
@@ -212,6 +231,10 @@ impl Client {
         Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
     }
 
+    fn heirs(&self, cursor: &[u8], shards: Vec<u32>) -> PyResult<Vec<u32>> {
+        self.reader()?.heirs(cursor, &shards).map_err(exception)
+    }
+
     fn table_stats(&self, py: Python, table: &Table, timeout: f64) -> PyResult<TableStats> {
         let asking = table_stats(self.client.get()?, self.reader()?.admin(), &table.0, seconds(timeout));
         block_on(py, asking)?.map_err(exception)
@@ -245,6 +268,8 @@ impl Client {
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
         self.check_pushes(py, partial)?;
+        let timeout =
+            self.pull_wait.time(|| self.renew_wires(py, keys.iter().map(|it| it.table), timeout))?;
         let start =
             if lookup { embedps_client::Client::lookup_many } else { embedps_client::Client::prefetch };
         let prefetch =
@@ -275,6 +300,7 @@ impl Client {
         losses::warn(py, &client.losses())?;
         self.check_pushes(py, partial)?;
         let wait = &self.push_wait;
+        let timeout = wait.time(|| self.renew_wires(py, gradients.iter().map(|it| it.table), timeout))?;
         let pushed = if partial {
             wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
         } else {

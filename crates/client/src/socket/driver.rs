@@ -52,6 +52,8 @@ pub(super) struct State {
     /// A close waits only for the pushes before it, so it must admit no more.
     pub is_closing: bool,
     pub failures: Failures,
+    /// When a node last responded, or was [asked in vain](super::wires).
+    pub heard_at: Instant,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
@@ -204,6 +206,7 @@ impl Driver {
             last_push: CallId(0),
             is_closing: false,
             failures: Failures::default(),
+            heard_at: Instant::now(),
             abandoned: Vec::new(),
             links: QuickMap::default(),
             tasks: Vec::new(),

@@ -86,8 +86,10 @@ async fn receive(driver: &Arc<Driver>, node: &Address, reader: Reader, outbox: &
                 next = if_ready(answers.read(find));
             }
         }
-        let _ = driver
-            .act(|state, now| responses.drain(..).for_each(|it| state.core.handle_response(now, node, it)));
+        let _ = driver.act(|state, now| {
+            state.heard_at = tokio::time::Instant::now();
+            responses.drain(..).for_each(|it| state.core.handle_response(now, node, it));
+        });
         if let Some(Err(error)) = next {
             return error;
         }

@@ -15,6 +15,7 @@ mod panics;
 mod seeds;
 #[cfg(test)]
 mod tests;
+mod wires;
 mod writers;
 
 use std::borrow::Cow;

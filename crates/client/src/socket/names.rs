@@ -4,10 +4,10 @@
 //! shard has it. Any shard that serves can then vouch for a map, since its rows show which one its tables come from.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_protocol::MAX_STALENESS;
+use embedps_protocol::{MAX_STALENESS, WorkerMap};
 use embedps_table::{Table, TableEdit, TableId, TableSet};
 use tokio::time::sleep;
 
@@ -53,10 +53,19 @@ impl Client {
 
     async fn open_by_shards(&self, name: &str, patience: Duration) -> Option<Table> {
         let (map, ids) = (self.map(), self.an_id_of_each_shard());
-        let keys = [Keys { table: map.saved_table(name)?, ids: &ids }];
-        let rows = self.prefetch(&keys, Skip::Unavailable, patience).ok()?.await.ok()?;
+        self.map_by_shards(map.saved_table(name)?, &ids, patience).await?.saved_table(name).cloned()
+    }
+
+    /// A map as new as that of the shards of these IDs, if any of them serves.
+    pub(super) async fn map_by_shards(
+        &self,
+        table: &Table,
+        ids: &[u64],
+        patience: Duration,
+    ) -> Option<Arc<WorkerMap>> {
+        let rows = self.prefetch(&[Keys { table, ids }], Skip::Unavailable, patience).ok()?.await.ok()?;
         let version = rows.available(0).contains(&true).then(|| rows.map_version())?;
-        self.map_as_of(version, patience).await.ok()??.saved_table(name).cloned()
+        self.map_as_of(version, patience).await.ok()?
     }
 
     /// [What the table stands for](TableSet::present) now or, while the catalog is silent, in the client's map.
@@ -81,7 +90,10 @@ impl Client {
         let (left, names) = (countdown(timeout), [name, new_name].map(String::from));
         let renaming = async {
             let table = self.rename_in_catalog(&names, swaps, timeout).await?;
-            self.await_shards(&table, left()).await.map(|()| table)
+            self.await_shards(&table, left()).await?;
+            // One replica of each shard has it. Any other may serve without it for so long, as to a gateway.
+            sleep(MAX_STALENESS).await;
+            Ok(table)
         };
         let result = renaming.await;
         if !matches!(result, Err(Error::Unavailable(_))) {

@@ -11,12 +11,11 @@ from cluster import PATIENCE_S, StartCluster
 IDS = np.arange(3000)
 
 
-@pytest.mark.open_bug("During a split, `changes` can stall, or report deletions one call late", always=False)
-@pytest.mark.parametrize("shards", [12, 1], ids=["split", "control"])
-def test_a_reader_of_changes_is_served_during_a_split(start_cluster: StartCluster, shards: int) -> None:
-    """A call that meets a handover asks by its old map for ten seconds."""
+@pytest.mark.heavy
+def test_a_reader_of_changes_is_served_during_a_split(start_cluster: StartCluster) -> None:
+    """A call that meets a handover must not go on asking by its old map."""
     cluster, errors = start_cluster(shards=1), []
-    splitter = threading.Thread(target=cluster.run, args=("split", "--shards", str(shards)))
+    splitter = threading.Thread(target=cluster.run, args=("split", "--shards", "12"))
     with cluster.connect() as client:
         table, cursor = client.table("t", 1, timeout=PATIENCE_S), None
         table.load(np.ones((len(IDS), 1)), timeout=PATIENCE_S)
@@ -29,10 +28,8 @@ def test_a_reader_of_changes_is_served_during_a_split(start_cluster: StartCluste
     assert not errors
 
 
-@pytest.mark.open_bug("During a split, `changes` can stall, or report deletions one call late", always=False)
-@pytest.mark.parametrize("shards", [2, 1], ids=["split", "control"])
-def test_a_store_has_no_deleted_rows_when_there_is_no_more(start_cluster: StartCluster, shards: int) -> None:
-    """`begun` and `finished` go by the call's map, and `shard_of` by a later one."""
+def test_a_store_has_no_deleted_rows_when_there_is_no_more(start_cluster: StartCluster) -> None:
+    """`begun` and `finished` must go with `shard_of`, though that has learnt of a split since the call."""
     cluster = start_cluster(shards=1)
     with cluster.connect() as client:
         table = client.table("t", 1, timeout=PATIENCE_S)
@@ -46,7 +43,7 @@ def test_a_store_has_no_deleted_rows_when_there_is_no_more(start_cluster: StartC
 
         # It starts over, as after a restart. The client trains on while the store takes the batch.
         changes = table.changes(timeout=PATIENCE_S)
-        cluster.run("split", "--shards", str(shards))
+        cluster.run("split", "--shards", "2")
         table.push(IDS[:1000], np.zeros((1000, 1), np.float32)).result(PATIENCE_S)
         marked = of_shards(store, changes.begun) - set(changes.ids.tolist())
         store -= {*changes.deleted.tolist(), *of_shards(marked, changes.finished)}

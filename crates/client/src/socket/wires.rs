@@ -1,0 +1,44 @@
+//! A client rounds no value for a wire that its table gave up more than a second ago, while the cluster answers.
+//!
+//! Every response shows the version of its node's map, so a busy client soon hears of an `alter`. One that has paused asks first.
+
+use std::time::Duration;
+
+use embedps_table::{Table, Wire};
+use tokio::time::{Instant, sleep};
+
+use super::Client;
+use super::edits::countdown;
+
+/// A client that has heard nothing for so long has paused.
+const PAUSE: Duration = Duration::from_secs(1);
+/// After this a shard is asked too, since training must not depend on the catalog.
+const CATALOG_PATIENCE: Duration = Duration::from_millis(100);
+/// If neither answers in this time, the call goes on with the wires that it knows.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// For a pull or a push of these tables that may follow a pause. Returns what is left of the timeout.
+    pub async fn renew_wires(&self, tables: &[&Table], timeout: Duration) -> Duration {
+        let (left, map) = (countdown(timeout), self.map());
+        let rounds = |table: &&&Table| map.tables.with_present_wire(table).spec.wire != Wire::Float32;
+        let Some(table) = tables.iter().find(rounds) else { return timeout };
+        let patience = PATIENCE.min(timeout / 2);
+        let from_shard = async {
+            sleep(CATALOG_PATIENCE).await;
+            self.map_by_shards(table, &[0], patience).await
+        };
+        tokio::select! {
+            _ = self.tables(patience) => {}
+            Some(_) = from_shard => {}
+        }
+        self.driver().lock().heard_at = Instant::now();
+        left()
+    }
+
+    /// Whether [`Self::renew_wires`] is due. A client that awaits the answer to a push has not paused.
+    pub fn has_paused(&self) -> bool {
+        let state = self.driver().lock();
+        state.heard_at.elapsed() >= PAUSE && state.core.stats().unacknowledged_pushes == 0
+    }
+}

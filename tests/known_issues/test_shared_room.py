@@ -2,7 +2,6 @@
 
 import os
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,45 +17,6 @@ from test_security import SECRET
 def team(cluster: Cluster, use: pytest.MonkeyPatch, prefix: str) -> None:
     """The next clients belong to this team."""
     use.setenv("EMBEDPS_TOKEN", cluster.run("token", "--role", "train", "--prefix", prefix).stdout.strip())
-
-
-@pytest.mark.open_bug("A team's token can get round its quota and the cluster's limits", always=False)
-@pytest.mark.parametrize("tables", [100, 4096], ids=["control", "many"])
-def test_a_team_under_a_quota_leaves_room_for_another_teams_table(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tables: int
-) -> None:
-    """It creates tiny tables until it is refused."""
-    cluster = start_cluster(1, replicas=1, shards=1, token=SECRET, init_arguments=["--durability", "memory"])
-    cluster.run("quota", "ads.", "64MiB")
-    team(cluster, monkeypatch, "ads.")
-    with cluster.connect() as ads:
-        for made in range(tables):
-            if error_of(lambda: ads.table(f"ads.{made}", 1, lifetime=embedps.Lifetime(max_rows=1))):  # noqa: B023
-                break
-    team(cluster, monkeypatch, "feed.")
-    with cluster.connect() as feed:
-        error = error_of(lambda: feed.table("feed.videos", 4))
-    assert error is None, f"after {made + 1} tables of one team, another is told: {error}"
-
-
-@pytest.mark.open_bug("A team's token can get round its quota and the cluster's limits", always=False)
-@pytest.mark.parametrize("cuts", [32, 64], ids=["control", "many"])
-def test_a_teams_cuts_do_not_end_another_teams_snapshot(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, cuts: int
-) -> None:
-    """The other team's snapshot was cut first."""
-    cluster = start_cluster(1, replicas=1, shards=1, token=SECRET)
-    team(cluster, monkeypatch, "feed.")
-    with cluster.connect() as feed:
-        count(feed.table("feed.videos", 4))
-        ticket = feed.cut()
-        team(cluster, monkeypatch, "ads.")
-        with cluster.connect() as ads:
-            for nth in range(cuts):
-                error_of(lambda: ads.cut(tables=[ads.table(f"ads.{nth % 16}", 1)]))  # noqa: B023
-        team(cluster, monkeypatch, "feed.")
-        error = error_of(lambda: feed.snapshot(tmp_path / "snapshot", ticket=ticket).result(PATIENCE_S))
-    assert error is None, f"another team's cuts have ended the snapshot: {error}"
 
 
 @pytest.mark.open_bug("A team's token can get round its quota and the cluster's limits", always=False)

@@ -123,7 +123,7 @@ impl Admin {
     /// Each prefix that has a quota, with the bytes that its tables reserve, and those that they may.
     pub async fn quotas(&self) -> Result<Vec<(Prefix, u64, u64)>, Error> {
         let map = self.latest_map().await?;
-        let reserved_bytes = |prefix: &Prefix| prefix.reserved(&map.tables, map.shard_ids().count()).bytes;
+        let reserved_bytes = |prefix: &Prefix| prefix.reserved(&map.tables, &map.table_price(0)).bytes;
         Ok(map
             .quotas
             .iter()

@@ -21,8 +21,8 @@ use crate::{Admin, Error, Histories, MIN_PATIENCE, Owner, PARALLEL_REQUESTS, ask
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 
-/// Keeps a request within a few hundred KiB.
-pub(crate) const WRITERS_PER_REQUEST: usize = 512;
+/// Keeps a request within the 64 KiB that a node takes from a token, with the longest names and one position each.
+pub(crate) const WRITERS_PER_REQUEST: usize = 224;
 
 /// Why tables are staged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,8 +170,10 @@ impl Staged<'_> {
     /// if they are the cluster's own or no other table would suffer. With `after_drop` it goes by how things will then be.
     pub async fn check_room(&self, bytes: u64, is_own: bool, after_drop: bool) -> Result<(), Error> {
         let gone = BTreeSet::from_iter(self.replaced().filter(|_| after_drop).map(|table| table.id));
-        let may_fill =
-            is_own || self.map.tables.visible().all(|it| it.has_reserved_room() || gone.contains(&it.id));
+        // A token with a prefix cannot see who would suffer.
+        let may_fill = self.admin.prefix().is_none()
+            && (is_own
+                || self.map.tables.visible().all(|it| it.has_reserved_room() || gone.contains(&it.id)));
         let gives_way =
             (self.map.tables.is_replaced_by(self.key) && !after_drop) || self.purpose == Purpose::Clone;
         let limit = if may_fill && !gives_way { load_limit_bytes } else { identity };
@@ -205,7 +207,11 @@ impl Staged<'_> {
                 caller.insist(Op::Writers { shard, op: WriterOp::Raise { writers } }, writer_page).await
             };
             let (mut has_room, mut unlisted) = (has_memory, BTreeSet::new());
-            for writers in of(range).chunks(WRITERS_PER_REQUEST) {
+            let (mut all, prefix) = (of(range), self.admin.prefix());
+            let strangers =
+                all.extract_if(.., |it| prefix.as_ref().is_some_and(|prefix| !prefix.covers(&it.name)));
+            unlisted.extend(strangers.flat_map(|it| it.positions).map(|(table, _)| table));
+            for writers in all.chunks(WRITERS_PER_REQUEST) {
                 if has_room {
                     match raise(writers.into()).await {
                         Ok(_) => continue,
@@ -215,8 +221,8 @@ impl Staged<'_> {
                 }
                 unlisted.extend(writers.iter().flat_map(|it| &it.positions).map(|(table, _)| *table));
             }
-            if !unlisted.is_empty() {
-                raise(vec![WriterState::unlisted(&unlisted)]).await?;
+            for tables in Vec::from_iter(unlisted.iter().copied()).chunks(WRITERS_PER_REQUEST) {
+                raise(vec![WriterState::unlisted(&tables.iter().copied().collect())]).await?;
             }
             Ok(unlisted)
         });

@@ -110,7 +110,7 @@ impl Cluster {
         }
         let map = node.map().filter(|_| number.is_multiple_of(2));
         let screened = map.and_then(|map| Screened::new(&request.op, map.clone(), node.row_limit_bytes()));
-        node.handle_screened_request(self.now, ConnectionId(0), request, screened);
+        node.handle_screened_request(self.now, (ConnectionId(0), Default::default()), request, screened);
     }
 
     /// Delivers all that is on its way, and collects what the nodes do about it.

@@ -213,7 +213,7 @@ impl Driver {
         if matches!(request.op, Op::Inspect) {
             self.count_permitted_pulls(now);
         }
-        self.node.handle_screened_request(now, id, request, screened);
+        self.node.handle_screened_request(now, (id, self.clients.team(id)), request, screened);
         if let Some(began) = began {
             self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use embedps_net::Outbox;
 use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
-use embedps_protocol::{Access, Answer, Decline, Refusal, Response, Role, Time};
+use embedps_protocol::{Access, Answer, Decline, Refusal, Response, Role, Team, Time};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -57,6 +57,7 @@ pub(crate) struct Way {
     pub(crate) outbox: Outbox,
     pub(crate) from: SocketAddr,
     pub(crate) role: Role,
+    team: Team,
     access: Access,
     answers: Arc<Answers>,
     /// Its role's room for the answers to clients that keep up.
@@ -107,6 +108,7 @@ impl Outlet {
             outbox,
             from,
             role: access.role,
+            team: access.prefix.as_ref().map_or(Team::UNCONFINED, |prefix| prefix.team()),
             access,
             answers,
             reserve,
@@ -204,6 +206,10 @@ impl Clients {
 
     pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {
         self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
+    }
+
+    pub(crate) fn team(&self, id: ConnectionId) -> Team {
+        self.outlets.get(&id).map_or(Team::UNCONFINED, |outlet| outlet.team)
     }
 
     pub(crate) fn access(&self, id: ConnectionId) -> Option<&Access> {

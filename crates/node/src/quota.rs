@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, Weak};
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
-use embedps_protocol::{Request, Role};
+use embedps_protocol::{MAX_TABLES, Request, Role};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -23,8 +23,10 @@ use crate::memory::{Gate, Sender};
 use crate::strangers::complain;
 use crate::unfinished::{Pace, Room, Unfinished};
 
-/// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
+/// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
+/// A restore names and defines all its tables at once. Those swell far less.
+const MAX_RESTORE_HEAD_BYTES: usize = MAX_TABLES * 384;
 /// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
 pub(crate) const SMALL_BYTES: usize = 16 << 10;
 /// A request names its ID within so many bytes.
@@ -210,7 +212,8 @@ impl Guest {
             let start = arrivals.unless_silent(reader.pass_over(ID_BYTES)).await?;
             return Ok(Read::GaveWay(Request::id_in(&start)?));
         };
-        at_most(head_bytes(&bytes), max_head_bytes)?;
+        let is_restore = self.role == Role::Train && Request::is_restore(&bytes);
+        at_most(head_bytes(&bytes), if is_restore { MAX_RESTORE_HEAD_BYTES } else { max_head_bytes })?;
         Ok(Read::Arrived(Arrival { bytes, is_too_large }, room))
     }
 }

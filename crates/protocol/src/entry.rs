@@ -154,7 +154,8 @@ pub enum Command {
 pub struct Entry {
     pub position: Position,
     pub command: Command,
-    /// The batch of a [`Command::Push`] or a [`Command::Write`], as the client sent it, or that of a [`Command::Refuse`] or a [`crate::Bequest`]. Otherwise empty.
+    /// The batch of a [`Command::Push`] or a [`Command::Write`], as the client sent it, or that of a [`Command::Refuse`] or a [`crate::Bequest`].
+    /// Otherwise it is empty, or [names a team](Command::names_its_team).
     #[serde(skip)]
     pub payload: Bytes,
 }
@@ -170,6 +171,11 @@ impl Command {
             Self::LaggingSweep { .. } => false,
             _ => true,
         }
+    }
+
+    /// Whether the entry's payload says for which [team](crate::Team) it is. At level 1 it is empty.
+    pub fn names_its_team(&self) -> bool {
+        matches!(self, Self::AddTables(_) | Self::OpenSession { .. } | Self::Cut(CutStep::Take { .. }))
     }
 
     /// What it takes beyond its own fields, in memory or encoded.

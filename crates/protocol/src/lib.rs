@@ -32,7 +32,7 @@ mod worker_map;
 mod writer;
 mod zones;
 
-pub use access::{Access, Admission, Prefix, Role};
+pub use access::{Access, Admission, Prefix, Role, Team};
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use history::{
@@ -46,7 +46,7 @@ pub use map::{
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use order::{Fill, FillContent, FoundShards, Order, OrderStep, Source, TURN_LEASE};
 pub use position::{Position, Reign};
-pub use quota::Reserved;
+pub use quota::{MAX_TABLES, Reserved};
 pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};
 pub use report::{Counters, DiskSize, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};

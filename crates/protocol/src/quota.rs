@@ -1,13 +1,18 @@
-//! A bound on the memory of the tables under a prefix.
+//! Bounds on the memory of the tables under a prefix, and on the number of tables.
 //!
 //! No shard knows what the others hold, so rows are not counted as they come. Instead each such table must have a capacity,
-//! which its shards keep by evicting, and the catalog bounds the sum of the capacities. The verdict depends on the map alone.
+//! which its shards keep by evicting, and the catalog bounds what the shards reserve for them. The verdict depends on the map alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_table::{TableSet, TableSpec};
+use embedps_table::{Portion, TableSet, TableSpec};
 
-use crate::{Change, ClusterMap, Prefix};
+use crate::{Change, ClusterMap, Prefix, RestoreStep, Team};
+
+/// Every map and every copy carries them all.
+pub const MAX_TABLES: usize = 4096;
+/// What a node counts for a table in one replica, before it has a row or a count.
+const EMPTY_TABLE_BYTES: u64 = 1 << 10;
 
 /// What some tables may take. The order is that of the fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,11 +26,15 @@ pub struct Reserved {
 impl Prefix {
     /// A table that a restore is loading counts in place of its namesake, if it is larger. Otherwise a team that uses its
     /// quota could not load its own checkpoint.
-    pub fn reserved(&self, tables: &TableSet, shards: usize) -> Reserved {
+    pub fn reserved(&self, tables: &TableSet, price: &impl Fn(&TableSpec) -> u64) -> Reserved {
         let mut by_name = BTreeMap::<_, Reserved>::new();
         for table in tables.tables.iter().filter(|table| self.covers(&table.name)) {
+            let own = Reserved {
+                unbounded_tables: table.spec.capacity.is_none().into(),
+                bytes: price(&table.spec),
+            };
             let most = by_name.entry(&table.name).or_default();
-            *most = reserved_by(&table.spec, shards as u64).max(*most);
+            *most = own.max(*most);
         }
         by_name.into_values().fold(Reserved::default(), |sum, it| Reserved {
             unbounded_tables: sum.unbounded_tables + it.unbounded_tables,
@@ -34,28 +43,53 @@ impl Prefix {
     }
 }
 
-fn reserved_by(spec: &TableSpec, shards: u64) -> Reserved {
-    let row_bytes = spec.capacity.map_or(0, |it| it.max_rows.saturating_mul(spec.row_memory_bytes()));
-    let count_bytes = spec.count_bytes() * shards;
-    Reserved {
-        unbounded_tables: spec.capacity.is_none().into(),
-        bytes: row_bytes.saturating_add(count_bytes),
-    }
-}
-
 impl ClusterMap {
-    /// Says why the change may not be made, if it would take some prefix over its quota, or further over.
-    pub fn check_quotas(&self, change: &Change) -> Result<(), String> {
-        if self.quotas.is_empty() && !matches!(change, Change::Quota(..)) {
-            return Ok(());
+    /// Tells what one replica of each shard reserves for a table, once there are at least so many shards.
+    pub fn table_price(&self, shards: u32) -> impl Fn(&TableSpec) -> u64 + use<> {
+        // Ranges of one width reserve alike, and the last of them gets the odd row.
+        let mut by_width = BTreeMap::<u64, u64>::new();
+        for range in self.shard_ids().filter_map(|shard| self.ranges.of(shard)) {
+            *by_width.entry(range.last.saturating_sub(range.first)).or_default() += 1;
         }
-        let (mut changed, shards) =
-            (self.clone(), self.shard_ids().count().max(self.splitting.wanted_shards as usize));
+        if u64::from(shards) > by_width.values().sum() {
+            by_width = [(u64::MAX / u64::from(shards), shards.into())].into();
+        }
+        move |spec| {
+            let each_bytes = |width: u64| {
+                let portion = Portion { first: u64::MAX - width, last: u64::MAX };
+                EMPTY_TABLE_BYTES + spec.count_bytes() + spec.reserved_bytes(portion)
+            };
+            by_width.iter().map(|(width, count)| each_bytes(*width) * count).sum()
+        }
+    }
+
+    /// Says why the team may not make the change, if that would exceed a quota or the room for tables, or exceed it further.
+    pub fn check_bounds(&self, change: &Change, team: Team) -> Result<(), String> {
+        let changed = self.after(change);
+        self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
+        check_renames(&self.tables, &changed.tables, team)?;
+        check_count(&self.tables, &changed.tables, change, team)
+    }
+
+    /// The verdict on an entry of level 1, which counts `max_rows` and `candidates` alone.
+    pub fn check_bounds_at_first_level(&self, change: &Change) -> Result<(), String> {
+        let shards = self.shard_ids().count() as u64;
+        self.check_quotas(&self.after(change), &|spec| {
+            let row_bytes = spec.capacity.map_or(0, |it| it.max_rows.saturating_mul(spec.row_memory_bytes()));
+            row_bytes.saturating_add(spec.count_bytes() * shards)
+        })
+    }
+
+    fn after(&self, change: &Change) -> Self {
+        let mut changed = self.clone();
         changed.edit(change);
+        changed
+    }
+
+    fn check_quotas(&self, changed: &Self, price: &impl Fn(&TableSpec) -> u64) -> Result<(), String> {
         for (prefix, max_bytes) in &changed.quotas {
-            let (before, after) =
-                (prefix.reserved(&self.tables, shards), prefix.reserved(&changed.tables, shards));
-            // Only `recover` or a split can have left it over, and the team must then be able to shrink its tables.
+            let [before, after] = [self, changed].map(|map| prefix.reserved(&map.tables, price));
+            // Only `recover`, a split or an upgrade can have left it over, and the team must then be able to shrink its tables.
             let allowed =
                 if self.quotas.get(prefix) == Some(max_bytes) { before } else { Reserved::default() };
             if after.unbounded_tables > allowed.unbounded_tables {
@@ -73,4 +107,44 @@ impl ClusterMap {
         }
         Ok(())
     }
+}
+
+/// A staged table, and its writers, were let in because its namesake was to make room for them.
+fn check_renames(before: &TableSet, after: &TableSet, team: Team) -> Result<(), String> {
+    let mut renamed =
+        before.visible().filter(|old| after.get(old.id).is_some_and(|new| new.name != old.name));
+    match renamed.find(|old| after.tables.iter().any(|it| it.staged.is_some() && it.name == old.name)) {
+        Some(old) if team != Team::UNCONFINED => {
+            Err(format!("a restore is about to replace table {:?}; rename it once that has ended", old.name))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Every restore may be finished, so the names of staged tables count too.
+fn check_count(before: &TableSet, after: &TableSet, change: &Change, team: Team) -> Result<(), String> {
+    if after.tables.len() <= Team::share(MAX_TABLES, 0) {
+        return Ok(());
+    }
+    let [old, new] = [before, after].map(|set| BTreeSet::from_iter(set.tables.iter().map(|it| &*it.name)));
+    if new.len() <= old.len() {
+        return Ok(());
+    }
+    if let Some(prefix) = new.difference(&old).find_map(|name| team.prefix_in(name)) {
+        let own = new.iter().filter(|name| name.starts_with(prefix)).count();
+        let share = Team::share(MAX_TABLES, new.len() - own);
+        if own > share {
+            return Err(format!(
+                "there is room for {share} tables whose names begin with {prefix:?}, since a cluster has at most \
+                 {MAX_TABLES} tables and some are kept for other teams; drop some first"
+            ));
+        }
+    }
+    // A cluster of release 0.2.0 can have too many tables, and its snapshots must not be useless for that.
+    let restored =
+        if let Change::Restore(RestoreStep::Begin { tables, .. }) = change { tables.len() } else { 0 };
+    if new.len() > MAX_TABLES.max(restored) {
+        return Err(format!("the cluster would have more than {MAX_TABLES} tables; drop some first"));
+    }
+    Ok(())
 }

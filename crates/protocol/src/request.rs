@@ -169,6 +169,12 @@ impl Request {
     pub fn id_in(start: &[u8]) -> Result<u64, DecodeError> {
         codec::decode_start::<(Option<ClusterId>, u64)>(start).map(|(_, id)| id)
     }
+
+    /// Whether the encoded request that begins with these bytes is an [`Op::Restore`].
+    pub fn is_restore(start: &[u8]) -> bool {
+        const VARIANT: u32 = 20;
+        matches!(codec::decode_start::<(Option<ClusterId>, u64, bool, Epoch, u32)>(start), Ok((.., VARIANT)))
+    }
 }
 
 impl Op {

@@ -1,6 +1,6 @@
 //! Who has sent a request. Parts keep this while the request waits, and hand it back with their verdict.
 
-use embedps_protocol::Epoch;
+use embedps_protocol::{Epoch, Team};
 
 use crate::ConnectionId;
 
@@ -15,6 +15,8 @@ pub(crate) struct Asker {
     pub(crate) route: Route,
     /// That of the request. It is [checked](crate::view::View::check_epoch) when that is served, however long it has waited.
     pub(crate) epoch: Epoch,
+    /// A relay of level 1 cannot tell it.
+    pub(crate) team: Team,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -274,7 +274,7 @@ impl World {
                     }
                     let screened =
                         process.node.map().and_then(|map| Screened::new(&request.op, map.clone(), row_bytes));
-                    process.node.handle_screened_request(now, from, request, screened);
+                    process.node.handle_screened_request(now, (from, Default::default()), request, screened);
                 }
                 Input::Frame(frame) => {
                     let screened = process.node.map().map(|map| Screened::of_frame(&frame, map, row_bytes));

@@ -49,7 +49,7 @@ pub(crate) struct Counts {
 }
 
 /// How far a cursor's hash is shifted to give its bucket.
-pub(crate) fn shift(candidates: u32) -> u32 {
+pub(crate) const fn shift(candidates: u32) -> u32 {
     u32::BITS - (candidates / BUCKET_IDS as u32).ilog2()
 }
 

@@ -344,9 +344,9 @@ impl Table {
         Self { name: format!("{}.{}", self.name, self.id.0), ..self.clone() }
     }
 
-    /// Its definition with the present learning rate.
+    /// Its definition with the present learning rate. The [encoding](Rate) drops the sign of a zero, which a leader must do too.
     pub fn present_spec(&self) -> TableSpec {
-        self.spec.with_lr(self.rate.lr)
+        self.spec.with_lr(self.rate.lr + 0.0)
     }
 
     /// Whether anybody has altered its optimizer or set its rate, even if that was taken back.

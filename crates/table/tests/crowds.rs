@@ -34,7 +34,8 @@ fn section(action: Action, dim: u32, hashes: impl Iterator<Item = u64>) -> Vec<u
 #[test]
 fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
     let bucket = Some(Admission { pushes: 2, candidates: 1 << 14 });
-    for (admission, shift, max_bytes) in [(None, 0, 4 << 20), (bucket, 40, 32 << 20)] {
+    let max_bytes = 32 << 20;
+    for (admission, shift) in [(None, 0), (None, 40), (bucket, 40)] {
         let (mut rows, tables) = shard(1024, admission);
         let hashes = |nth: u64| (100 * nth..100 * (nth + 1)).map(move |at| 5 << 56 | at << shift);
         let mut index = 0;
@@ -50,6 +51,7 @@ fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
             rows.apply(index, &batch);
             assert!(index < 100, "a crowd grows without bound");
         };
+        rows.set_tables(&shard(1024, bucket).1);
         let piece_bytes = rows.cut(Cursor { table: TABLE, hash: 5 << 24 }, index, 1).rows.len();
         assert!((max_bytes * 7 / 8..=max_bytes).contains(&piece_bytes), "a piece has {piece_bytes} bytes");
 

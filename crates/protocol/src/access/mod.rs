@@ -8,12 +8,14 @@
 mod prefix;
 mod redaction;
 mod role;
+mod team;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 pub use self::prefix::Prefix;
 pub use self::role::Role;
+pub use self::team::Team;
 use crate::{Answer, ClusterMap, Decline, Levels, Op, Refusal};
 
 /// A request goes on, or gets this result at once.

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use embedps_table::{TableId, TableSet, batch};
 use serde::{Deserialize, Serialize};
 
-use super::{Admission, refuse};
+use super::{Admission, Team, refuse};
 use crate::{Answer, CutStep, Decline, Op, Refusal, RestoreStep, WriterOp, WriterState, WriterTag, codec};
 
 /// The start of some names, such as `ads.`.
@@ -29,6 +29,11 @@ impl Prefix {
     /// Whether the name begins with it, and goes on.
     pub fn covers(&self, name: &str) -> bool {
         name.len() > self.0.len() && name.starts_with(&*self.0)
+    }
+
+    /// That of all tokens with this prefix.
+    pub fn team(&self) -> Team {
+        Team::of(&self.0)
     }
 
     /// Whether some name has both.
@@ -211,7 +216,12 @@ impl Within<'_> {
             // A snapshot that was taken under another token may name any writer.
             WriterOp::Raise { writers } => {
                 self.prefix.unlist_strangers(writers);
-                writers.iter().flat_map(|it| &it.positions).try_for_each(|(id, _)| self.table(*id))
+                writers.iter().flat_map(|it| &it.positions).try_for_each(|(id, _)| self.table(*id))?;
+                // Nearly every number is the ID of a dropped table, and the unlisted writers have room for each.
+                writers
+                    .iter_mut()
+                    .for_each(|it| it.positions.retain(|(id, _)| !self.tables.has_dropped(*id)));
+                Continue(())
             }
         }
     }

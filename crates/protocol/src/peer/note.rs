@@ -204,5 +204,7 @@ pub struct RelayedRequest {
     /// The number under which the relay keeps the payload of this push, so that it need not be sent back.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub kept: Option<u64>,
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub team: crate::Team,
     pub op: Op,
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeState, Refusal, RestoreStep,
-    SplitChange,
+    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeState, Prefix, Refusal, RestoreStep,
+    SplitChange, Team,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
 
@@ -26,7 +26,10 @@ pub(crate) struct Requests<'a> {
     pub(crate) steward: Option<&'a mut Steward>,
     /// About what one replica of each shard holds of a table, in all, by each of this node's replicas.
     pub(crate) table_bytes: &'a dyn Fn(TableId) -> Vec<u64>,
+    pub(crate) team: Team,
     pub(crate) leads: bool,
+    /// The leader's map, once that has all changes which earlier leaders have made.
+    pub(crate) applied_map: Option<&'a ClusterMap>,
     /// The leader's map, unless a change is still in the log or waits to get there.
     pub(crate) settled_map: Option<&'a ClusterMap>,
 }
@@ -44,10 +47,27 @@ impl Requests<'_> {
             });
         }
         require(check_table(&name, &spec))?;
+        let change = Change::CreateTable(name.clone(), spec);
         if is_new {
+            self.check_bounds(&change)?;
             self.admit("create", &name, &spec, 0)?;
         }
-        add(Change::CreateTable(name, spec))
+        add(change)
+    }
+
+    /// The log has the last word. But a change that it will refuse must not hold room meanwhile, and at level 1 it checks less.
+    fn check_bounds(&self, change: &Change) -> Checked<()> {
+        match self.applied_map {
+            Some(map) => require(map.check_bounds(change, self.team)),
+            None if self.leads => Break(Err(Decline::Busy)),
+            None => Continue(()),
+        }
+    }
+
+    pub(crate) fn set_quota(self, prefix: Prefix, max_bytes: Option<u64>) -> Checked {
+        let change = Change::Quota(prefix, max_bytes);
+        self.check_bounds(&change)?;
+        add(change)
     }
 
     fn admit(self, verb: &str, name: &str, spec: &TableSpec, held_bytes: u64) -> Checked<()> {
@@ -66,6 +86,7 @@ impl Requests<'_> {
             return Continue(Command::Catalog(vec![Change::EditTable { id, version, edit }]));
         }
         require(edit.other_name().map_or(Ok(()), check_name))?;
+        self.check_bounds(&Change::EditTable { id, version, edit: edit.clone() })?;
         if let TableEdit::Alter(alteration) = &edit
             && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
             && let Ok(spec) = alteration.apply(&table.spec)
@@ -81,15 +102,21 @@ impl Requests<'_> {
         add(Change::EditTable { id, version, edit })
     }
 
-    pub(crate) fn restore(self, step: RestoreStep) -> Checked {
-        let Some(steward) = self.steward else { return Break(Err(Decline::NotLeader)) };
+    pub(crate) fn restore(mut self, step: RestoreStep) -> Checked {
+        let Some(steward) = &mut self.steward else { return Break(Err(Decline::NotLeader)) };
         if let RestoreStep::Renew { key } = step {
             steward.hear_restore(self.env.now, key);
             return Break(Ok(Answer::Done));
         }
         require(check_restore(&step))?;
-        let enter = if matches!(step, RestoreStep::Begin { .. }) { add } else { edit };
-        enter(Change::Restore(step))
+        let RestoreStep::Begin { tables_version, .. } = step else { return edit(Change::Restore(step)) };
+        // It would pass the check for having no effect, and might have one by the time that it is applied.
+        if self.applied_map.is_some_and(|map| tables_version > map.tables.version) {
+            return Break(Err(Decline::Behind));
+        }
+        let change = Change::Restore(step);
+        self.check_bounds(&change)?;
+        add(change)
     }
 
     pub(crate) fn raise_level(self, level: Level, ready: &[Address]) -> Checked {

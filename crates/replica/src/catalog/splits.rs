@@ -91,7 +91,8 @@ pub(super) fn objection(
             .map_err(|why| format!("table {:?} is too small: {why}", table.name))?;
     }
     if let Some((prefix, _)) = map.quotas.iter().find(|(prefix, max_bytes)| {
-        let [now, then] = [present, shards].map(|count| prefix.reserved(&map.tables, count as usize).bytes);
+        let [now, then] =
+            [present, shards].map(|count| prefix.reserved(&map.tables, &map.table_price(count)).bytes);
         then > now.max(**max_bytes)
     }) {
         return Err(format!(

@@ -254,7 +254,9 @@ impl Leader {
                 Err(Decline::Behind)
             }
             Proposal::Split(step, payload) => self.vetting.vet_split(view, asker, step, payload, fit),
-            Proposal::Command(command) => self.vetting.vet_command(view, out, &self.inbox, command),
+            Proposal::Command(command) => {
+                self.vetting.vet_command(view, out, &self.inbox, asker.team, command)
+            }
             Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
                 let push = Push { tag, writer, tables_version, batch, screened, fit };
                 self.vetting.vet_push(view, out, &mut self.inbox, self.tables.at_end(state), push)

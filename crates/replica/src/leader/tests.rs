@@ -13,7 +13,13 @@ use crate::testing::{Scene, gradient, member, tag};
 use crate::view::Standing;
 use crate::{ConnectionId, Output, RowJob};
 
-const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct, epoch: Epoch::SOLE };
+const ASKER: Asker = Asker {
+    connection: ConnectionId(0),
+    id: 0,
+    route: Route::Direct,
+    epoch: Epoch::SOLE,
+    team: embedps_protocol::Team::UNCONFINED,
+};
 
 /// A push that deletes a row needs no memory.
 fn deletion() -> Bytes {

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{
-    ClusterMap, Command, Decline, Epoch, Level, PushTag, Refusal, Serial, SessionId, SplitStep, Tenancy,
-    Time, WriterTag, codec,
+    ClusterMap, Command, Decline, Epoch, Level, PushTag, Refusal, Serial, SessionId, SplitStep, Team,
+    Tenancy, Time, WriterTag, codec,
 };
 use embedps_table::{TableSet, batch};
 
@@ -23,7 +23,7 @@ use crate::push::screening;
 use crate::view::View;
 
 const CROWDED: &str = "too many of a table's rows would have like hashes for the shard to be copied; use other \
-    IDs or, if the table has admission, more candidates";
+    IDs, or more shards";
 
 /// A push that has found room, or been told that there is none.
 pub(super) struct Push {
@@ -86,9 +86,13 @@ impl Vetting {
         view: &View,
         out: &mut Outbox,
         inbox: &Requests,
+        team: Team,
         command: Command,
     ) -> Result<Vetted, Decline> {
-        let Command::OpenSession { key, max_sessions, .. } = command else { return Ok(command.into()) };
+        let is_owned = command.names_its_team() && view.machine.state().level() >= Level::SECOND;
+        let team = if is_owned { team } else { Team::UNCONFINED };
+        let vetted = Vetted { before: None, command, payload: team.to_payload() };
+        let Command::OpenSession { key, max_sessions, .. } = vetted.command else { return Ok(vetted) };
         // Until the last one is applied, there is no telling whom this one would end.
         let is_next = self.openings.is_next(key) && self.openings.last_index() <= view.machine.applied();
         let new_after = view.machine.applied_earlier().unwrap_or(0);
@@ -106,7 +110,7 @@ impl Vetting {
             return Err(Decline::Busy);
         }
         self.openings.admit(key, view.engine.log().last().index + 1);
-        Ok(command.into())
+        Ok(vetted)
     }
 
     /// A step that will be ignored is logged for its answer alone.

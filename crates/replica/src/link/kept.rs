@@ -160,7 +160,15 @@ mod tests {
         let received = Bytes::from(vec![byte; 60_000]);
         let (shard, batch) = (ShardId(0), received.slice(..1000));
         let op = Op::Push { shard, tag, writer: None, claims: [].into(), tables_version: 1, batch };
-        let request = RelayedRequest { process: 0, connection: 0, id: 0, epoch: Epoch::NONE, kept: None, op };
+        let request = RelayedRequest {
+            process: 0,
+            connection: 0,
+            id: 0,
+            epoch: Epoch::NONE,
+            kept: None,
+            team: Default::default(),
+            op,
+        };
         let mut note = Note::Relay(request);
         entry_node.send(&"leader".into(), &mut note);
         note = decode(encode(note).to_bytes()).unwrap();

@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Loss, MapDelta, Position, PushTag,
-    Refusal, SessionId, ShardId, WriterOp, WriterTag,
+    Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Level, Loss, MapDelta, Position,
+    PushTag, Refusal, SessionId, ShardId, Team, WriterOp, WriterTag,
 };
 use embedps_table::{Cursor, TableChanges, batch, mix};
 
@@ -151,12 +151,12 @@ impl Machine {
                 self.take_digest(step, *from);
                 return Outcome::Saved;
             }
-            Command::Cut(cut) => return self.apply_cut(step, entry.position, cut),
+            Command::Cut(cut) => return self.apply_cut(step, entry, cut),
             Command::Catalog(changes) => {
                 return Outcome::Other(self.apply_catalog(step, entry.position, changes));
             }
             Command::AddTables(change) => {
-                return Outcome::Other(self.add_tables(step, entry.position, change));
+                return Outcome::Other(self.add_tables(step, entry, change));
             }
             Command::Record(reports) => {
                 reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
@@ -252,14 +252,16 @@ impl Machine {
     }
 
     /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
-    fn add_tables(&mut self, step: &mut Step, to: Position, change: &Change) -> Answer {
-        match self
-            .state
-            .map
-            .as_ref()
-            .map_or(Ok(()), |map| check_room(map, change).and_then(|()| map.check_quotas(change)))
-        {
-            Ok(()) => self.apply_catalog(step, to, std::slice::from_ref(change)),
+    fn add_tables(&mut self, step: &mut Step, entry: &Entry, change: &Change) -> Answer {
+        let verdict = self.state.map.as_ref().map_or(Ok(()), |map| {
+            check_room(map, change)?;
+            match map.level {
+                Level::FIRST => map.check_bounds_at_first_level(change),
+                _ => map.check_bounds(change, Team::from_payload(&entry.payload)),
+            }
+        });
+        match verdict {
+            Ok(()) => self.apply_catalog(step, entry.position, std::slice::from_ref(change)),
             Err(why) => Answer::Refused(Refusal::Invalid(why)),
         }
     }

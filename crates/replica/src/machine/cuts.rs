@@ -4,16 +4,14 @@
 //! every other that does, so a reader can go on at any of them. Each may give a cut up by itself, at any time, and then
 //! says so: that costs a snapshot at worst.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{CutFate, Position, Time, WriterPage, WriterState};
+use embedps_protocol::{CutFate, Position, Team, Time, WriterPage, WriterState};
 use embedps_table::{Charge, Cursor, Spool, TableId, mix};
 
-/// Each adds to the work of a push to its tables. Beyond so many of the same tables, the oldest of those gives way, and so
-/// not another job's.
-const MAX_LIKE_CUTS: usize = 4;
-/// Beyond them, the oldest of all gives way.
+/// Each adds to the work of a push to its tables.
 const MAX_CUTS: usize = 64;
 /// A page ends with the writer that takes it beyond this.
 const PAGE_BYTES: usize = 64 << 10;
@@ -23,6 +21,7 @@ const PAGE_BYTES: usize = 64 << 10;
 pub(crate) struct Cuts(Vec<Cut>);
 
 struct Cut {
+    team: Team,
     key: u64,
     position: Position,
     tables_hash: u64,
@@ -46,22 +45,20 @@ impl Cuts {
     pub(crate) fn take(
         &mut self,
         now: Time,
-        key: u64,
+        (team, key): (Team, u64),
         position: Position,
         tables: &[TableId],
         writers: Vec<WriterState>,
         spool: Arc<Spool>,
     ) -> Option<u64> {
         let tables_hash = tables.iter().fold(0, |hash, table| mix(hash ^ table.0));
-        let mut alike = (0..self.0.len()).filter(|at| self.0[*at].tables_hash == tables_hash);
-        let ousted = if alike.clone().count() >= MAX_LIKE_CUTS {
-            alike.next()
-        } else {
-            (self.0.len() >= MAX_CUTS).then_some(0)
-        };
+        let ousted = (self.0.len() >= MAX_CUTS).then(|| self.least_missed(team)).flatten();
         let ended = ousted.map(|at| self.0.remove(at).position.index);
-        let charge = Some(spool.charge(writers.iter().map(bytes_of).sum::<usize>() + size_of_val(tables)));
+        let bytes = writers.iter().map(bytes_of).sum::<usize>() + size_of_val(tables);
+        let is_further = team != Team::UNCONFINED && self.0.iter().any(|cut| cut.team == team);
+        let charge = Some(if is_further { spool.charge_within_half(bytes) } else { spool.charge(bytes) });
         self.0.push(Cut {
+            team,
             key,
             position,
             tables_hash,
@@ -73,6 +70,16 @@ impl Cuts {
             charge,
         });
         ended
+    }
+
+    /// The place of the cut that gives way to a new one: of the team that will have most, of the tables that it has cut most often, the oldest.
+    fn least_missed(&self, taker: Team) -> Option<usize> {
+        let crowding = |cut: &Cut| {
+            let own = || self.0.iter().filter(|other| other.team == cut.team);
+            let alike = own().filter(|other| other.tables_hash == cut.tables_hash);
+            (own().count() + usize::from(cut.team == taker), alike.count())
+        };
+        (0..self.0.len()).min_by_key(|at| Reverse(crowding(&self.0[*at])))
     }
 
     /// The index of the cut, if there is one with this key.
@@ -142,22 +149,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cut_gives_way_only_to_those_of_its_tables_until_there_are_too_many_in_all() {
-        let mut cuts = Cuts::default();
-        let mut take = |index, table| {
+    fn only_the_team_and_the_job_with_most_cuts_lose_any() {
+        let (mut cuts, [ads, feed]) = (Cuts::default(), ["ads.", "feed."].map(Team::of));
+        let mut take = |team, index, table| {
             let position = Position { index, ..Position::default() };
             cuts.take(
                 Time::default(),
-                index,
+                (team, index),
                 position,
                 &[TableId(table)],
                 Vec::new(),
                 embedps_table::Spools::default().open(),
             )
         };
-        take(1, 1);
-        assert_eq!(Vec::from_iter((2..8).filter_map(|index| take(index, 2))), [2, 3]);
-        let others = (100..).take(MAX_CUTS - MAX_LIKE_CUTS);
-        assert_eq!(Vec::from_iter(others.filter_map(|index| take(index, index))), [1]);
+        assert_eq!(Vec::from_iter((1..20).filter_map(|index| take(feed, index, 1))), []);
+        assert_eq!(Vec::from_iter((20..67).filter_map(|index| take(ads, index, index.min(60)))), [60, 61]);
+        assert!((67..999).all(|index| take(ads, index, index) >= Some(20)), "another team's cut has ended");
     }
 }

@@ -1,6 +1,6 @@
 //! Has the rows follow the [cuts](super::cuts) that snapshots take.
 
-use embedps_protocol::{Answer, Claim, CutStep, Position, WriterState};
+use embedps_protocol::{Answer, Claim, CutStep, Entry, Team, WriterState};
 use embedps_table::Cursor;
 
 use super::Machine;
@@ -10,7 +10,8 @@ use crate::context::{Env, Outbox};
 use crate::push::Outcome;
 
 impl Machine {
-    pub(super) fn apply_cut(&mut self, step: &mut Step, position: Position, cut: &CutStep) -> Outcome {
+    pub(super) fn apply_cut(&mut self, step: &mut Step, entry: &Entry, cut: &CutStep) -> Outcome {
+        let (position, team) = (entry.position, Team::from_payload(&entry.payload));
         if let CutStep::Take { key, .. } = cut
             && let Some(earlier) = self.cuts.position_of(*key)
         {
@@ -25,7 +26,7 @@ impl Machine {
                 let writers = self.state.writers.after("").filter(has_batches).collect();
                 let spool = step.memory.spools.open();
                 if let Some(ended) =
-                    self.cuts.take(step.env.now, key, position, tables, writers, spool.clone())
+                    self.cuts.take(step.env.now, (team, key), position, tables, writers, spool.clone())
                 {
                     self.thaw(step.out, ended, Cursor::END);
                 }

@@ -66,7 +66,11 @@ impl Node {
             map,
             memory: &mut self.cx.memory,
             steward: self.steward.as_mut(),
+            team: asker.team,
             leads: leader.is_some(),
+            applied_map: leader
+                .filter(|it| it.is_in_office())
+                .and_then(|it| it.machine().state().map.as_deref()),
             settled_map: leader.filter(|it| !it.has_waiting_requests()).and_then(|it| it.settled_map()),
         });
         match checked {

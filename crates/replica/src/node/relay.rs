@@ -10,7 +10,7 @@
 //! A relay is only part of the network. It may lose or delay what it carries, and it promises nothing.
 
 use embedps_protocol::peer::{Note, RelayedRequest};
-use embedps_protocol::{Address, Decline, Epoch, Op, Response, ShardId};
+use embedps_protocol::{Address, Decline, Epoch, Op, Response, ShardId, Team};
 
 use super::Node;
 use crate::asker::{Asker, Route};
@@ -51,6 +51,7 @@ impl Node {
                 id: asker.id,
                 epoch: asker.epoch,
                 kept: None,
+                team: asker.team,
                 op,
             }),
         );
@@ -62,7 +63,7 @@ impl Node {
         request: RelayedRequest,
         screened: Option<Screened>,
     ) {
-        let RelayedRequest { process, connection, id, epoch, op, .. } = request;
+        let RelayedRequest { process, connection, id, epoch, team, op, .. } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
         let Some(map) = map.filter(|_| op.relayable_to().is_some() || matches!(op, Op::Split { .. })) else {
             return;
@@ -72,7 +73,7 @@ impl Node {
             self.cx.out.relays.insert(process, from.clone());
         }
         let asker =
-            Asker { connection: ConnectionId(connection), id, route: Route::Relay { process }, epoch };
+            Asker { connection: ConnectionId(connection), id, route: Route::Relay { process }, epoch, team };
         if let Some(result) = self.route(&map, asker, op, screened) {
             self.cx.respond(asker, None, result);
         }
@@ -92,6 +93,7 @@ impl Node {
                 id: response.id,
                 route: Route::EntryNode,
                 epoch: Epoch::NONE,
+                team: Team::UNCONFINED,
             };
             self.cx.respond_with_claim(asker, response.leader, response.map_claim, response.result);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use embedps_protocol::{
     Answer, Change, ClusterMap, Command, CutStep, Decline, Op, Refusal, Request, Settings, ShardId,
-    SplitChange, SplitStep, TURN_LEASE, Time,
+    SplitChange, SplitStep, TURN_LEASE, Team, Time,
 };
 
 use super::Node;
@@ -18,14 +18,14 @@ use crate::{ConnectionId, Output, Screened};
 impl Node {
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
-        self.handle_screened_request(now, from, request, None);
+        self.handle_screened_request(now, (from, Team::UNCONFINED), request, None);
     }
 
-    /// As [`Node::handle_request`], with what another task has found by reading its payload.
+    /// As [`Node::handle_request`], with the caller's team, and what another task has found by reading its payload.
     pub fn handle_screened_request(
         &mut self,
         now: Time,
-        from: ConnectionId,
+        from: (ConnectionId, Team),
         request: Request,
         screened: Option<Screened>,
     ) {
@@ -35,7 +35,7 @@ impl Node {
 
     /// As [`Node::handle_request`], for a read token's request for rows. Those leave room for the others'.
     pub fn handle_readers_pull(&mut self, now: Time, from: ConnectionId, request: Request) {
-        self.handle_routed_request(now, from, Route::Reader, request, None);
+        self.handle_routed_request(now, (from, Team::UNCONFINED), Route::Reader, request, None);
     }
 
     /// The driver has answered these under the shard's [`Output::Permit`]. Tell the node once a tick, and before a report.
@@ -47,13 +47,13 @@ impl Node {
     fn handle_routed_request(
         &mut self,
         now: Time,
-        from: ConnectionId,
+        (from, team): (ConnectionId, Team),
         route: Route,
         request: Request,
         screened: Option<Screened>,
     ) {
         self.set_time(now);
-        let asker = Asker { connection: from, id: request.id, route, epoch: request.epoch };
+        let asker = Asker { connection: from, id: request.id, route, epoch: request.epoch, team };
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
             let released = self.cx.out.bundles.add(now, from, request.id);
             self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
@@ -250,7 +250,7 @@ impl Node {
                 _ => return refuse("only a shard's leader takes that step of a split".into()),
             },
             Op::SetQuota { prefix, max_bytes } => {
-                command(ShardId::CATALOG, Command::AddTables(Change::Quota(prefix, max_bytes).into()))
+                return self.ask_catalog(map, asker, |it| it.set_quota(prefix, max_bytes));
             }
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),

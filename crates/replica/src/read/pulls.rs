@@ -217,7 +217,13 @@ mod tests {
     fn no_pulls_of_read_tokens_take_the_room_of_the_others() {
         let (mut pulls, reserve) = (Pulls::default(), Reserve::new(0));
         let mut take = |route, bytes| {
-            let asker = Asker { connection: ConnectionId(0), id: 0, route, epoch: Epoch::SOLE };
+            let asker = Asker {
+                connection: ConnectionId(0),
+                id: 0,
+                route,
+                epoch: Epoch::SOLE,
+                team: embedps_protocol::Team::UNCONFINED,
+            };
             let room = pulls.find_room(route, bytes, 1000, &reserve);
             room.map(|room| pulls.begin_gathering(Ticket(0), asker, room)).is_some()
         };
@@ -234,7 +240,13 @@ mod tests {
         let table = Table { version: 1, ..Table::new(id, "t".into(), spec) };
         let tables = TableSet { version: 1, tables: vec![table] };
         let pull = Pull {
-            asker: Asker { connection: ConnectionId(0), id: 0, route: Route::Direct, epoch: Epoch::SOLE },
+            asker: Asker {
+                connection: ConnectionId(0),
+                id: 0,
+                route: Route::Direct,
+                epoch: Epoch::SOLE,
+                team: embedps_protocol::Team::UNCONFINED,
+            },
             arrived: Time::default(),
             claims: Claims::default(),
             tables_version: 1,

@@ -8,7 +8,13 @@ use crate::reserve::Reserve;
 use crate::testing::{Scene, TABLE, position};
 use crate::{ConnectionId, Output, RowJob};
 
-const ASKER: Asker = Asker { connection: ConnectionId(0), id: 0, route: Route::Direct, epoch: Epoch::SOLE };
+const ASKER: Asker = Asker {
+    connection: ConnectionId(0),
+    id: 0,
+    route: Route::Direct,
+    epoch: Epoch::SOLE,
+    team: embedps_protocol::Team::UNCONFINED,
+};
 
 /// Voter 2 answers the newest round.
 fn answer(scene: &mut Scene, reads: &mut Reads) {

@@ -108,6 +108,7 @@ impl Courier {
                     id: *id,
                     epoch,
                     kept: None,
+                    team: embedps_protocol::Team::UNCONFINED,
                     op,
                 }),
             );

@@ -14,8 +14,7 @@ impl Rows {
             return true;
         }
         let mut stores = self.tables.iter().flat_map(|(_, table)| table.with_hashes());
-        self.may_have_chores =
-            self.may_have_chores && stores.any(|(mut store, hashes)| store.do_chore(&hashes));
+        self.may_have_chores = self.may_have_chores && stores.any(|(mut store, _)| store.do_chore());
         self.may_have_chores
     }
 

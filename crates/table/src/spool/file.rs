@@ -119,7 +119,7 @@ impl File {
             listed.bytes - more_bytes
         });
         let run = Run::write(&chunks, (offset, max_bytes), |bytes| disk.append(self.number, bytes))?;
-        let (charge, true) = self.spools.charge(run.memory_bytes()) else { return Err(Loss::NoMemory) };
+        let (charge, true) = self.spools.charge(run.memory_bytes(), 1) else { return Err(Loss::NoMemory) };
         let mut contents = lock(&self.contents);
         if self.loss().is_none() {
             contents.runs.push((Arc::new(run), charge));

@@ -164,11 +164,11 @@ impl Spools {
         self.longest_queue().inspect(|file| file.lose(Loss::SlowDisk)).is_some()
     }
 
-    /// Also says whether writing could make room for that.
-    fn charge(&self, bytes: usize) -> (Charge, bool) {
+    /// Also says whether writing could make room for that, within one of so many `parts` of the memory.
+    fn charge(&self, bytes: usize, parts: u64) -> (Charge, bool) {
         let all_bytes = self.0.memory_bytes.fetch_add(bytes as u64, Relaxed) + bytes as u64;
         let fixed_bytes = all_bytes.saturating_sub(self.0.queued_bytes.load(Relaxed));
-        (Charge(self.clone(), bytes as u64), bytes == 0 || fixed_bytes <= self.bounds().memory_bytes)
+        (Charge(self.clone(), bytes as u64), bytes == 0 || fixed_bytes <= self.bounds().memory_bytes / parts)
     }
 }
 
@@ -180,7 +180,16 @@ impl Spool {
 
     /// Counts memory that the cut holds elsewhere. The cut is lost if no writing could make room for that.
     pub fn charge(&self, bytes: usize) -> Charge {
-        let (charge, fits) = self.spools.charge(bytes);
+        self.charge_within(bytes, 1)
+    }
+
+    /// As [`Self::charge`], but it leaves half of the memory to other cuts.
+    pub fn charge_within_half(&self, bytes: usize) -> Charge {
+        self.charge_within(bytes, 2)
+    }
+
+    fn charge_within(&self, bytes: usize, parts: u64) -> Charge {
+        let (charge, fits) = self.spools.charge(bytes, parts);
         if !fits {
             self.lose(Loss::NoMemory);
         }

@@ -5,7 +5,6 @@ use super::marks::Marks;
 use super::pools::{Division, Trim};
 use super::{Moment, Store};
 use crate::admission::Counts;
-use crate::crowds::Crowds;
 use crate::cut::Unread;
 use crate::index::Slot;
 use crate::{TableSpec, Tally, mix};
@@ -76,11 +75,6 @@ impl Store {
         if old.admission.map(|rule| rule.candidates) != spec.admission.map(|rule| rule.candidates) {
             self.preserve_counts(cuts);
             self.counts = spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe));
-            self.crowds = Crowds::new(&spec);
-            while self.crowds.is_outgrown(self.len()) {
-                self.crowds.refine(self.order, std::iter::empty());
-            }
-            self.crowds.uncounted_from = Some(0);
         }
         let mut marks = Marks::new(&spec, division, (self.order, stripe_bits, stripe));
         if let Some(marks) = &mut marks {

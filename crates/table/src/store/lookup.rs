@@ -43,7 +43,7 @@ impl Whole<'_> {
             let (store, crowd) = (&self.stores[self.stripe_of(new[0])], rule.crowd(order, new[0]));
             let Some(room) = rule.max_rows(node_bytes).checked_sub(new.len()) else { return true };
             store.crowds.most_rows(crowd) > room
-                && (store.index.ordered(u64::from(crowd << rule.shift) << u32::BITS))
+                && (store.index.ordered(u64::from(crowd << crate::crowds::SHIFT) << u32::BITS))
                     .take_while(|slot| rule.crowd(order, slot.id) == crowd)
                     .nth(room)
                     .is_some()

@@ -1,0 +1,212 @@
+"""The servers keep a team within its bounds, and no team can use up what all share."""
+
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+import raw
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from intruder import AS_TRAINER
+from snapshots import count
+from test_hostile_tokens import peak_mib
+from token_holders import IDS, Holder, failure, ones
+
+SMALL = embedps.Lifetime(max_rows=1000)
+
+
+@pytest.mark.heavy
+def test_a_shard_can_be_rebuilt_whatever_a_team_alters(start_cluster: StartCluster) -> None:
+    """A team pushes IDs whose hashes share ten bits, and only then gives its table admission.
+    The pushes or the alteration may be refused."""
+    cluster = start_cluster(shards=1, serve_arguments=["--memory-limit", "2GiB"])
+    ads, node = Holder(cluster, "ads."), cluster.nodes[2]
+    with raw.Raw(node, ads.token, AS_TRAINER) as trainer:
+        ids = raw.ids_with_hashes(np.arange(28_800, dtype=np.uint64) << np.uint64(39), trainer.seed())
+    with ads.connect() as team, suppress(embedps.Error):
+        table = team.table("ads.t", 1024, optimizer=embedps.Adam(lr=0.1), wire="int8")
+        for part in np.split(ids, 12):
+            failure(table, part)
+        table.alter(lifetime=embedps.Lifetime(admit_after=2, candidates=2**14))
+        table.stats(PATIENCE_S)
+    node.wipe()
+    node.start()
+    eventually(lambda: cluster.status().get("healthy"), "the shard of all teams to be rebuilt", timeout=45)
+
+
+def test_a_teams_restores_make_no_more_tables_than_a_cluster_may_have(start_cluster: StartCluster) -> None:
+    """A token begins 30 restores of 1,000 tiny tables, and only then finishes them."""
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    cluster.run("quota", "ads.", "10MiB")
+    (node,), ads, last = cluster.nodes, Holder(cluster, "ads."), "ads.t"
+    with ads.connect() as team:
+        team.table(last, 1, lifetime=SMALL)
+    # SGD with a rate of 1, zeros, and max_rows=4. The table's present rate follows.
+    one, zero = struct.pack("<f", 1), struct.pack("<f", 0)
+    definition = raw.var(1, 0) + one + raw.var(0, 0, 0) + zero + raw.var(0, 0, 0, 2, 0, 1, 0, 4, 0) + one
+    with raw.Raw(node, ads.token, AS_TRAINER) as trainer:
+        for key in range(1, 31):
+            names = [f"ads.{key}.{nth}x" for nth in range(1000)]
+            version = trainer.table_id(last)
+            tables = b"".join(raw.text(name) + definition for name in names)
+            if trainer.ask(raw.frame(raw.var(20, 3, key, version, len(names)) + tables)).kind == raw.REFUSED:
+                break
+            last = names[-1]
+        for key in range(1, 31):
+            trainer.ask(raw.frame(raw.var(20, 1, key)))
+    with cluster.connect() as operator:
+        made, peak = len(operator.tables(PATIENCE_S)), peak_mib(node)
+    assert made <= 4096 and peak <= 128, f"there are {made} tables, and the node took {peak} MiB of 128"
+
+
+@pytest.mark.parametrize(("dim", "max_rows"), [(1024, 32), (16, 20_000)], ids=["few_wide_rows", "many_rows"])
+def test_a_team_reserves_no_more_than_its_quota(start_cluster: StartCluster, dim: int, max_rows: int) -> None:
+    """A team creates tables until one is refused."""
+    cluster = start_cluster(1, replicas=1, shards=16, serve_arguments=["--memory-limit", "512MiB"])
+    cluster.run("quota", "ads.", "10MiB")
+    reserved_mib, lifetime = 0.0, embedps.Lifetime(max_rows=max_rows)
+    with Holder(cluster, "ads.").connect() as team, suppress(embedps.Error):
+        for nth in range(100):
+            table = team.table(f"ads.t{nth}", dim, optimizer=embedps.Adam(lr=0.1), lifetime=lifetime)
+            reserved_mib += table.stats()["reserved_bytes"] / 2**20
+    assert reserved_mib <= 10, f"they reserve {reserved_mib:.0f} MiB. {cluster.run('quota').stdout}"
+
+
+def test_a_teams_restore_leaves_other_teams_room_to_train(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The snapshot is of another cluster, and is a tenth too large for what is free here."""
+    with start_cluster(1, replicas=1, shards=2).connect() as source:
+        source.table("ads.t", 64).load(np.ones((420_000, 64), np.float32))
+        source.snapshot(tmp_path / "s").result(PATIENCE_S)
+    cluster = start_cluster(1, replicas=1, shards=2, serve_arguments=["--memory-limit", "256MiB"])
+    with Holder(cluster, "ads.").connect() as team, Holder(cluster, "feed.").connect() as other:
+        table = other.table("feed.t", 64)
+        table.load(np.ones((100_000, 64), np.float32))
+        with suppress(embedps.SnapshotError):
+            team.restore(tmp_path / "s")
+        time.sleep(2)
+        error = failure(table, IDS + 10**7)
+        assert error is None, f"the restore has taken the memory that another team's pushes need: {error}"
+
+
+def test_a_table_that_its_quota_refuses_holds_no_room(start_cluster: StartCluster) -> None:
+    """One team asks once a second for a table that is over its quota. Another creates one
+    that fits."""
+    cluster = start_cluster(shards=2, serve_arguments=["--memory-limit", "512MiB"])
+    cluster.run("quota", "ads.", "10MiB")
+    cluster.run("quota", "feed.", "200MiB")
+    stop, refusals = threading.Event(), []
+    with Holder(cluster, "ads.").connect() as team, Holder(cluster, "feed.").connect() as other:
+
+        def keep_asking() -> None:
+            while not stop.wait(1 if refusals else 0):
+                try:
+                    team.table("ads.t", 64, lifetime=embedps.Lifetime(max_rows=700_000))
+                except embedps.Error as error:
+                    refusals.append(str(error))
+
+        asker = threading.Thread(target=keep_asking)
+        asker.start()
+        try:
+            assert "their quota is 10 MiB" in eventually(lambda: refusals, "the first refusal")[0]
+            other.table("feed.t", 64, lifetime=embedps.Lifetime(max_rows=300_000), timeout=20)
+        except embedps.ShardUnavailable as error:
+            pytest.fail(f"another team's refused table keeps this one from being created: {error}")
+        finally:
+            stop.set()
+            asker.join()
+
+
+def test_no_rate_makes_the_replicas_differ(start_cluster: StartCluster) -> None:
+    """Only the signs of zeros differ, but `verify` fails for all teams."""
+    cluster = start_cluster(shards=1)
+    with Holder(cluster, "ads.").connect() as team:
+        table = team.table("ads.t", 1, optimizer=embedps.SGD(lr=-0.0))
+        table.assign(IDS, -0.0 * ones(IDS)).result(PATIENCE_S)
+        assert failure(table) is None
+    done = cluster.run("verify", check=False)
+    assert done.returncode == 0, f"a team's table has made the replicas differ:\n{done.stdout}"
+
+
+def test_a_team_restores_its_snapshot_of_many_tables(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """Long names only make the test quick. So do 900 tables with names of 52 characters."""
+    cluster = start_cluster(1, replicas=1, shards=1)
+    with Holder(cluster, "ads.").connect() as team, ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda nth: team.table(f"ads.{nth:0>240}", 1), range(300)))
+        team.snapshot(tmp_path / "s").result(PATIENCE_S)
+        try:
+            team.restore(tmp_path / "s", timeout=PATIENCE_S)
+        except embedps.SnapshotError as error:
+            pytest.fail(f"the team cannot restore the snapshot that it has just taken: {error}")
+
+
+def test_a_restore_warns_of_the_writers_that_it_unlists(
+    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    """A team restores a snapshot with a writer outside its prefix."""
+    cluster = start_cluster(1, replicas=1, shards=2)
+    with Holder(cluster, None).connect("rank-0") as earlier:
+        earlier.table("ads.t", 1).push(IDS, ones(IDS), batch=0).result(PATIENCE_S)
+    with Holder(cluster, None).connect() as client:
+        client.snapshot(tmp_path / "s").result(PATIENCE_S)
+    with Holder(cluster, "ads.").connect("ads.w") as team:
+        team.restore(tmp_path / "s")
+        with pytest.raises(embedps.Error, match="unlisted"):
+            team.resume(team.table("ads.t"))
+    assert "WARNING" in capfd.readouterr().err, (
+        "the restore has stopped the table's writers without a warning"
+    )
+
+
+def test_a_few_clones_at_once_end_no_snapshot_and_no_clone(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    clones = 6
+    count(client.table(name, 16), np.arange(100_000))
+    ticket = client.cut(tables=[name])
+    with ExitStack() as stack, ThreadPoolExecutor(clones) as pool:
+        others = [stack.enter_context(cluster.connect()) for _ in range(clones)]
+        calls = [pool.submit(other.clone_table, name, f"{name}-{nth}") for nth, other in enumerate(others)]
+        errors = [error for call in calls if (error := call.exception())]
+    try:
+        client.snapshot(tmp_path, ticket=ticket).result(PATIENCE_S)
+    except embedps.SnapshotError as error:
+        pytest.fail(f"clones have ended the snapshot, and {len(errors)} of each other: {error}")
+    assert not errors, "clones have ended each other"
+
+
+@pytest.mark.heavy
+def test_a_team_leaves_room_for_another_teams_table(start_cluster: StartCluster) -> None:
+    """It asks for a hundred at once, so that the map of their arrival has room for each."""
+    cluster = start_cluster(1, replicas=1, shards=1)
+    ads = Holder(cluster, "ads.")
+    with raw.Raw(cluster.nodes[0], ads.token, AS_TRAINER) as trainer:
+        for first in range(0, 4200, 100):
+            requests = [raw.create_table(f"ads.{first + nth}") for nth in range(100)]
+            trainer.socket.sendall(b"".join(requests))
+            if None in [trainer.receive().kind for _ in requests]:
+                for request in requests:
+                    trainer.ask(request)
+    with ads.connect() as team, Holder(cluster, "feed.").connect() as other:
+        assert failure(other.table("feed.t", 1)) is None
+        assert len(team.tables(PATIENCE_S)) == 4096 // 8 * 7
+        with pytest.raises(embedps.Error, match="kept for other teams"):
+            team.table("ads.more", 1)
+
+
+def test_a_teams_cuts_do_not_end_another_teams_snapshot(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """The other team's snapshot was cut first."""
+    cluster = start_cluster(shards=1)
+    with Holder(cluster, "ads.").connect() as ads, Holder(cluster, "feed.").connect() as feed:
+        assert failure(feed.table("feed.t", 4)) is None
+        ticket = feed.cut()
+        own = [ads.cut(tables=[ads.table(f"ads.{nth}", 1)]) for nth in range(70)]
+        feed.snapshot(tmp_path / "feed", ticket=ticket).result(PATIENCE_S)
+        ads.snapshot(tmp_path / "ads", ticket=own[-1]).result(PATIENCE_S)

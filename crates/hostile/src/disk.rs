@@ -81,7 +81,9 @@ impl Disk {
         match op {
             CheckpointOp::Begin(head) => drop(self.drafts.insert(shard, (head, Vec::new()))),
             CheckpointOp::Abandon => drop(self.drafts.remove(&shard)),
-            CheckpointOp::Delete => drop((self.drafts.remove(&shard), self.checkpoints.remove(&shard))),
+            CheckpointOp::Delete | CheckpointOp::SetAside => {
+                drop((self.drafts.remove(&shard), self.checkpoints.remove(&shard)))
+            }
             CheckpointOp::Add { ticket, piece } => {
                 let ok = self.drafts.get_mut(&shard).map(|(_, pieces)| pieces.push(piece)).is_some();
                 return Some(DiskEvent::Written { shard, ticket, ok });

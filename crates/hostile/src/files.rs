@@ -160,6 +160,7 @@ fn head() -> CheckpointHead {
         state: "state".into(),
         cluster: None,
         is_committed: false,
+        is_sealed: false,
     }
 }
 

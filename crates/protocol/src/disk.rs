@@ -108,7 +108,8 @@ pub struct Trace {
 /// By the shard and the replica that left them.
 pub type Traces = BTreeMap<(ShardId, ReplicaId), Trace>;
 
-/// What a replica's rows can be brought back from. Any checkpoint older than that is only a relic.
+/// What a replica's rows can be brought back from. It follows the newest checkpoint, ahead of any trim. An older one is only a
+/// relic, unless the log still leads from there to here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
     /// A new copy, which must start at or after this committed position.
@@ -129,6 +130,19 @@ impl Origin {
         | Self::Checkpoint(position)
         | Self::Retiring(position)) = self;
         position
+    }
+
+    /// Moves on to a finished checkpoint, and returns whether that is a change. A copy has no log to go with one.
+    pub fn advance(&mut self, to: Position) -> bool {
+        match self {
+            Self::Draft(position) | Self::Checkpoint(position) | Self::Retiring(position)
+                if *position < to =>
+            {
+                *position = to;
+                true
+            }
+            _ => false,
+        }
     }
 }
 
@@ -212,6 +226,10 @@ pub struct CheckpointHead {
     /// say. The store keeps it last.
     #[serde(skip)]
     pub is_committed: bool,
+    /// Whether a seal follows the last piece, if any piece is later than the head. Earlier releases wrote none, and pass over it.
+    /// The store keeps this behind the cluster.
+    #[serde(skip)]
+    pub is_sealed: bool,
 }
 
 /// A request about a shard's checkpoint.
@@ -233,6 +251,8 @@ pub enum CheckpointOp {
     ReadHead { ticket: Ticket },
     /// Deletes the draft and the finished checkpoint.
     Delete,
+    /// Gives the finished checkpoint a name under which it is neither found nor overwritten.
+    SetAside,
 }
 
 /// The bytes on the disk are not those that were written.

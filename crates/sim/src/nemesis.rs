@@ -266,12 +266,27 @@ impl<'a> Nemesis<'a> {
                 _ = self.strike(&some, &[Harm::Reboot], World::power_off) || self.stop_in_memory(&some)
             }
             Fault::Wipe => _ = self.strike(&[node], &[Harm::Loss], World::wipe),
-            Fault::DamageLog => _ = self.strike(&[node], &[Harm::Loss], World::damage_start_of_log),
+            Fault::DamageLog => match self.snapshots.get(&node).cloned() {
+                Some(image) if self.world.dice.chance(0.4) => {
+                    let harms = [Harm::Loss, Harm::Rollback(&image)];
+                    self.strike(&[node], &harms, |world, node| world.roll_back_log(node, image.clone()));
+                }
+                _ => _ = self.strike(&[node], &[Harm::Loss], World::damage_start_of_log),
+            },
             Fault::DamageCheckpoint
                 if self.world.machines[node].disk.image.checkpoints.contains_key(&group) =>
             {
                 let harms = [Harm::Crash, Harm::Damage(group)];
-                self.strike(&[node], &harms, |world, node| world.damage_checkpoint(node, group));
+                let donor = self.world.dice.below(self.world.machines.len());
+                let other = match self.world.dice.below(4) {
+                    0 => self.snapshots.get(&node).cloned(),
+                    1 if donor != node => Some(self.world.snapshot(donor)),
+                    _ => None,
+                };
+                self.strike(&[node], &harms, |world, node| match &other {
+                    Some(image) => world.replace_checkpoint(node, group, image),
+                    None => world.damage_checkpoint(node, group),
+                });
             }
             Fault::DamageEntry if self.world.is_on_disk(group) => {
                 self.strike(&[node], &[Harm::Damage(group)], |world, node| world.damage_entry(node, group));

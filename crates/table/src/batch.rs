@@ -16,6 +16,7 @@
 //! The action's upper nine bits are a [link](Linker) to a later section, which changes no result.
 
 pub use crate::division::divide;
+use crate::hash::Order;
 pub use crate::keeper::{Keeper, keeping_only, unread_tables};
 use crate::links;
 pub use crate::links::Linker;
@@ -243,6 +244,24 @@ pub fn skipping(batch: &[u8], tables: &TableSet, is_skipped: impl Fn(TableId) ->
             rest.extend_from_slice(section.ids.as_flattened());
         }
     }
+    rest
+}
+
+/// As [`skipping`], for each table's rows from some [hash](crate::Cursor::hash) on. `seed` is the cluster's.
+pub fn skipping_from(
+    batch: &[u8],
+    tables: &TableSet,
+    seed: u64,
+    first_skipped: impl Fn(TableId) -> Option<u32>,
+) -> Vec<u8> {
+    let (order, mut parts) = (Order::new(seed), [Vec::new(), Vec::new()]);
+    for (start, section) in located_sections(batch) {
+        let first = first_skipped(section.table);
+        let is_skipped = |id| first.is_some_and(|first| order.cursor_hash(id) >= first);
+        divide(&batch[start..][..section.byte_len()], &mut parts, |id| is_skipped(id).into());
+    }
+    let [mut rest, skipped] = parts;
+    rest.extend(keeping(&skipped, tables));
     rest
 }
 

@@ -78,7 +78,10 @@ impl Pushes {
         }
         let entries = Self::entry_nodes(cx, &admitted);
         let batch = writer.as_ref().and_then(|writer| writer.batch.clone());
-        self.writer.iter_mut().zip(&batch).for_each(|(writer, batch)| writer.pushed(batch));
+        if let Some((writer, batch)) = self.writer.as_mut().zip(batch.as_ref()) {
+            writer.pushed(batch);
+            writer.note_tables(plan.tables.iter().map(|table| (table.id, table.origin)));
+        }
         let shards = admitted.chunk_by(|(one, _), (next, _)| one == next);
         self.calls.insert(
             call,

@@ -2,6 +2,10 @@
 //!
 //! Batches follow each other as a chain, which the shards check. A process joins that chain at the least position of all
 //! shards, and may not jump over a batch that only some of them have.
+//!
+//! So it must have read the positions first. Taking the name reads those of the tables that are in place. A restore or a clone
+//! brings a table with positions of its own, which are read before its first batch. The batches that this process had pushed to
+//! the table before it may not be jumped over either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +21,10 @@ pub(super) struct Writer {
     /// A shard has said that the name is no longer this process's.
     pub is_fenced: bool,
     tables: BTreeMap<TableId, Progress>,
+    /// By [origin](Table::origin), the newest of those tables.
+    latest: BTreeMap<TableId, TableId>,
+    /// The tables in which the name had positions when it was taken. The map of that time may have lacked some.
+    pub inherited: BTreeSet<TableId>,
 }
 
 #[derive(Default)]
@@ -36,7 +44,39 @@ impl Progress {
 
 impl Writer {
     pub(super) fn new(name: Arc<str>, holder: u64) -> Self {
-        Self { name, holder, is_fenced: false, tables: BTreeMap::new() }
+        Self {
+            name,
+            holder,
+            is_fenced: false,
+            tables: BTreeMap::new(),
+            latest: BTreeMap::new(),
+            inherited: BTreeSet::new(),
+        }
+    }
+
+    /// Whether the table may have come with positions that this process has not read. Putting a staged one in place changes it.
+    pub(super) fn must_read(&self, table: &Table) -> bool {
+        !self.tables.contains_key(&table.id)
+            && (table.version != table.id.0 || self.inherited.contains(&table.id))
+    }
+
+    /// As [`Self::resume`], for such a table. But the caller has not gone back, so it owes what it had pushed before a restore.
+    pub(super) fn join(&mut self, (table, origin): (TableId, TableId), known: BTreeSet<u64>) {
+        if !self.tables.contains_key(&table) {
+            let replaced = self.latest.get(&origin).and_then(|id| self.tables.get(id));
+            let next =
+                replaced.map(Progress::reached).filter(|it| *it < Batch::UNKNOWN_POSITION).unwrap_or(0);
+            self.tables.insert(table, Progress { next, known: BTreeSet::new() });
+            self.resume(table, known);
+        }
+    }
+
+    /// A restore may put others in the place of these.
+    pub(super) fn note_tables(&mut self, tables: impl IntoIterator<Item = (TableId, TableId)>) {
+        for (table, origin) in tables.into_iter().filter(|(table, _)| self.tables.contains_key(table)) {
+            let last = self.latest.entry(origin).or_insert(table);
+            *last = table.max(*last);
+        }
     }
 
     /// The shards are at these positions, and the table's numbers may begin again.
@@ -69,7 +109,10 @@ impl Writer {
             return Err(format!("a batch has a number up to {numbers}, and at most {tables} tables"));
         }
         let (mut batch, unused) = (Batch { number, tables: Vec::new() }, Progress::default());
-        for Table { id, name, .. } in tables {
+        for table @ Table { id, name, .. } in tables {
+            if self.must_read(table) {
+                return Err(format!("table {name:?} may have been restored; resume() says where to start"));
+            }
             let progress = self.tables.get(id).unwrap_or(&unused);
             let reached = progress.reached();
             if number < progress.next {

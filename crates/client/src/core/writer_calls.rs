@@ -34,6 +34,8 @@ pub enum WriterCall {
     Forget(Arc<str>),
     /// As `Take`, but only for the pushes that bring its key. The client's others stay as they are.
     TakeAside(Arc<str>),
+    /// Reads this writer's positions in tables that are [new to it](super::Core::unread_tables), each with its origin.
+    Join(Vec<(TableId, TableId)>),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -58,6 +60,8 @@ struct Call {
     starts_at: Option<Time>,
     /// As they were at that look.
     ranges: Ranges,
+    /// Likewise: the tables that were in place, each with its origin.
+    tables: Vec<(TableId, TableId)>,
     failures: u32,
     /// Once the name is being taken, with this key, or forgotten.
     is_changing: bool,
@@ -130,7 +134,7 @@ impl WriterCalls {
                 embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
                 name.clone()
             }
-            WriterCall::Resume(_) => writer.ok_or_else(Error::no_writer)?.name.clone(),
+            WriterCall::Resume(_) | WriterCall::Join(_) => writer.ok_or_else(Error::no_writer)?.name.clone(),
             WriterCall::List => "".into(),
         };
         let (starts_at, ranges, round) = (Some(cx.now), cx.routing().ranges.clone(), Round::default());
@@ -140,6 +144,7 @@ impl WriterCalls {
             deadline,
             starts_at,
             ranges,
+            tables: Vec::new(),
             failures: 0,
             is_changing: false,
             holder: None,
@@ -179,6 +184,8 @@ impl WriterCalls {
             WriterOp::Look { name }
         };
         call.ranges = cx.routing().ranges.clone();
+        let in_place = cx.map.current.iter().flat_map(|map| map.tables.visible());
+        call.tables = in_place.map(|table| (table.id, table.origin)).collect();
         call.ranges.owners().for_each(|shard| self.ask(cx, id, shard, op.clone()));
         Some(deadline)
     }
@@ -250,16 +257,22 @@ impl WriterCalls {
             WriterCall::Take(_) => {
                 let writer =
                     writer.insert(Writer::new(name.clone(), call.holder.expect("it was drawn above")));
-                let tables = round.positions.values().flat_map(BTreeMap::keys);
-                tables.for_each(|table| writer.resume(*table, round.known(&name, *table)));
+                writer.inherited.extend(round.positions.values().flat_map(BTreeMap::keys));
+                call.tables.iter().for_each(|(table, _)| writer.resume(*table, round.known(&name, *table)));
+                writer.note_tables(call.tables.drain(..));
             }
-            WriterCall::Resume(tables) => {
+            WriterCall::Resume(_) | WriterCall::Join(_) => {
                 let writer = writer.as_mut().expect("the call began with one");
                 writer.is_fenced |= !is_held_by(Some(writer.holder));
                 if writer.is_fenced {
                     return self.end(cx, id, Err(Error::Fenced(name)));
                 }
-                tables.iter().for_each(|table| writer.resume(*table, round.known(&name, *table)));
+                if let WriterCall::Resume(tables) = &call.what {
+                    tables.iter().for_each(|table| writer.resume(*table, round.known(&name, *table)));
+                } else if let WriterCall::Join(tables) = &call.what {
+                    tables.iter().for_each(|table| writer.join(*table, round.known(&name, table.0)));
+                }
+                writer.note_tables(call.tables.drain(..));
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::List | WriterCall::Forget(_) => {}

@@ -11,6 +11,9 @@ use super::failures::Callers;
 use super::{Ack, Client};
 use crate::{Error, Positions, PushPlan, Skip, WriterCall};
 
+/// A caller that never waits for room would otherwise never get its first batch through.
+const MIN_JOIN_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Client {
     /// Makes this client the writer of that name. When it returns, every shard refuses the pushes of the process that was.
     /// Call it once, before any push.
@@ -32,10 +35,18 @@ impl Client {
         &self,
         plan: PushPlan,
         number: Option<u64>,
-        timeout: Duration,
+        mut timeout: Duration,
     ) -> Result<Ack, Error> {
         let plan = match number {
-            Some(number) => plan.numbered(number),
+            Some(number) => {
+                let unread = self.driver().lock().core.unread_tables(&plan.tables);
+                if !unread.is_empty() {
+                    let started = Instant::now();
+                    self.ask_shards(WriterCall::Join(unread), timeout.max(MIN_JOIN_TIMEOUT)).await?;
+                    timeout = timeout.saturating_sub(started.elapsed());
+                }
+                plan.numbered(number)
+            }
             None => plan,
         };
         Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)

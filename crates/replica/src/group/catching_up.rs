@@ -3,7 +3,7 @@
 
 use embedps_protocol::peer::{Fetch, Parcel, Start};
 use embedps_protocol::{Answer, Decline, Entry, Fill, Holder, Order, Position, ReplicaId, ShardId, Time};
-use embedps_table::{Cursor, Piece};
+use embedps_table::Piece;
 
 use super::Replica;
 use crate::Output;
@@ -14,7 +14,7 @@ use crate::given_up::Read;
 use crate::machine::State;
 use crate::stage::{Fate, Stage};
 use crate::transfer::{Checkpoints, Copy, Filling, Load, Means, spares};
-use crate::trust::Takeover;
+use crate::trust::{Pairing, Takeover, pair};
 use crate::view::Peer;
 
 impl Replica {
@@ -27,38 +27,34 @@ impl Replica {
         checkpoint: Option<&CheckpointHead>,
     ) -> Self {
         let origin = meta.origin;
-        let is_ours = |head: &&CheckpointHead| head.replica == meta.id && head.position >= origin.position();
-        let checkpoint = checkpoint.filter(is_ours).filter(|_| !matches!(origin, Origin::Copy(_)));
+        let pairing = pair(&meta, &outlines, checkpoint);
         let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
         replica.storage.make_durable();
         if shard != ShardId::CATALOG {
             replica.trust.begin_probation();
         }
-        let checkpoint = checkpoint.map(|head| (head, Log::on_disk(head.position, &outlines)));
         cx.given_up.rereads.keep_outlines(shard, outlines);
-        match checkpoint {
-            Some((head, log)) => match log {
-                Some(log) => {
-                    replica.storage.reopen();
-                    replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
-                    replica.meta.commit = replica.meta.commit.min(log.last().index);
-                    // The checkpoint may yet prove damaged, but without the one before it these entries would not help.
-                    cx.log(LogOp::Trim { shard, through: head.position.index });
-                    replica.start_loading(cx, head, log);
-                }
-                None => replica.give_up(cx, "its log does not go on from its checkpoint"),
-            },
+        match pairing {
+            Pairing::Sound(head, log) => {
+                replica.storage.reopen();
+                replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
+                // The checkpoint may yet prove damaged, but without the one before it these entries would not help.
+                replica.record_checkpoint(cx, head.position);
+                cx.log(LogOp::Trim { shard, through: head.position.index });
+                replica.start_loading(cx, head, *log);
+            }
+            Pairing::Broken(why) => replica.give_up(cx, why),
             // It had been in its group, so it may have confirmed entries that a copy would not bring back.
-            None if matches!(origin, Origin::Checkpoint(_) | Origin::Retiring(_)) => {
+            Pairing::NoCheckpoint if matches!(origin, Origin::Checkpoint(_) | Origin::Retiring(_)) => {
                 let why = if cx.is_in_memory(shard) {
                     "its last stop was cut short"
                 } else {
-                    "its checkpoint is missing"
+                    "its checkpoint is missing, or older than its log"
                 };
                 replica.give_up(cx, why)
             }
             // It has confirmed nothing since its copy began, so its log holds only what it had from others.
-            None => {
+            Pairing::NoCheckpoint => {
                 cx.cover("restart in the middle of a copy");
                 replica.hollow_out(cx, origin.position());
             }
@@ -84,16 +80,18 @@ impl Replica {
         self.peers.meet_all(&state.members);
         self.machine.replace(state, head.position.index);
         self.engine = Engine::out(log);
-        self.stage = Stage::Loading(Load::new(head.position.index));
+        self.stage = Stage::Loading(Load::new(head));
         self.machine.reset_rows(&cx.env, &mut cx.out, false);
     }
 
     pub(super) fn continue_loading(&mut self, cx: &mut Context) {
         let Stage::Loading(load) = &mut self.stage else { return };
-        if load.intake().is_complete() {
+        if load.is_complete() {
             let stamp = load.intake().newest_stamp();
-            if stamp > self.log().last().index && self.takeover.is_none() {
-                return self.give_up(cx, "its log ends before its checkpoint does");
+            if !self.storage.journal().is_open() {
+                self.machine.take_in_gains(load.take_gains());
+            } else if !load.goes_with(self.engine.log(), &self.meta) {
+                return self.give_up(cx, "its log lacks entries that its checkpoint holds");
             }
             self.meta.commit = self.meta.commit.max(stamp).min(self.log().last().index);
             self.stage = Stage::Replaying;
@@ -111,12 +109,18 @@ impl Replica {
         };
         self.storage.note_read(Read::Piece(number));
         match piece {
+            Ok(seal) if load.awaits_seal() => {
+                if !load.take_seal(&seal) {
+                    self.refuse_checkpoint(cx);
+                }
+            }
             Ok(piece) => self.install(cx, piece),
             Err(Damaged) if self.takeover.as_ref().is_some_and(Takeover::accepts_damage) => {
                 tracing::error!(shard = %self.shard, "the checkpoint is damaged; recovering the rows before the damage");
-                let (from, stamp) = (load.intake().next(), load.intake().newest_stamp());
-                let rest = Piece::empty(from, Cursor::END, stamp);
-                self.install(cx, rest);
+                if let Some(rest) = load.skip_rest() {
+                    self.machine.lose_rows_from(rest.from.table);
+                    self.install(cx, rest);
+                }
             }
             Err(Damaged) => {
                 cx.given_up.note_damage(self.shard, self.machine.applied());

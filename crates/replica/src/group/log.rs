@@ -1,10 +1,10 @@
 //! Keeps the replica on the disk: its log through the [storage](crate::storage), and its rows in [checkpoints](Checkpoints).
 
-use embedps_protocol::{Command, Entry};
+use embedps_protocol::{Command, Entry, Position};
 
 use super::Replica;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, Damaged, Origin, Ticket};
+use crate::disk::{CheckpointHead, Damaged, Origin, Record, Ticket};
 use crate::stage::{Fate, Stage};
 use crate::storage::Needs;
 use crate::transfer::Checkpoints;
@@ -269,6 +269,17 @@ impl Replica {
 
     pub(crate) fn handle_written(&mut self, cx: &mut Context, ticket: Ticket, ok: bool) {
         self.checkpoints.finish_write(view!(self, cx), &mut cx.out, &mut cx.transfers, ticket, ok);
+        if let Some(position) = self.checkpoints.finished_at() {
+            self.record_checkpoint(cx, position);
+        }
+    }
+
+    /// Tells the log of a finished checkpoint, ahead of the trim that it allows. No older one can then
+    /// [pass for it](crate::trust::pair). That promises nobody anything, so no message waits for the write.
+    pub(super) fn record_checkpoint(&mut self, cx: &mut Context, position: Position) {
+        if self.storage.journal().is_open() && self.may_write_meta(cx) && self.meta.origin.advance(position) {
+            cx.write(Record::Meta(self.shard, self.meta.clone()));
+        }
     }
 
     /// An orderly stop in memory mode loses nothing.

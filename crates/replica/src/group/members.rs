@@ -167,15 +167,15 @@ impl Replica {
         }
     }
 
-    fn dismiss(&mut self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
-        self.peers.meet(id, node);
+    fn dismiss(&self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
         // It asks whether it may delete a checkpoint, which could be the last or the newest one (`node/spares.rs`).
         let lacks_own = self.checkpoints.covered() == 0 || self.checkpoints.has_failed();
         let is_needed = last_update.index == 0 && cx.is_in_memory(self.shard) && lacks_own;
         if self.view(cx).are_members_settled() && !is_needed {
             let is_sure = last_update.index == 0 || self.view(cx).has_entry(last_update);
             let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
-            self.send(cx, id, Body::Dismissed { members, last_update, is_sure, pushes });
+            // A checkpoint may have been copied to another node than that of its replica.
+            cx.send(node, self.note_for(cx, id, Body::Dismissed { members, last_update, is_sure, pushes }));
         }
     }
 

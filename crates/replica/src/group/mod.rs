@@ -309,7 +309,9 @@ impl Replica {
 
     /// Applies committed entries, as far as the rows keep up.
     fn apply_committed(&mut self, cx: &mut Context) {
-        while let Some(Applied { entry, outcome, event }) = self.apply_next(cx) {
+        while let Some(applied) = self.apply_next(cx) {
+            self.checkpoints.follow(&applied);
+            let Applied { entry, outcome, event } = applied;
             match event {
                 Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
                 Some(Event::NewMembers) => self.follow_members(cx),

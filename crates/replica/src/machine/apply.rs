@@ -188,6 +188,16 @@ impl Machine {
         if let Err(refusal) = &verdict {
             return self.apply_refusal(step, &left, tag, refusal);
         }
+        let stairs = &self.state.writers.stairs;
+        if let Some(numbered) = writer.batch.as_ref().filter(|_| !stairs.is_empty()) {
+            let held_from = |table| stairs.held_from(table, &writer.name, numbered.number);
+            if numbered.tables.iter().any(|(table, _)| held_from(*table).is_some()) {
+                step.out.cover("batch skipped in the later pieces of a checkpoint");
+                let seed = step.env.map.as_ref().map_or(0, |map| map.seed);
+                left.to_mut().payload =
+                    batch::skipping_from(&left.payload, &self.state.tables, seed, held_from).into();
+            }
+        }
         let updates = self.state.updates;
         let outcome = self.apply_push(step, &left, tag, Intent::Apply);
         if self.state.updates > updates {

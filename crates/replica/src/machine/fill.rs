@@ -1,15 +1,31 @@
-//! Builds a state from a snapshot. No log leads to it, so this is only for a replica that has yet to found its history.
+//! Builds a state from a snapshot, or from a checkpoint alone. No log leads to it, so this is only for a replica that has yet to found its history.
 
 use bytes::Bytes;
-use embedps_protocol::{Refusal, WriterOp, WriterState};
-use embedps_table::batch;
+use embedps_protocol::{Level, Lineage, Refusal, WriterOp, WriterState};
+use embedps_table::{TableId, batch};
 
 use super::Machine;
 use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::memory::Memory;
+use crate::push::stairs::Stairs;
+use crate::push::writers::Gains;
 
 impl Machine {
+    /// The state is that of a checkpoint's head, and no log leads from there to its pieces.
+    pub(crate) fn take_in_gains(&mut self, mut gains: Gains) {
+        let tables = self.state.tables.tables.iter();
+        gains.unknown.extend(tables.filter(|table| table.staged.is_some()).map(|table| table.id));
+        let max_steps = if self.state.level() > Level::FIRST { Stairs::MAX_STEPS } else { 0 };
+        self.state.writers.take_in(gains, max_steps);
+    }
+
+    /// Rows are missing from this table on, so the state may vouch for no earlier push.
+    pub(crate) fn lose_rows_from(&mut self, first: TableId) {
+        self.state.lineage = Lineage::default();
+        self.state.writers.lose_track(|table| table >= first);
+    }
+
     /// Applies a screened batch. Returns false if the rows are still busy with the last, or it may not fit.
     pub(crate) fn fill_rows(
         &mut self,

@@ -23,7 +23,7 @@ impl Machine {
                 let has_batches = |writer: &WriterState| {
                     writer.positions.iter().any(|(id, _)| tables.binary_search(id).is_ok())
                 };
-                let writers = self.state.writers.after("").filter(has_batches).collect();
+                let writers = self.state.writers.for_snapshot().filter(has_batches).collect();
                 let spool = step.memory.spools.open();
                 if let Some(ended) =
                     self.cuts.take(step.env.now, (team, key), position, tables, writers, spool.clone())

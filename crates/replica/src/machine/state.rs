@@ -11,6 +11,7 @@ use super::expiry::Holds;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
 use crate::push::sessions::Sessions;
+use crate::push::stairs::Stairs;
 use crate::push::writers::Writers;
 
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
@@ -77,6 +78,7 @@ enum Extension {
     AtLevel(Level, Option<Claim>),
     Shrinking(Level, Option<Claim>, Shrinkings),
     Holding(Level, Option<Claim>, Shrinkings, Holds),
+    Stairs(Level, Option<Claim>, Shrinkings, Holds, Stairs),
 }
 
 impl State {
@@ -105,6 +107,13 @@ impl State {
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
         let extension = match (self.level, self.tables_claim) {
+            (level, claim) if !self.writers.stairs.is_empty() => Extension::Stairs(
+                level,
+                claim,
+                self.shrinkings.clone(),
+                self.holds.clone(),
+                self.writers.stairs.clone(),
+            ),
             (level, claim) if !self.holds.is_empty() => {
                 Extension::Holding(level, claim, self.shrinkings.clone(), self.holds.clone())
             }
@@ -137,6 +146,10 @@ impl State {
                 }
                 Extension::Shrinking(level, claim, shrinkings) => {
                     state.shrinkings = shrinkings;
+                    (level, claim)
+                }
+                Extension::Stairs(level, claim, shrinkings, holds, stairs) => {
+                    (state.shrinkings, state.holds, state.writers.stairs) = (shrinkings, holds, stairs);
                     (level, claim)
                 }
             };

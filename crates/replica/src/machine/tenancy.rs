@@ -18,15 +18,25 @@ impl State {
     pub(crate) fn encode_heritage(&self) -> Bytes {
         let heritage =
             (self.level, &self.sessions, &self.writers, self.age_s, self.kept_until_s, &self.holds);
-        postcard::to_stdvec(&heritage).expect("a Vec accepts every state").into()
+        let bytes = match &self.writers.stairs {
+            stairs if stairs.is_empty() => postcard::to_stdvec(&heritage),
+            stairs => postcard::to_stdvec(&(heritage, stairs)),
+        };
+        bytes.expect("a Vec accepts every state").into()
     }
 
     fn inherit(&mut self, heritage: &[u8]) -> Option<()> {
-        let (level, rest);
+        let (level, mut rest);
         ((level, self.sessions, self.writers, self.age_s, self.kept_until_s), rest) =
             postcard::take_from_bytes(heritage).ok()?;
         // Some stored logs have none.
-        self.holds = if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
+        self.holds = Default::default();
+        if !rest.is_empty() {
+            (self.holds, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            self.writers.stairs = postcard::from_bytes(rest).ok()?;
+        }
         self.level = self.level.max(level);
         Some(())
     }

@@ -2,7 +2,7 @@
 
 use embedps_protocol::{ShardId, Time};
 
-use super::Node;
+use super::{Node, strangers};
 use crate::disk::{DiskEvent, Ticket};
 use crate::group::Replica;
 use crate::machine::{map_in, tables_in};
@@ -24,6 +24,7 @@ impl Node {
             DiskEvent::ReadFailed(shard, _) => self.cx.given_up.note_failed_read(shard),
             DiskEvent::Head { shard, ticket, head } => {
                 if self.is_readable_again(shard, ticket, head.is_ok()) {
+                    let head = head.ok().filter(|head| strangers::admit(&mut self.cx, shard, head));
                     self.checkpoints.extend(head.map(|head| (shard, head)));
                     self.salvage_map();
                     self.salvage_tables(shard);

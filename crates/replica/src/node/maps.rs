@@ -452,6 +452,7 @@ pub(super) mod tests {
             state: postcard::to_stdvec(&(ours, Lineage::default(), 5u64)).unwrap().into(),
             cluster: None,
             is_committed: true,
+            is_sealed: true,
         };
         for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
             let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };

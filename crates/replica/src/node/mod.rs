@@ -20,6 +20,7 @@ mod roll_call;
 mod seeds;
 mod spares;
 mod stopping;
+mod strangers;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,7 +44,7 @@ use crate::disk::{CheckpointHead, CheckpointOp, DiskRoom, Found, Record, Ticket}
 use crate::given_up::Read;
 use crate::group::Replica;
 use crate::link::CpuTimes;
-use crate::machine::{map_in, tables_in};
+use crate::machine::tables_in;
 use crate::read::Permits;
 use crate::stage::Fate;
 use crate::{Config, RowResult};
@@ -97,7 +98,7 @@ impl Node {
     pub fn new(config: Config, mut found: Found, seed: u64, now: Time) -> Self {
         // A node that has lost its log still belongs to its cluster, where its checkpoints may be all that is left.
         let is_salvaged = found.map.is_none();
-        found.map = found.map.take().or_else(|| map_in(found.checkpoints.get(&ShardId::CATALOG)?));
+        found.map = found.map.take().or_else(|| strangers::agreed_map(&found.checkpoints));
         let has_found_map = found.map.is_some();
         let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
@@ -107,6 +108,7 @@ impl Node {
             cx.cover("map taken from a checkpoint");
             cx.write(Record::Map(map));
         }
+        found.checkpoints.retain(|shard, head| strangers::admit(&mut cx, *shard, head));
         for shard in found.unreadable {
             cx.given_up.note_failed_read(shard);
             cx.given_up.rereads.schedule(now, shard, Read::Head, Ticket::default());

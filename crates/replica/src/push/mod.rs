@@ -10,6 +10,7 @@ mod proposal;
 mod refusals;
 pub(crate) mod screening;
 pub(crate) mod sessions;
+pub(crate) mod stairs;
 mod unanswered;
 pub(crate) mod writers;
 

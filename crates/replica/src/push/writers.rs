@@ -20,6 +20,8 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
+use super::stairs::Stairs;
+
 const _: () = assert!(2 * size_of::<(Arc<str>, Writer)>() + 48 <= WriterState::BYTES);
 const POSITION_BYTES: usize = WriterState::POSITION_BYTES;
 /// Writers may take one part in so many of what the shard's sessions may...
@@ -40,6 +42,19 @@ pub(crate) struct Writers {
     forgotten: u64,
     bytes: usize,
     max_bytes: usize,
+    /// Where some rows are beyond a position. The state encodes them apart, since the first level has none.
+    #[serde(skip)]
+    pub(crate) stairs: Stairs,
+}
+
+/// What a checkpoint's pieces hold of the writers, beyond what its head says.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Gains {
+    /// What the head says of these names is void. Their steps came afterwards.
+    pub(crate) forgotten: BTreeSet<Arc<str>>,
+    pub(crate) stairs: Stairs,
+    /// The tables that may hold parts of any writer's batches.
+    pub(crate) unknown: BTreeSet<TableId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,7 +86,7 @@ impl Writer {
 
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.stairs.memory_bytes()
     }
 
     /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.
@@ -112,6 +127,16 @@ impl Writers {
         later.map(|(name, writer)| writer.state(name))
     }
 
+    /// All writers, for a snapshot. That has one position for a table of a shard, so one with stairs is unknown.
+    pub(crate) fn for_snapshot(&self) -> impl Iterator<Item = WriterState> {
+        self.after("").map(|mut writer| {
+            let uneven =
+                writer.positions.iter_mut().filter(|(id, _)| !self.stairs.of(*id, &writer.name).is_empty());
+            uneven.for_each(|(_, position)| *position = Batch::UNKNOWN_POSITION);
+            writer
+        })
+    }
+
     /// About what the answer to this request will take.
     pub(crate) fn answer_bytes(&self, op: &WriterOp) -> usize {
         match op {
@@ -139,8 +164,8 @@ impl Writers {
             }
             WriterOp::Forget { name, seen } => {
                 if self.changed_hands(name) <= *seen {
-                    let freed_bytes = self.by_name.remove(name).map_or(0, |writer| writer.bytes(name));
-                    (self.bytes, self.forgotten) = (self.bytes.saturating_sub(freed_bytes), index);
+                    self.remove(name);
+                    self.forgotten = index;
                 }
                 name
             }
@@ -224,8 +249,40 @@ impl Writers {
             .for_each(|(table, _)| self.raise(&tag.name, *table, batch.number.saturating_add(1)));
     }
 
+    /// Makes the positions true of a checkpoint's rows, which no log will even out. Those that would need more than
+    /// `max_steps` become unknown.
+    pub(crate) fn take_in(&mut self, Gains { forgotten, stairs, unknown }: Gains, max_steps: usize) {
+        forgotten.iter().for_each(|name| self.remove(name));
+        for ((table, name), steps) in stairs.into_lists() {
+            if self.enrol(&name, true).is_err() {
+                continue;
+            }
+            let is_unlisted = self.unlisted_tables().any(|it| it == table);
+            let first = steps.first().filter(|step| step.hash == 0).map_or(0, |step| step.position);
+            let is_even = steps.iter().all(|step| step.hash == 0);
+            let fits = self.stairs.steps().saturating_add(steps.len()) <= max_steps;
+            let is_known =
+                is_even || (fits && !(is_unlisted && self.by_name[&name].position(table).is_none()));
+            steps.into_iter().for_each(|step| self.stairs.add(table, &name, step));
+            self.raise(&name, table, if is_known { first } else { Batch::UNKNOWN_POSITION });
+        }
+        self.lose_track(|table| unknown.contains(&table));
+        let unlisted = Arc::from(WriterState::UNLISTED);
+        if !unknown.is_empty() && self.enrol(&unlisted, true).is_ok() {
+            unknown.iter().for_each(|table| self.raise(&unlisted, *table, Batch::UNKNOWN_POSITION));
+        }
+    }
+
+    /// Stops the writers that have positions in these tables.
+    pub(crate) fn lose_track(&mut self, is_lost: impl Fn(TableId) -> bool) {
+        let positions = self.by_name.values_mut().flat_map(|writer| &mut writer.positions);
+        positions.filter(|(table, _)| is_lost(*table)).for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
+        self.stairs.remove(|table, _| is_lost(table));
+    }
+
     /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.
     pub(crate) fn follow_tables(&mut self, tables: &TableSet) {
+        self.stairs.remove(|table, _| tables.has_dropped(table));
         for writer in self.by_name.values_mut() {
             let dropped = writer.positions.extract_if(.., |(table, _)| tables.has_dropped(*table)).count();
             writer.positions.shrink_to_fit();
@@ -242,6 +299,12 @@ impl Writers {
         for (name, writer) in self.by_name.extract_if(.., |_, writer| writer.is_stray(tables)) {
             self.bytes = self.bytes.saturating_sub(writer.bytes(&name));
         }
+    }
+
+    fn remove(&mut self, name: &str) {
+        let freed_bytes = self.by_name.remove(name).map_or(0, |writer| writer.bytes(name));
+        self.bytes = self.bytes.saturating_sub(freed_bytes);
+        self.stairs.remove(|_, of| of == name);
     }
 
     fn changed_hands(&self, name: &str) -> u64 {
@@ -267,7 +330,8 @@ impl Writers {
         fits.then_some(()).ok_or(Refusal::TooManyWriters)
     }
 
-    fn raise(&mut self, name: &str, table: TableId, position: u64) {
+    fn raise(&mut self, name: &Arc<str>, table: TableId, position: u64) {
+        self.stairs.pass(table, name, position);
         let Some(Writer { positions, .. }) = self.by_name.get_mut(name) else { return };
         match positions.binary_search_by_key(&table, |(table, _)| *table) {
             Ok(at) => positions[at].1 = positions[at].1.max(position),

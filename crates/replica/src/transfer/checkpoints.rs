@@ -3,16 +3,19 @@
 //! A checkpoint is the state as of the index at which it began, and then the rows piece by piece, each
 //! stamped with the index at which it was cut. Replay starts at the first index, and the rows skip every
 //! entry that their stamp already covers. So a checkpoint counts only once the log is synced up to its
-//! newest stamp.
+//! newest stamp, which its [seal](super::seal) names.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::Time;
+use embedps_protocol::{Position, Time};
 use embedps_table::{Cursor, Manifest, Piece, TableId};
 
+use super::seal::Sealing;
 use crate::disk::{CheckpointHead, Ticket};
+use crate::machine::Applied;
 use crate::reserve::Loan;
+use crate::view::View;
 
 /// Pieces that may wait for the disk at once.
 pub(super) const MAX_PIECES_IN_FLIGHT: usize = 2;
@@ -50,6 +53,8 @@ struct Draft {
     writing: Vec<Ticket>,
     /// For its pieces, while any is being cut or written.
     room: Option<Loan>,
+    /// Until the last piece is cut.
+    sealing: Option<Sealing>,
     finishing: bool,
     /// Whether it waits for the node's credit. One that a replica needs before it can serve does not.
     paced: bool,
@@ -150,6 +155,7 @@ impl Checkpoints {
             cutting: None,
             writing: Vec::new(),
             room: None,
+            sealing: Some(Sealing::default()),
             finishing: false,
             paced,
         });
@@ -237,7 +243,31 @@ impl Checkpoints {
         (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
         draft.cut_bytes += piece.rows.len() as u64;
         draft.writing.push(write);
+        let is_left_out = |table| draft.filled.as_ref().is_some_and(|it| it.binary_search(&table).is_err());
+        draft.sealing.iter_mut().for_each(|sealing| sealing.end_cut(piece, draft.cut_bytes, is_left_out));
         if draft.paced { piece.rows.len() as i64 } else { 0 }
+    }
+
+    fn sealing(&mut self) -> Option<&mut Sealing> {
+        self.draft.as_mut()?.sealing.as_mut()
+    }
+
+    /// Call it for each entry.
+    pub(crate) fn follow(&mut self, applied: &Applied) {
+        self.sealing().into_iter().for_each(|sealing| sealing.follow(applied));
+    }
+
+    pub(super) fn begin_cut(&mut self, view: &View) {
+        self.sealing().into_iter().for_each(|sealing| sealing.begin_cut(view));
+    }
+
+    /// What goes to the disk after the last piece, if any is later than the head.
+    pub(super) fn seal(&mut self, ticket: impl FnOnce() -> Ticket) -> Option<(Ticket, Piece)> {
+        let draft = self.draft.as_mut().filter(|draft| draft.next == Cursor::END)?;
+        let sealing = draft.sealing.take().filter(|_| draft.newest_stamp > draft.head.position.index)?;
+        let write = ticket();
+        draft.writing.push(write);
+        Some((write, sealing.finish()))
     }
 
     pub(super) fn is_writing(&self, write: Ticket) -> bool {
@@ -261,6 +291,11 @@ impl Checkpoints {
         (self.draft, self.owed_since, self.retry_at) = (None, None, Some(retry_at));
     }
 
+    /// Of one that the node has yet to collect.
+    pub(crate) fn finished_at(&self) -> Option<Position> {
+        self.finished.as_ref().map(|head| head.position).filter(|it| it.index == self.covered)
+    }
+
     pub(crate) fn take_finished(&mut self) -> Option<CheckpointHead> {
         self.finished.take()
     }
@@ -279,7 +314,7 @@ impl Checkpoints {
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{Position, ReplicaId};
+    use embedps_protocol::ReplicaId;
 
     use super::*;
 
@@ -292,6 +327,7 @@ mod tests {
             state: Default::default(),
             cluster: None,
             is_committed: true,
+            is_sealed: true,
         };
         let mut checkpoints = Checkpoints::new(0, Time::default());
         let reserve = crate::reserve::Reserve::new(1);

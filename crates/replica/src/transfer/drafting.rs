@@ -80,6 +80,7 @@ impl Checkpoints {
             state: view.machine.state().encode(),
             cluster: view.env.map.as_ref().map(|map| map.cluster),
             is_committed: !matches!(view.meta.origin, Origin::Retiring(_)),
+            is_sealed: true,
         };
         out.checkpoint(view.shard(), CheckpointOp::Begin(head.clone()));
         self.begin(view.env.now, head, paced);
@@ -93,6 +94,7 @@ impl Checkpoints {
         let room = || room_for_piece(&transfers.checkpoint_room, view, MAX_PIECES_IN_FLIGHT * max_bytes);
         match self.poll(transfers.checkpoint_credit_bytes > 0, synced, room, || out.ticket()) {
             Some(CheckpointStep::Cut { ticket, from }) => {
+                self.begin_cut(view);
                 out.rows(
                     view.shard(),
                     RowJob::Cut { ticket, from, stamp: view.machine.applied(), max_bytes },
@@ -129,6 +131,9 @@ impl Checkpoints {
         transfers.checkpoint_credit_bytes -= self.add(ticket, &piece);
         transfers.checkpoint_speed.count(piece.rows.len() as u64);
         out.checkpoint(shard, CheckpointOp::Add { ticket, piece });
+        if let Some((ticket, piece)) = self.seal(|| out.ticket()) {
+            out.checkpoint(shard, CheckpointOp::Add { ticket, piece });
+        }
     }
 
     pub(crate) fn finish_write(

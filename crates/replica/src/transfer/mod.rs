@@ -10,6 +10,7 @@ mod filling;
 mod intake;
 mod load;
 mod pace;
+mod seal;
 mod source;
 mod speed;
 #[cfg(test)]

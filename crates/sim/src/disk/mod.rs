@@ -52,7 +52,7 @@ pub(crate) struct Disk {
     log_queue: VecDeque<LogOp>,
     checkpoint_queue: VecDeque<(ShardId, CheckpointOp)>,
     /// `None` for one that has failed.
-    drafts: BTreeMap<ShardId, Option<Checkpoint>>,
+    pub(crate) drafts: BTreeMap<ShardId, Option<Checkpoint>>,
 }
 
 impl Disk {
@@ -216,7 +216,7 @@ impl Disk {
                 let head = readable.map(|it| it.head.clone()).ok_or(Damaged);
                 return Some(DiskEvent::Head { shard, ticket, head });
             }
-            CheckpointOp::Delete => {
+            CheckpointOp::Delete | CheckpointOp::SetAside => {
                 self.drafts.remove(&shard);
                 self.image.checkpoints.remove(&shard);
             }

@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::frame::{Frame, Place};
-use crate::files::{Buffer, Disk, File, Result, Window};
+use crate::files::{Buffer, Disk, File, Result, Window, random};
 use crate::outbox::Outbox;
 use crate::readers::{Pending, Readers};
 use crate::spare::{self, Spare};
@@ -166,6 +166,13 @@ impl Checkpoints {
                     }
                     outbox.send(DiskEvent::Head { shard, ticket, head });
                 }
+                CheckpointOp::SetAside => {
+                    self.bookmarks.remove(&shard);
+                    let aside = self.path(shard, &format!("foreign-{:08x}", random() as u32));
+                    self.disk.rename(&self.path(shard, "checkpoint"), &aside)?;
+                    self.disk.sync(&self.folder)?;
+                    tracing::warn!(%shard, "the checkpoint has been moved to {}", aside.display());
+                }
                 CheckpointOp::Delete => {
                     self.discard(shard)?;
                     self.bookmarks.remove(&shard);
@@ -201,8 +208,9 @@ impl Checkpoints {
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         let is_of_level_1 = !self.disk.is_past_level_1.load(Ordering::Acquire);
         self.drafts.insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0 });
-        let cluster = head.cluster.iter().flat_map(|id| id.0.to_le_bytes());
-        self.add(shard, head, &Vec::from_iter(cluster.chain(head.is_committed.then_some(1))))
+        let words = head.cluster.iter().flat_map(|id| [id.0].into_iter().chain(head.is_sealed.then_some(1)));
+        let bytes = words.flat_map(u64::to_le_bytes);
+        self.add(shard, head, &Vec::from_iter(bytes.chain(head.is_committed.then_some(1))))
     }
 
     /// If this fails the draft is gone.
@@ -263,9 +271,9 @@ impl Checkpoints {
     fn read_head(&mut self, shard: ShardId) -> Result<Option<CheckpointHead>> {
         let reading = self.begin_read(shard, 0);
         Ok(self.finish_read(shard, reading)?.map(|(head, rest)| {
-            let (ids, flag) = rest.as_chunks();
-            let cluster = ids.first().map(|id| ClusterId(u64::from_le_bytes(*id)));
-            CheckpointHead { cluster, is_committed: flag == [1], ..head }
+            let (words, flag) = rest.as_chunks();
+            let cluster = words.first().map(|id| ClusterId(u64::from_le_bytes(*id)));
+            CheckpointHead { cluster, is_committed: flag == [1], is_sealed: words.len() > 1, ..head }
         }))
     }
 

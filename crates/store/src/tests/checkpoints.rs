@@ -19,6 +19,7 @@ fn head(index: u64) -> CheckpointHead {
         state: noise(index, 300),
         cluster: index.is_multiple_of(2).then_some(embedps_protocol::ClusterId(index)),
         is_committed: !index.is_multiple_of(3),
+        is_sealed: index % 4 == 2,
     }
 }
 

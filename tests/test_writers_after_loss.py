@@ -1,0 +1,134 @@
+"""Each numbered batch counts once after `recover` from a checkpoint, and after a restore."""
+
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from snapshots import tear
+from test_deleting import flip_a_byte
+from test_recover_plans import IN_MEMORY, counts
+
+DIM = 64
+ROWS = 100_000
+IDS = np.arange(0, ROWS, 200)
+
+
+def push(table: embedps.Table, batch: int) -> None:
+    ones = -np.ones((len(IDS), table.dim), np.float32)
+    table.push(IDS, ones, PATIENCE_S, batch=batch).result(PATIENCE_S)
+
+
+def held(table: embedps.Table) -> list[float]:
+    return list(np.unique(table.pull(IDS, PATIENCE_S)).tolist())
+
+
+def as_writer(cluster: Cluster) -> embedps.Client:
+    return embedps.connect(cluster.address, PATIENCE_S, writer="w")
+
+
+def crash_after_a_checkpoint_under_training(cluster: Cluster) -> int:
+    """Returns how many batches were saved. The shard comes back with later ones in some rows only."""
+    (node,) = cluster.nodes
+    draft = node.data / "checkpoints/0.draft"
+    with as_writer(cluster) as client:
+        table = counts(client, dim=DIM)
+        table.load(np.zeros((ROWS, DIM), np.float32))
+        eventually(lambda: not draft.exists(), "the end of a checkpoint that lacks those rows")
+        batches = meanwhile = 0
+        while (is_drafting := draft.exists()) or meanwhile < 5:
+            meanwhile = meanwhile + 1 if is_drafting else 0
+            push(table, batches)
+            batches += 1
+            time.sleep(0.02)
+    node.kill()
+    node.start()
+    eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
+    cluster.run("recover", "--yes")
+    cluster.wait_healthy()
+    return batches
+
+
+@pytest.mark.parametrize("then", ["restart", "split"])
+def test_a_replay_is_exact_after_recover_from_a_checkpoint(start_cluster: StartCluster, then: str) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
+    batches = crash_after_a_checkpoint_under_training(cluster)
+    if then == "split":
+        cluster.run("split", "--shards", "2")
+    else:
+        cluster.nodes[0].stop()
+        cluster.nodes[0].start()
+    cluster.wait_healthy()
+    with as_writer(cluster) as client:
+        table = counts(client, dim=DIM)
+        first = client.resume(table, timeout=PATIENCE_S)
+        assert first <= held(table)[0]
+        for batch in range(first, batches):
+            push(table, batch)
+        assert held(table) == [batches]
+
+
+def test_a_writer_is_warned_and_stopped_after_recover_from_a_damaged_checkpoint(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
+    (node,) = cluster.nodes
+    with as_writer(cluster) as client:
+        table = counts(client, dim=DIM)
+        table.load(np.zeros((20_000, DIM), np.float32))
+        push(table, 0)
+        node.stop()
+        node.start()
+        cluster.wait_healthy()
+        node.kill()
+        file = node.data / "checkpoints/0.checkpoint"
+        flip_a_byte(file, file.stat().st_size // 2)
+        node.start()
+        # The first run only finds the damage.
+        cluster.run("recover", "--yes", check=False)
+        cluster.run("recover", "--yes", "--empty")
+        with pytest.warns(embedps.PushesLost):
+            table.assign([0], np.zeros((1, DIM), np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
+            held(table)
+        with pytest.raises(embedps.Error, match="forget_writer"):
+            client.resume(table, timeout=PATIENCE_S)
+
+
+def test_a_writer_that_only_opens_a_restored_table_passes_none_of_its_own_batches(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as worker:
+        table = counts(worker, name)
+        push(table, 0)
+        client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+        push(table, 1)
+        client.restore(tmp_path)
+        table = counts(worker, name)
+        with pytest.raises(ValueError, match="would pass batch 1"):
+            push(table, 2)
+        for batch in range(worker.resume(table, timeout=PATIENCE_S), 3):
+            push(table, batch)
+        assert held(table) == [3]
+
+
+def test_a_writer_passes_no_batch_that_a_restore_has_brought_to_some_shards(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The snapshot has batch 0 on both shards, and batch 1 on one. This process has pushed neither."""
+    cluster = start_cluster(3, shards=2, replicas=1)
+    tear(cluster, "w", IDS)
+    cluster.run("snapshot", str(tmp_path))
+    with cluster.connect() as client:
+        client.drop_table("t")
+    with as_writer(cluster) as worker:
+        cluster.run("restore", str(tmp_path))
+        table = worker.table("t", timeout=PATIENCE_S)
+        with suppress(ValueError):
+            push(table, 2)
+        for batch in range(worker.resume(table, timeout=PATIENCE_S), 3):
+            push(table, batch)
+        assert held(table) == [3]

@@ -15,5 +15,5 @@ The seal is one more piece, for no rows, and a word in the head announces it. Ea
 `recover` keeps the positions in the shard's state as *stairs*: from this hash on, the rows hold the batches below that number. They go into checkpoints, copies and children, and each step
 ends when its writer passes it. That changes what an entry does, so it needs level 2.
 
-A position becomes unknown, which stops its writer, where stairs cannot be had: at level 1, without a seal, beyond 512 Ki steps or about one for each KiB of rows, in a table that a restore was
+A position becomes unknown, which stops its writer, where stairs cannot be had: at level 1, without a seal, beyond 512 Ki steps or about one for each KiB of rows, in a table that a restore or a split was
 still filling, and in a snapshot that is cut before the writer has replayed.

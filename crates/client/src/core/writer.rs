@@ -61,8 +61,10 @@ impl Writer {
     }
 
     /// As [`Self::resume`], for such a table. But the caller has not gone back, so it owes what it had pushed before a restore.
-    pub(super) fn join(&mut self, (table, origin): (TableId, TableId), known: BTreeSet<u64>) {
+    pub(super) fn join(&mut self, (table, origin): (TableId, TableId), mut known: BTreeSet<u64>) {
         if !self.tables.contains_key(&table) {
+            // The shards refuse such a batch themselves, and it is reported like any other.
+            known.remove(&Batch::UNKNOWN_POSITION);
             let replaced = self.latest.get(&origin).and_then(|id| self.tables.get(id));
             let next =
                 replaced.map(Progress::reached).filter(|it| *it < Batch::UNKNOWN_POSITION).unwrap_or(0);

@@ -1,7 +1,7 @@
 //! Builds a state from a snapshot, or from a checkpoint alone. No log leads to it, so this is only for a replica that has yet to found its history.
 
 use bytes::Bytes;
-use embedps_protocol::{Level, Lineage, Refusal, WriterOp, WriterState};
+use embedps_protocol::{Level, Lineage, Refusal, Tenancy, WriterOp, WriterState};
 use embedps_table::{TableId, batch};
 
 use super::Machine;
@@ -15,7 +15,9 @@ impl Machine {
     /// The state is that of a checkpoint's head, and no log leads from there to its pieces.
     pub(crate) fn take_in_gains(&mut self, mut gains: Gains) {
         let tables = self.state.tables.tables.iter();
-        gains.unknown.extend(tables.filter(|table| table.staged.is_some()).map(|table| table.id));
+        // Until a child is ready, its rows and its writers are of different moments of its parent.
+        let is_child = matches!(self.state.tenancy, Some(Tenancy::Filling { ready: None, .. }));
+        gains.unknown.extend(tables.filter(|table| is_child || table.staged.is_some()).map(|table| table.id));
         let max_steps = if self.state.level() > Level::FIRST { Stairs::MAX_STEPS } else { 0 };
         self.state.writers.take_in(gains, max_steps);
     }

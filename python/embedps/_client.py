@@ -225,9 +225,11 @@ class Client:
             storage=storage,
             state=state,
         )
-        return clone(
-            self._connection, self.table(name, timeout=timeout), new_name, given, as_seconds(timeout)
-        )
+        # `table` would also tell this client's objects that their caller has heard of a restore.
+        native, left_s = self._connection.within(as_seconds(timeout))
+        check_name(name)
+        source = Table(self._connection, native.open_table(name, left_s))
+        return clone(self._connection, source, new_name, given, as_seconds(timeout))
 
     def rename_table(
         self, name: str, new_name: str, *, swap: bool = False, timeout: float = DEFAULT_TIMEOUT_S

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
-use embedps_protocol::{ClusterMap, HashRange, Op, Ranges, ReplicaReport, ShardId, Tenancy};
+use embedps_protocol::{
+    ClusterMap, Durability, HashRange, NodeReport, Op, Ranges, Relic, ReplicaReport, ShardId, Tenancy,
+};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +49,16 @@ pub(crate) fn decided_ranges(map: &ClusterMap, groups: &BTreeMap<ShardId, Group>
             || tenancy(*child).and_then(Tenancy::range).is_some()
     });
     decided.fold(map.ranges.clone(), |ranges, (child, ..)| ranges.with_opened(child).unwrap_or(ranges))
+}
+
+/// In memory mode: whether a node is still replacing a checkpoint from before its shard opened.
+fn awaits_checkpoints(map: &ClusterMap, reports: &Reports) -> bool {
+    let is_first = |report: &NodeReport, relic: &Relic| {
+        matches!(relic.tenancy, Some(Tenancy::Filling { .. }))
+            && report.replicas.iter().any(|it| it.shard == relic.shard)
+    };
+    map.settings.durability == Durability::Memory
+        && reports.values().any(|it| !it.disk_trouble && it.relics.iter().any(|relic| is_first(it, relic)))
 }
 
 impl SplitStatus {
@@ -141,10 +153,16 @@ impl Admin {
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
-            let Some(split) = &status.split else { return Ok(status.shards.len() as u32) };
+            let work = match &status.split {
+                Some(split) => split.to_string(),
+                None if status.healthy && awaits_checkpoints(&survey.map, &survey.reports) => {
+                    "writing the new ones' checkpoints".into()
+                }
+                None => return Ok(status.shards.len() as u32),
+            };
             let remark =
                 if status.healthy { "" } else { "; the cluster is not healthy, see `embedps status`" };
-            progress(&format!("{} shards; {split}{remark}", status.shards.len()));
+            progress(&format!("{} shards; {work}{remark}", status.shards.len()));
             map = survey.map;
             sleep(POLL).await;
         }

@@ -39,6 +39,11 @@ impl Manifest {
         Piece { rows, ..piece }
     }
 
+    /// Whether the table had any rows.
+    pub fn has_table(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
     /// What it takes itself.
     pub fn memory_bytes(&self) -> u64 {
         self.tables.values().map(|hashes| hashes.gaps.len() as u64).sum()

@@ -84,6 +84,19 @@ impl Replica {
         if self.owes_checkpoint_of_child(cx) && self.stage.is_joined() {
             self.checkpoints.begin_urgently(view!(self, cx), &mut cx.out, &mut cx.transfers);
         }
+        self.replace_first_checkpoint(cx);
+    }
+
+    /// A child's first checkpoint has rows of many moments of its parent, so `recover` would have to stop the writers. In memory
+    /// mode there is no log to even them out.
+    fn replace_first_checkpoint(&mut self, cx: &mut Context) {
+        let opened = self.machine.opened_index();
+        if self.checkpoints.covered() < opened && !self.is_durable() && self.stage.is_joined() {
+            if self.checkpoints.draft_index().is_some_and(|index| index < opened) {
+                self.checkpoints.disown_all(self.shard, &mut cx.out);
+            }
+            self.checkpoints.begin_urgently(view!(self, cx), &mut cx.out, &mut cx.transfers);
+        }
     }
 
     /// See [`crate::view::View::do_all_voters_hold`].

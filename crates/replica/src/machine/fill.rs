@@ -16,7 +16,8 @@ impl Machine {
     pub(crate) fn take_in_gains(&mut self, mut gains: Gains) {
         let tables = self.state.tables.tables.iter();
         // Until a child is ready, its rows and its writers are of different moments of its parent.
-        let is_child = matches!(self.state.tenancy, Some(Tenancy::Filling { ready: None, .. }));
+        let is_child =
+            matches!(self.state.tenancy, Some(Tenancy::Filling { ready: None, .. } | Tenancy::Cancelled));
         gains.unknown.extend(tables.filter(|table| is_child || table.staged.is_some()).map(|table| table.id));
         let max_steps = if self.state.level() > Level::FIRST { Stairs::MAX_STEPS } else { 0 };
         self.state.writers.take_in(gains, max_steps);

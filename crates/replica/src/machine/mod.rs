@@ -44,6 +44,8 @@ pub(crate) struct Machine {
     applied: u64,
     last_visible: u64,
     tenancy_index: u64,
+    /// Of the entry that opened it as a child, if this replica has applied that.
+    opened_index: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     rows: RowWork,
@@ -63,6 +65,7 @@ impl Machine {
             applied: 0,
             last_visible: 0,
             tenancy_index: 0,
+            opened_index: 0,
             applied_lately: VecDeque::new(),
             rows: RowWork::default(),
             cuts: Cuts::default(),

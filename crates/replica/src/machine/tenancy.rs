@@ -52,6 +52,10 @@ impl Machine {
         self.tenancy_index
     }
 
+    pub(crate) fn opened_index(&self) -> u64 {
+        self.opened_index
+    }
+
     /// Before the rows of a child's first replica are reset.
     pub(crate) fn begin_as_child(&mut self, tenancy: Tenancy) {
         self.state.tenancy = Some(tenancy);
@@ -95,6 +99,9 @@ impl Machine {
             self.state.updates += 1;
             if !matches!((old, new), (Tenancy::Filling { is_whole: true, .. }, Tenancy::Filling { .. })) {
                 self.tenancy_index = self.applied;
+            }
+            if matches!(split, SplitStep::Open { .. }) {
+                self.opened_index = self.applied;
             }
             if let Some(range) = new.range().filter(|it| Some(*it) != old.range()) {
                 self.narrow(step.out, range);

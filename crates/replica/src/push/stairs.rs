@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use embedps_protocol::Batch;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Step {
     pub(crate) hash: u32,
     pub(crate) position: u64,
+}
+
+impl Step {
+    /// Stops the writer.
+    pub(crate) const UNKNOWN: Self = Self { hash: 0, position: Batch::UNKNOWN_POSITION };
 }
 
 /// By table and writer. In each list, hashes and positions rise.
@@ -64,6 +70,11 @@ impl Stairs {
             list.splice(from..from + covered, [new]);
             self.steps = self.steps.saturating_add(1).saturating_sub(covered);
         }
+    }
+
+    pub(crate) fn make_unknown(&mut self, is_unknown: impl Fn(TableId) -> bool) {
+        let keys = Vec::from_iter(self.lists.keys().filter(|(table, _)| is_unknown(*table)).cloned());
+        keys.iter().for_each(|(table, name)| self.add(*table, name, Step::UNKNOWN));
     }
 
     /// All rows have reached this position.

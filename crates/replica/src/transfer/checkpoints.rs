@@ -181,7 +181,11 @@ impl Checkpoints {
     pub(super) fn filter(&mut self, piece: Piece) -> Option<Piece> {
         let draft = self.draft.as_mut().expect("a piece was being cut");
         let Some(manifest) = &mut draft.manifest else { return Some(piece) };
+        let cut_bytes = piece.rows.len();
         let piece = Piece { from: draft.written_to, ..manifest.filter(piece) };
+        if let Some((table, _)) = piece.table.as_ref().filter(|_| piece.rows.len() < cut_bytes) {
+            draft.sealing.iter_mut().for_each(|sealing| sealing.note_missing_rows(*table));
+        }
         if piece.rows.is_empty() && piece.table.as_ref().is_some_and(|(id, _)| *id == piece.to.table) {
             (draft.cutting, draft.next) = (None, piece.to);
             return None;
@@ -243,7 +247,7 @@ impl Checkpoints {
         (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
         draft.cut_bytes += piece.rows.len() as u64;
         draft.writing.push(write);
-        let is_left_out = |table| draft.filled.as_ref().is_some_and(|it| it.binary_search(&table).is_err());
+        let is_left_out = |table| draft.manifest.as_ref().is_some_and(|it| !it.has_table(table));
         draft.sealing.iter_mut().for_each(|sealing| sealing.end_cut(piece, draft.cut_bytes, is_left_out));
         if draft.paced { piece.rows.len() as i64 } else { 0 }
     }

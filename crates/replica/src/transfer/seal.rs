@@ -5,7 +5,7 @@
 //!
 //! On the disk it is one more piece, for no rows, which earlier releases never ask for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::{Answer, Batch, Command, Position, Tenancy, WriterOp};
@@ -46,6 +46,8 @@ pub(super) struct Sealing {
     after_cut: Positions,
     /// The tables that a restore or a split was filling at the last cut.
     unfinished: Vec<TableId>,
+    /// The tables of which the draft leaves out the newer rows. Those lack batches that the rows beside them hold.
+    thinned: BTreeSet<TableId>,
 }
 
 impl Sealing {
@@ -108,13 +110,17 @@ impl Sealing {
             for (name, position) in writers {
                 // There are no more first steps than the shard has positions.
                 let fits = stairs.steps() < max_steps || stairs.of(table, &name).is_empty();
-                let unknown = Step { hash: 0, position: Batch::UNKNOWN_POSITION };
-                stairs.add(table, &name, if fits { Step { hash, position } } else { unknown });
+                stairs.add(table, &name, if fits { Step { hash, position } } else { Step::UNKNOWN });
             }
         }
     }
 
-    pub(super) fn finish(self) -> Piece {
+    pub(super) fn note_missing_rows(&mut self, table: TableId) {
+        self.thinned.insert(table);
+    }
+
+    pub(super) fn finish(mut self) -> Piece {
+        self.seal.gains.stairs.make_unknown(|table| self.thinned.contains(&table));
         let rows = postcard::to_stdvec(&self.seal).expect("a Vec accepts every seal").into();
         Piece { rows, ..Piece::empty(Cursor::END, Cursor::END, self.seal.end.index) }
     }

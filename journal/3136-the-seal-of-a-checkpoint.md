@@ -17,3 +17,5 @@ ends when its writer passes it. That changes what an entry does, so it needs lev
 
 A position becomes unknown, which stops its writer, where stairs cannot be had: at level 1, without a seal, beyond 512 Ki steps or about one for each KiB of rows, in a table that a restore or a split was
 still filling, and in a snapshot that is cut before the writer has replayed.
+
+An overdue checkpoint leaves out the rows that are newer than its head. Those lack batches that their neighbours hold, which no stairs can say, so it stops the writers that pushed to such a table meanwhile.

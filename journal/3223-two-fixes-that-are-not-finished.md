@@ -4,13 +4,7 @@ Both change formats, and neither passes all tests yet. Each patch names the comm
 
 ## A replica's files, and writers' positions
 
-[The patch](3223-files-and-writers.patch) has the log name its checkpoint, sets another cluster's checkpoint aside, makes a replay exact after `recover` from a checkpoint,
-and stops a writer that would pass the batches that a restore undid. It has its own journal entries. With its first commit, 25 of the 26 first cases passed, as did all old stories and 480 seeds.
-
-- Its second commit was never compiled. That should mend `test_a_writer_on_which_the_shards_disagree_is_named_and_stopped_until_it_is_forgotten`, which the first broke.
-- It conflicts with the holds on expiry. `Extension::Stairs` must follow `Holding`, carry the holds too, and be matched first. A heritage has the holds and then the stairs.
-- `clone_table` still renews its caller's objects, so their unnumbered pushes miss a restore. A name that is forgotten and reused after the checkpoint still skips batches.
-- The trust model, the golden files and the planted bugs lack the change.
+That fix is in: see [3136](3136-the-seal-of-a-checkpoint.md).
 
 ## Level 1 is not what 0.3.0 speaks
 

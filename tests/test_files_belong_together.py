@@ -57,3 +57,27 @@ def test_a_node_with_a_removed_peers_checkpoint_is_rebuilt(start_cluster: StartC
     node.start()
     cluster.wait_settled(away_from=[removed])
     cluster.verify()
+
+
+def test_a_wrong_checkpoint_on_one_disk_takes_no_tables_name(start_cluster: StartCluster) -> None:
+    """The file is of a shard that this cluster lacks."""
+    cluster = start_cluster(shards=1)
+    other = start_cluster(shards=2, serve_arguments=SHORT_LOG)
+    train(cluster, 1)
+    # The other cluster's map must have the higher version.
+    with other.connect() as client:
+        for nth in range(100):
+            client.table(f"earlier-{nth}", 1)
+            client.drop_table(f"earlier-{nth}")
+    train(other, 40)
+    node = cluster.nodes[0]
+    node.stop()
+    shutil.copy(other.nodes[0].data / "checkpoints/1.checkpoint", node.data / "checkpoints")
+    node.start()
+    cluster.wait_healthy()
+
+    cluster.run("recover", "--yes", "--force", "catalog")
+    names = [it["name"] for it in cluster.wait_healthy()["tables"]]
+    with cluster.connect() as client:
+        values = np.unique(client.table("t").pull(IDS)).tolist()
+    assert values == [1], f"another cluster's empty table has taken the name, and the tables are {names}"

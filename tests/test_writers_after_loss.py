@@ -132,3 +132,13 @@ def test_a_writer_passes_no_batch_that_a_restore_has_brought_to_some_shards(
         for batch in range(worker.resume(table, timeout=PATIENCE_S), 3):
             push(table, batch)
         assert held(table) == [3]
+
+
+def test_a_worker_that_clones_still_hears_of_a_restore(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    with cluster.connect() as worker:
+        table = counts(worker, name)
+        cluster.run("snapshot", str(tmp_path), name)
+        cluster.run("restore", str(tmp_path))
+        worker.clone_table(name, f"{name}.eval")
+        with pytest.raises(embedps.TableRestored):
+            table.push(IDS, np.ones((len(IDS), table.dim), np.float32), PATIENCE_S).result(PATIENCE_S)

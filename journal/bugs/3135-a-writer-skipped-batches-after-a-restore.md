@@ -7,6 +7,8 @@
 **Fix.** A writer reads its positions before its first batch to a table that may have come with some. It also still owes the batches that it had pushed to the table which was replaced. A batch
 that would pass either fails before it is sent. To demand `resume` instead would have broken programs that create a table and set its rate, since a client cannot tell that from a clone.
 
+`clone_table` no longer opens its source as `table` does, which told the caller's objects that it had heard of the restore.
+
 **Cost.** That first batch waits for one round trip to all shards.
 
-**Tests.** The last two of `tests/test_writers_after_loss.py`.
+**Tests.** Those with a restore in `tests/test_writers_after_loss.py`.

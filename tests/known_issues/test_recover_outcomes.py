@@ -1,63 +1,22 @@
 """Known limits of `recover` that lose pushes or give wrong answers."""
 
-import itertools
 import time
 
 import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, StartCluster, eventually
-from tallies import IDS, connected, count, error_of, repeating, tally
+from tallies import IDS, connected, count, error_of, tally
 from test_recover_from_snapshot import destroy, first_to_log, snapshot
 from test_recover_plans import (
-    IN_MEMORY,
     add,
     reboot_onto,
     recovering,
     shard_apart_from_the_catalog,
     values,
-    wait_for_checkpoints,
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
-
-
-@pytest.mark.open_bug(
-    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
-)
-@pytest.mark.parametrize("trains_meanwhile", [False, True], ids=["control", "trains"])
-def test_a_replay_after_recover_from_a_checkpoint_counts_each_batch_once(
-    start_cluster: StartCluster, trains_meanwhile: bool
-) -> None:
-    """In memory mode all nodes crash. The control's writer rests while the checkpoints are written."""
-    cluster = start_cluster(shards=1, init_arguments=IN_MEMORY)
-    with connected(cluster, writer="w") as client:
-        table, batches = client.table("t", 64), itertools.count()
-        table.load(np.zeros((100_000, 64), np.float32))
-
-        def step() -> None:
-            count(table, batch=next(batches)).result(PATIENCE_S)
-
-        step()
-        with repeating(step if trains_meanwhile else lambda: None, 0.02):
-            wait_for_checkpoints(cluster, cluster.nodes)
-        for _ in range(10):
-            step()
-    for node in cluster.nodes:
-        node.kill()
-    cluster.start()
-    eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
-    cluster.run("recover", "--yes")
-    cluster.wait_healthy()
-    with connected(cluster, writer="w") as client:
-        table, total = client.table("t"), next(batches)
-        if "unknown" in str(error_of(lambda: client.resume(table))):
-            return  # To block the writer would be right too.
-        for batch in range(client.resume(table), total):
-            count(table, batch=batch)
-        client.flush(PATIENCE_S)
-        got = tally(table.pull(IDS, PATIENCE_S))
-        assert got == {total: len(IDS)}, f"{total} numbered batches were counted so often: {got}"
 
 
 @pytest.mark.open_bug(

@@ -58,7 +58,9 @@ fn awaits_checkpoints(map: &ClusterMap, reports: &Reports) -> bool {
             && report.replicas.iter().any(|it| it.shard == relic.shard)
     };
     map.settings.durability == Durability::Memory
-        && reports.values().any(|it| !it.disk_trouble && it.relics.iter().any(|relic| is_first(it, relic)))
+        && reports.values().any(|it| {
+            !(it.disk_trouble || it.copy_lacks_room) && it.relics.iter().any(|relic| is_first(it, relic))
+        })
 }
 
 impl SplitStatus {

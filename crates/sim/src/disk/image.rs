@@ -34,6 +34,8 @@ pub struct Image {
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
     /// Of the logs that were set aside.
     pub(crate) traces: Traces,
+    /// The shards whose log and checkpoint a fault has taken from different times.
+    pub(crate) mixed: Vec<ShardId>,
 }
 
 #[derive(Clone, Default)]
@@ -96,7 +98,7 @@ impl Image {
     pub(crate) fn is_in_doubt(&self, shard: ShardId, members: &Membership) -> bool {
         self.meta(shard).filter(|_| shard != ShardId::CATALOG).is_some_and(|meta| {
             matches!(meta.origin, Origin::Checkpoint(_))
-                && (self.is_damaged(shard) || !self.holds(shard, meta.id))
+                && (self.is_damaged(shard) || self.mixed.contains(&shard) || !self.holds(shard, meta.id))
                 && members.may_lack_pushes_of(&meta.members)
         })
     }
@@ -151,7 +153,10 @@ impl Image {
                 self.logs.entry(shard).or_default().append(shard, Stored { entry, offset });
             }
             Record::Parked(_) => {}
-            Record::Clear(shard) => drop(self.logs.remove(&shard)),
+            Record::Clear(shard) => {
+                self.logs.remove(&shard);
+                self.mixed.retain(|it| *it != shard);
+            }
         }
     }
 

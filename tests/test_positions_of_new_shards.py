@@ -1,4 +1,4 @@
-"""A new shard's first checkpoint has writers' positions that are ahead of its rows."""
+"""Once `split` has returned, the new shards' checkpoints have exact positions."""
 
 import threading
 
@@ -16,11 +16,8 @@ def push(table: embedps.Table, batch: int) -> None:
     table.push(batch * ROWS + np.arange(ROWS), -np.ones((ROWS, 1), np.float32), PATIENCE_S, batch=batch)
 
 
-@pytest.mark.open_bug(
-    "After `recover` from a new shard's first checkpoint, a replay skips batches", always=False
-)
-@pytest.mark.parametrize("split", ["while training", "before training"], ids=["training", "control"])
-def test_a_replay_after_recover_leaves_out_no_batch(start_cluster: StartCluster, split: str) -> None:
+@pytest.mark.parametrize("split", ["while training", "before training"], ids=["training", "idle"])
+def test_a_replay_after_recover_counts_each_batch_once(start_cluster: StartCluster, split: str) -> None:
     cluster = start_cluster(shards=1, init_arguments=["--durability", "memory"])
     splitter = threading.Thread(target=cluster.run, args=("split", "--shards", "24"))
     with embedps.connect(cluster.address, writer="w", timeout=PATIENCE_S) as client:
@@ -41,7 +38,4 @@ def test_a_replay_after_recover_leaves_out_no_batch(start_cluster: StartCluster,
         for batch in range(client.resume(table, timeout=PATIENCE_S), end):
             push(table, batch)
         client.flush(PATIENCE_S)
-        # The documents allow a batch to count twice here, but none to be skipped.
-        lost = np.flatnonzero(table.pull(np.arange(end * ROWS), PATIENCE_S)[:, 0] == 0)
-        skipped = sorted({*zip(table.shard_of(lost).tolist(), (lost // ROWS).tolist(), strict=True)})
-        assert not skipped, f"these shards have skipped these batches: {skipped}"
+        assert np.unique(table.pull(np.arange(end * ROWS), PATIENCE_S)).tolist() == [1]

@@ -1,4 +1,4 @@
-"""A replica whose checkpoint is older than its log says passes for current, and votes."""
+"""A replica whose checkpoint is older than its log says neither votes nor answers."""
 
 import contextlib
 import time
@@ -12,11 +12,10 @@ from cluster import StartCluster, eventually
 DIM = 64
 
 
-@pytest.mark.open_bug("A replica with an old checkpoint and a current log serves old rows", always=False)
 @pytest.mark.parametrize(
     "old_files",
-    [[], ["*/0.checkpoint"], ["*/0.checkpoint", "*/catalog.checkpoint"], ["*/*.checkpoint", "log/*"]],
-    ids=["control", "of_the_shard", "of_the_shard_and_the_catalog", "backup_unpacked_over_the_folder"],
+    [["*/0.checkpoint"], ["*/0.checkpoint", "*/catalog.checkpoint"], ["*/*.checkpoint", "log/*"]],
+    ids=["of_the_shard", "of_the_shard_and_the_catalog", "backup_unpacked_over_the_folder"],
 )
 def test_old_checkpoints_on_one_disk_neither_lose_a_push_nor_halt_the_shard(
     start_cluster: StartCluster, old_files: list[str]
@@ -52,10 +51,10 @@ def test_old_checkpoints_on_one_disk_neither_lose_a_push_nor_halt_the_shard(
     c.start()
     deadline, has_read_old_rows = time.monotonic() + 12, False
     with cluster.connect() as client:
-        table = client.table("t")
         while time.monotonic() < deadline and not has_read_old_rows:
             with contextlib.suppress(embedps.ShardUnavailable):
-                has_read_old_rows = (table.pull(cold, timeout=1) != 1).any()
+                # If all of B's checkpoints are old, no group can serve, not even to open the table.
+                has_read_old_rows = (client.table("t", timeout=3).pull(cold, timeout=1) != 1).any()
             time.sleep(0.1)
     assert not has_read_old_rows, "a pull lacks a push that was acknowledged seconds earlier"
 

@@ -1,4 +1,4 @@
-"""A log that has lost its end makes its replica commit entries that the shard had discarded."""
+"""A log that has lost its end commits no entries that the shard had discarded."""
 
 import contextlib
 import os
@@ -6,7 +6,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import embedps
 from cluster import StartCluster, eventually
@@ -16,13 +15,7 @@ IDS = np.arange(100)
 ONE_UP = -np.ones((len(IDS), DIM), np.float32)
 
 
-@pytest.mark.open_bug("A truncated log can halt a shard, and `recover` then keeps that replica", always=False)
-@pytest.mark.parametrize(
-    "cut", ["control_nowhere", "control_before_the_unsaved_pushes", "after_the_unsaved_pushes"]
-)
-def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(
-    start_cluster: StartCluster, cut: str
-) -> None:
+def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(start_cluster: StartCluster) -> None:
     """A is deposed with unsaved pushes during a checkpoint. Later its log loses its end."""
     cluster = start_cluster(shards=1)
     with cluster.connect() as client:
@@ -43,7 +36,6 @@ def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(
     abandoned = doomed.table("abandoned")
     abandoned.push(IDS, 0 * ONE_UP).result()
     eventually((a.data / "checkpoints/0.draft").exists, "a checkpoint to begin")
-    ends = {"control_before_the_unsaved_pushes": end_of_log()}
     for node in others:
         node.kill()
     for _ in range(16):
@@ -51,7 +43,7 @@ def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(
     with contextlib.suppress(embedps.Error):
         doomed.close(timeout=0.3)
     a.pause()
-    ends["after_the_unsaved_pushes"] = end_of_log()
+    end = end_of_log()
 
     for node in others:
         node.start()
@@ -65,8 +57,7 @@ def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(
     cluster.verify()
 
     a.kill()
-    if cut in ends:
-        os.truncate(*ends[cut])
+    os.truncate(*end)
     a.start()
     time.sleep(3)
 

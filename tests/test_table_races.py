@@ -169,3 +169,27 @@ def test_a_worker_that_has_paused_rounds_nothing_for_a_former_wire(
         pusher.push([7], -row).result(PATIENCE_S)
         time.sleep(0.25)
         assert puller.pull([7]).tolist() == row.tolist()
+
+
+def test_a_name_stays_reserved_through_a_restore_of_another_definition(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    live = client.rename_table(filled(client, name, 1).name, f"{name}.live").name
+    client.snapshot(tmp_path, tables=[live]).result(PATIENCE_S)
+    client.rename_table(client.clone_table(live, f"{name}.trial", dim=2).name, live, swap=True)
+    client.restore(tmp_path)
+    with pytest.raises(embedps.TableNotFound):
+        client.table(name, 1)
+
+
+def test_the_object_of_a_dropped_table_restores_no_namesake(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    retired = filled(client, name, 1)
+    client.snapshot(tmp_path, tables=[retired]).result(PATIENCE_S)
+    with cluster.connect() as operator:
+        operator.rename_table(filled(operator, f"{name}.b", 2).name, name, swap=True)
+        operator.drop_table(f"{name}.b")
+    with pytest.raises(embedps.TableNotFound):
+        client.restore(tmp_path, tables=[retired])
+    assert client.table(name).pull([0]).item() == 2

@@ -18,7 +18,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from intruder import AS_OWNER
 from load import STALENESS_S
-from raw import DONE, Raw, frame, var
+from raw import EDITED, Raw, frame, var
 
 pytest.importorskip("torch")
 
@@ -236,7 +236,7 @@ def set_rate_as_0_2_0_did(cluster: Cluster, name: str, lr: float) -> None:
     """For a table that has just been created, whose version is its ID."""
     with Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as raw:
         table = raw.table_id(name)
-        assert raw.ask(frame(var(15, table, table) + struct.pack("<f", lr))).kind == DONE
+        assert raw.ask(frame(var(15, table, table) + struct.pack("<f", lr))).kind == EDITED
 
 
 @pytest.mark.parametrize("way", ["an upgrade", "load", "a second save", "a bare restore", "an import"])

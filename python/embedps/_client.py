@@ -247,6 +247,8 @@ class Client:
             TableConflict: Another table has `new_name`, and `swap` is false.
             ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.
                 The same call of this client completes it, and does not swap back.
+            Error: Such a swap has happened, but the call may mean a new one: it comes over a minute later,
+                or another table has `name` by now. It has changed nothing, and the next call swaps.
         """
         check_name(name)
         check_name(new_name)
@@ -256,7 +258,11 @@ class Client:
         return Table(self._connection, renamed)
 
     def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
-        """Deletes a table and its rows. A new table of the same name receives none of its pushes."""
+        """Deletes a table and its rows. A new table of the same name receives none of its pushes.
+
+        Raises:
+            ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.
+        """
         native, left_s = self._connection.in_order(as_seconds(timeout))
         native.drop_table(name, left_s)
 

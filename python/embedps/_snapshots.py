@@ -11,7 +11,7 @@ from typing import Any
 
 from embedps import _ending, _exit_code, _native
 from embedps._connection import Connection
-from embedps._errors import Error
+from embedps._errors import Error, TableNotFound
 from embedps._handles import Handle
 from embedps._table import Table, follow_renames, renew
 
@@ -28,11 +28,16 @@ def names_of(tables: Iterable[Table | str], timeout: float = PATIENCE_S) -> list
     if isinstance(tables, str):
         raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
     given = list(tables)
-    for connection in {
-        it._connection for it in given if isinstance(it, Table) and not it._connection._closed
-    }:
-        connection.native.tables(timeout)
+    objects = [it for it in given if isinstance(it, Table) and not it._connection._closed]
+    for connection in {it._connection for it in objects}:
+        taken = {it.name for it in connection.native.tables(timeout)}
         follow_renames(connection)
+        own = [it for it in objects if it._connection is connection]
+        living = {it.name for it in own if connection.native.present(it._native)}
+        if lost := taken & ({it.name for it in own} - living):
+            raise TableNotFound(
+                f"table {min(lost)!r} has been dropped, and another has its name; open that if you mean it"
+            )
     return [it.name if isinstance(it, Table) else it for it in given]
 
 

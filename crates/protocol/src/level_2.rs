@@ -160,6 +160,7 @@ impl Answer {
         match self {
             _ if levels.newest >= Level::SECOND => {}
             Self::Table { table, .. } => hide(table),
+            Self::Edited { .. } => *self = Self::Done,
             Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
                 Arc::make_mut(update).tables.tables.iter_mut().for_each(hide);
             }

@@ -467,7 +467,7 @@ impl ClusterMap {
             Change::EditTable { id, version, edit } => drop(self.tables.edit(*id, *version, edit)),
             Change::Restore(step) => {
                 let id_step = self.table_id_step();
-                step.apply(&mut self.tables, id_step);
+                step.apply(&mut self.tables, id_step, self.level);
             }
             Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
             Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),

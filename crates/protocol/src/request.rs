@@ -320,6 +320,10 @@ pub enum Answer {
     /// A majority know that this is committed.
     Tenancy(Box<Tenancy>),
     DiskSize(DiskSize),
+    /// To a change of a table, other than its drop. It is not applied if the table has another version. Since level 2.
+    Edited {
+        is_applied: bool,
+    },
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

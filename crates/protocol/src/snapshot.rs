@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use embedps_table::{Cursor, Loss, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
+use crate::Level;
+
 /// What a snapshot asks of one shard. `key` is drawn by the asker, so nobody else can end its cut.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -67,7 +69,7 @@ pub enum RestoreStep {
 
 impl RestoreStep {
     /// `id_step` lies between the IDs of new tables.
-    pub(crate) fn apply(&self, set: &mut TableSet, id_step: u64) {
+    pub(crate) fn apply(&self, set: &mut TableSet, id_step: u64, level: Level) {
         match *self {
             Self::Begin { key, tables_version, ref tables }
             | Self::BeginAlone { key, tables_version, ref tables }
@@ -100,6 +102,9 @@ impl RestoreStep {
                             (placed.origin, placed.former_names) = (old.origin, old.former_names.clone());
                             placed.spec.altered = new.spec.altered.union(old.spec.altered);
                         }
+                        if let Some(old) = old.filter(|_| level >= Level::SECOND) {
+                            placed.former_names.clone_from(&old.former_names);
+                        }
                         set.tables[at] = placed;
                     }
                 }
@@ -107,8 +112,10 @@ impl RestoreStep {
                 set.tables.retain(|table| !replaced.contains(&table.id));
                 set.free_taken_names();
             }
-            Self::FinishAsNew { key } if set.is_replaced_by(key) => Self::Abandon { key }.apply(set, id_step),
-            Self::FinishAsNew { key } => Self::Finish { key }.apply(set, id_step),
+            Self::FinishAsNew { key } if set.is_replaced_by(key) => {
+                Self::Abandon { key }.apply(set, id_step, level)
+            }
+            Self::FinishAsNew { key } => Self::Finish { key }.apply(set, id_step, level),
             // A staged table has only rows from the snapshot, and its restore has reported no success.
             Self::Abandon { key } if set.staged_by(key).next().is_some() => {
                 set.version = set.version.saturating_add(1);
@@ -141,10 +148,10 @@ mod tests {
     #[test]
     fn staged_tables_are_hidden_until_all_take_their_places_at_once() {
         let (old, mut set) = (existing(), existing());
-        begin(7, &old).apply(&mut set, 1);
+        begin(7, &old).apply(&mut set, 1, Level::SECOND);
         assert!(set.visible().eq(&old.tables) && set.named("new").is_none(), "a staged table shows");
 
-        RestoreStep::Finish { key: 7 }.apply(&mut set, 1);
+        RestoreStep::Finish { key: 7 }.apply(&mut set, 1, Level::SECOND);
         let rates: Vec<_> = set.tables.iter().map(|table| (&*table.name, table.rate.lr)).collect();
         assert_eq!(
             rates,
@@ -158,12 +165,12 @@ mod tests {
     #[test]
     fn a_clone_loads_beside_a_restore_and_replaces_nothing() {
         let mut set = existing();
-        begin(7, &set).apply(&mut set, 1);
+        begin(7, &set).apply(&mut set, 1, Level::SECOND);
         for (key, name) in [(8, "clone"), (9, "other")] {
             let tables = vec![(name.into(), SPEC, Rate::chosen(0.5))];
-            RestoreStep::Begin { key, tables_version: set.version, tables }.apply(&mut set, 1);
+            RestoreStep::Begin { key, tables_version: set.version, tables }.apply(&mut set, 1, Level::SECOND);
         }
-        [8, 9].into_iter().for_each(|key| RestoreStep::FinishAsNew { key }.apply(&mut set, 1));
+        [8, 9].into_iter().for_each(|key| RestoreStep::FinishAsNew { key }.apply(&mut set, 1, Level::SECOND));
         assert_eq!([7, 8, 9].map(|key| set.staged_by(key).count()), [3, 0, 0]);
         assert!(set.named("clone").is_some() && set.named("other") == existing().named("other"));
     }
@@ -172,17 +179,17 @@ mod tests {
     fn a_late_step_changes_nothing() {
         let mut set = existing();
         let first = [begin(7, &set), RestoreStep::Finish { key: 7 }, RestoreStep::Abandon { key: 7 }];
-        first[0].apply(&mut set, 1);
+        first[0].apply(&mut set, 1, Level::SECOND);
         let second = [begin(8, &set), RestoreStep::Finish { key: 8 }, RestoreStep::Abandon { key: 8 }];
         let assert_idle = |steps: &[RestoreStep], set: &TableSet| {
             let mut after = set.clone();
-            steps.iter().for_each(|step| step.apply(&mut after, 1));
+            steps.iter().for_each(|step| step.apply(&mut after, 1, Level::SECOND));
             assert!(after == *set, "a late step has changed the tables");
         };
-        second[0].apply(&mut set, 1);
+        second[0].apply(&mut set, 1, Level::SECOND);
         assert_eq!(set.tables.len(), 6);
         first.chunks(1).for_each(|step| assert_idle(step, &set));
-        second[1].apply(&mut set, 1);
+        second[1].apply(&mut set, 1, Level::SECOND);
         second.chunks(1).for_each(|step| assert_idle(step, &set));
     }
 }

@@ -46,9 +46,11 @@ pub(crate) fn exception(error: Error) -> PyErr {
         Error::TableRestored(_) => python::TableRestored::new_err(message),
         Error::TableConflict { .. } | Error::TableExists(_) => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
-        Error::Refused(_) | Error::UnknownPosition { .. } | Error::Closed | Error::Panicked(_) => {
-            python::Error::new_err(message)
-        }
+        Error::Refused(_)
+        | Error::SwappedEarlier(_)
+        | Error::UnknownPosition { .. }
+        | Error::Closed
+        | Error::Panicked(_) => python::Error::new_err(message),
     }
 }
 

@@ -10,7 +10,7 @@ use super::routes::Way;
 pub(super) struct Asking {
     pub shard: ShardId,
     pub started: Time,
-    attempt: Attempt,
+    pub attempt: Attempt,
     /// The node, its connection, and when the request counts as lost.
     sent: Option<(Way, u32, Time)>,
     failures: u32,

@@ -161,7 +161,8 @@ impl Core {
     /// Starts a pull, which ends in [`Output::Pulled`].
     pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, timeout: Duration) -> CallId {
         let call = self.begin(now);
-        match self.check(&plan.tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
+        let tables = if plan.is_probe { &[] } else { &*plan.tables };
+        match self.check(tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
             Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, now + timeout),
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
         }
@@ -343,6 +344,11 @@ impl Core {
         if !self.closed {
             self.cx.disconnected(node, reason);
         }
+    }
+
+    /// Whether the shard is known to serve nobody. One that is only silent may serve others.
+    pub(crate) fn is_down(&self, shard: ShardId, is_stopped: impl Fn(&Address) -> bool) -> bool {
+        self.cx.is_down(shard, is_stopped)
     }
 
     /// Whether the node has been probed or asked who leads, and has said nothing since.

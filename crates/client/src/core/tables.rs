@@ -4,16 +4,19 @@
 //! calls for it. A change names the table's ID and version in that map, and the catalog ignores it at any other. So neither a
 //! late copy nor a race can hit a table that has another name or definition by then.
 
+mod copies;
+
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSpec};
 
+use self::copies::{Copies, Fate};
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
 use super::{CallId, Output};
-use crate::Error;
+use crate::{Error, Outage};
 
 /// A call to the catalog. Tables are given by name.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,7 +33,7 @@ pub enum TableCall {
     SetRate(Table, Rate),
     /// Alters or renames the table, with effect as for the learning rate.
     Edit(Table, TableEdit),
-    /// As [`Self::Edit`], but only to this version of the table. It gives no table if the edit does not show afterwards.
+    /// As [`Self::Edit`], but only to this version of the table. It gives no table if another change has come first.
     EditVersion(Table, TableEdit),
 }
 
@@ -86,7 +89,7 @@ enum Stage {
     /// as it is if that change may have been an earlier one of this client.
     RateSet(Table),
     Edit(Table, TableEdit),
-    /// Fetches the map in which the table has a later version than this, and begins again unless the edit shows there.
+    /// Fetches the map in which the table has a later version than this, and begins again if the edit was [ignored](copies).
     Edited(Table, TableEdit),
 }
 
@@ -95,12 +98,14 @@ struct Call {
     stage: Stage,
     deadline: Time,
     asking: Asking,
+    /// Of the last change that it has sent.
+    copies: Copies,
 }
 
 impl TableCalls {
     pub(super) fn start(&mut self, cx: &mut Context, id: CallId, what: TableCall, deadline: Time) {
         let asking = Asking::new(ShardId::CATALOG, cx.now);
-        self.calls.insert(id, Call { what, stage: Stage::Look, deadline, asking });
+        self.calls.insert(id, Call { what, stage: Stage::Look, deadline, asking, copies: Copies::default() });
         cx.wake(Task::Table(id));
     }
 
@@ -113,7 +118,11 @@ impl TableCalls {
     pub(super) fn drive(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
         let (now, call) = (cx.now, self.calls.get_mut(&id)?);
         if now >= call.deadline {
-            let late = Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]);
+            let mut outage = cx.outage(ShardId::CATALOG);
+            if !matches!(call.stage, Stage::Look) {
+                outage.reason += "; the change may have been made, or may yet be";
+            }
+            let late = Error::Unavailable(vec![outage]);
             self.cancel(id);
             cx.outputs.push(Output::Tables(id, Err(late)));
             return None;
@@ -130,6 +139,9 @@ impl TableCalls {
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         cx.wake(Task::Table(id));
+        if matches!(result, Ok(Answer::Edited { is_applied }) if !call.copies.hear(attempt, is_applied)) {
+            return;
+        }
         let is_latest = matches!(&result, Ok(Answer::WorkerMap(update)) if cx.update_map(update));
         let next = match (&call.stage, result) {
             (Stage::Look, _) if is_latest => {
@@ -162,34 +174,37 @@ impl TableCalls {
                 cx.map.own_tables_version = cx.map.own_tables_version.max(version);
                 Break(Ok(vec![table.clone()]))
             }
-            (Stage::SetRate(table, _), Ok(Answer::Done)) => Continue(Stage::RateSet(table.clone())),
+            (Stage::SetRate(table, _), Ok(Answer::Done | Answer::Edited { .. })) => {
+                Continue(Stage::RateSet(table.clone()))
+            }
             (Stage::RateSet(old), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
                 match present(cx, old) {
-                    Ok(table)
-                        if table.rate == old.rate || self.in_doubt.get(&old.id) == Some(&old.version) =>
-                    {
-                        call.decide(cx, &self.in_doubt)
+                    Ok(table) => {
+                        let shows =
+                            table.rate != old.rate && self.in_doubt.get(&old.id) != Some(&old.version);
+                        match call.copies.fate(Some(table.version), shows) {
+                            Fate::Ignored if !shows => call.decide(cx, &self.in_doubt),
+                            Fate::Unknown => Break(Err(overtaken())),
+                            _ => Break(Ok(adopt(cx, table))),
+                        }
                     }
-                    other => Break(other.map(|table| adopt(cx, table))),
+                    Err(error) => Break(Err(error)),
                 }
             }
-            (Stage::Edit(table, edit), Ok(Answer::Done)) => {
+            (Stage::Edit(table, edit), Ok(Answer::Done | Answer::Edited { .. })) => {
                 Continue(Stage::Edited(table.clone(), edit.clone()))
             }
             (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
-                match present(cx, old) {
-                    Ok(table) if edit.shows_in(&table) => Break(Ok(adopt(cx, table))),
-                    Ok(_) if matches!(call.what, TableCall::EditVersion(..)) => Break(Ok(Vec::new())),
-                    // To decide again could drop a table that has since taken the name.
-                    other => other
-                        .map_or_else(|error| Break(Err(error)), |it| Continue(Stage::Edit(it, edit.clone()))),
-                }
+                call.conclude_edit(cx, old, edit)
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
             _ => return call.asking.declined(cx, attempt),
         };
         match next {
             Continue(stage) => {
+                if stage.is_change() {
+                    call.copies = Copies::new(cx.map.current.as_ref().map_or(0, |map| map.tables.version));
+                }
                 call.stage = stage;
                 call.asking.answered();
             }
@@ -217,7 +232,32 @@ impl TableCalls {
     }
 }
 
+impl Stage {
+    fn is_change(&self) -> bool {
+        matches!(self, Self::SetRate(..) | Self::Edit(..))
+    }
+}
+
 impl Call {
+    /// With a map in which the table is no longer the `old` one that the edit was for.
+    fn conclude_edit(
+        &self,
+        cx: &mut Context,
+        old: &Table,
+        edit: &TableEdit,
+    ) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
+        let (now, is_for_version) = (present(cx, old), matches!(self.what, TableCall::EditVersion(..)));
+        let shows = now.as_ref().is_ok_and(|it| edit.shows_in(it));
+        match (self.copies.fate(now.as_ref().ok().map(|it| it.version), shows), now) {
+            (Fate::Ignored, _) if is_for_version => Break(Ok(Vec::new())),
+            (_, Err(error)) if !is_for_version => Break(Err(error)),
+            (Fate::Unknown, _) => Break(Err(overtaken())),
+            // To decide again could drop a table that has since taken the name.
+            (Fate::Ignored, Ok(table)) if !shows => Continue(Stage::Edit(table, edit.clone())),
+            (_, now) => Break(Ok(adopt(cx, now.unwrap_or_else(|_| old.clone())))),
+        }
+    }
+
     /// With the latest map: the next stage, or else the call's result.
     fn decide(
         &self,
@@ -237,7 +277,10 @@ impl Call {
             };
         }
         if let TableCall::EditVersion(table, edit) = &self.what {
-            return Continue(Stage::Edit(table.clone(), edit.clone()));
+            return match present(cx, table) {
+                Ok(now) if now.version == table.version => Continue(Stage::Edit(now, edit.clone())),
+                _ => Break(Ok(Vec::new())),
+            };
         }
         if let TableCall::Edit(table, edit) = &self.what {
             return match present(cx, table) {
@@ -266,7 +309,8 @@ impl Call {
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
-        self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
+        let before = self.asking.attempt;
+        let next = self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
             Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..) => {
                 Op::LatestWorkerMap { known: cx.map.known() }
             }
@@ -279,8 +323,17 @@ impl Call {
             }
             Stage::DropAtFirstLevel(table) => Op::DropTable { id: table.id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
-        })
+        });
+        if self.stage.is_change() && self.asking.attempt != before {
+            self.copies.note_sent(self.asking.attempt);
+        }
+        next
     }
+}
+
+fn overtaken() -> Error {
+    let reason = "it has not said whether it made the change, and the table has been changed since";
+    Error::Unavailable(vec![Outage { shard: ShardId::CATALOG, reason: reason.into() }])
 }
 
 /// The table as the client's map has it now.

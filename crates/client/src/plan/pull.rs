@@ -26,6 +26,8 @@ pub struct PullPlan {
     pub(crate) parts: Vec<(ShardId, Bytes, usize)>,
     layout: Layout,
     is_lookup: bool,
+    /// It is sent even if the client knows that its table is gone.
+    pub(crate) is_probe: bool,
 }
 
 /// The shards' answers to a pull. Each shard that was asked has rows or an outage.
@@ -65,6 +67,11 @@ impl PullPlan {
         Self::of_keys(map, keys, true)
     }
 
+    /// Finds out whether the shard of this ID has reached the table's version.
+    pub(crate) fn probe(map: &WorkerMap, table: &Table, id: u64) -> Result<Self, Error> {
+        Ok(Self { is_probe: true, ..Self::new(map, &[Keys { table, ids: &[id] }])? })
+    }
+
     fn of_keys(map: &WorkerMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
         let tables = keys.iter().map(|keys| map.tables.with_present_wire(keys.table).into_owned()).collect();
         Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?, is_lookup)
@@ -91,7 +98,7 @@ impl PullPlan {
         let parts = (0..).zip(keys).zip(answer_sizes).filter(|(_, answer_bytes)| *answer_bytes > 0);
         let parts =
             parts.map(|((shard, keys), answer_bytes)| (ShardId(shard), keys.into(), answer_bytes)).collect();
-        Ok(Self { tables, parts, layout, is_lookup })
+        Ok(Self { tables, parts, layout, is_lookup, is_probe: false })
     }
 
     pub(crate) fn routing(&self) -> &Routing {

@@ -12,6 +12,7 @@ mod link;
 mod matrices;
 mod names;
 mod panics;
+mod renames;
 mod seeds;
 #[cfg(test)]
 mod tests;
@@ -76,7 +77,7 @@ pub struct Client {
     callers: Arc<[Caller]>,
     /// See [`Client::under_name`].
     writer: Option<Arc<WriterTag>>,
-    renames: Arc<names::Renames>,
+    renames: Arc<renames::Renames>,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -194,11 +195,6 @@ impl Client {
     /// All tables, oldest first.
     pub async fn tables(&self, timeout: Duration) -> Result<Vec<Table>, Error> {
         self.ask_catalog(TableCall::List, timeout).await
-    }
-
-    /// Deletes a table and its rows.
-    pub async fn drop_table(&self, name: &str, timeout: Duration) -> Result<(), Error> {
-        self.ask_catalog(TableCall::Drop(name.into()), timeout).await.map(drop)
     }
 
     /// Changes a table's learning rate, after waiting for this client's pushes so far. Its later ones get the new

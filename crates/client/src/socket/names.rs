@@ -1,37 +1,24 @@
 //! Opens and renames tables. A name never leads to a table that had lost it before the call.
 //!
-//! The catalog knows who has a name, but workers must be able to start without it. A rename therefore returns only once every
+//! The catalog knows who has a name, but workers must be able to start without it. A rename or a drop therefore returns only once every
 //! shard has it. Any shard that serves can then vouch for a map, since its rows show which one its tables come from.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use embedps_protocol::{MAX_STALENESS, WorkerMap};
-use embedps_table::{Table, TableEdit, TableId, TableSet};
+use embedps_table::{Table, TableEdit, TableSet};
 use tokio::time::sleep;
 
 use super::Client;
 use super::edits::countdown;
+use super::renames::Renaming;
 use crate::{Error, Keys, Skip, TableCall};
 
 /// How long a call waits for the catalog, if it can do without.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 /// How long shards that have vouched for a map wait for the others.
 const SHARD_PATIENCE: Duration = Duration::from_secs(1);
-
-/// The origins of the tables that have the old name and the new one.
-type Holders = [Option<TableId>; 2];
-
-/// The renames that were sent and have not returned, by their names. To repeat such a swap must not swap back.
-#[derive(Default)]
-pub(super) struct Renames(Mutex<BTreeMap<[String; 2], Holders>>);
-
-impl Renames {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<[String; 2], Holders>> {
-        self.0.lock().expect("nothing panics under it")
-    }
-}
 
 impl Client {
     /// Opens a table that exists. Only the catalog can say that it does not.
@@ -79,7 +66,7 @@ impl Client {
 
     /// Gives the table that has `name` one that is free or, if it `swaps`, that of a table which then gets its own.
     ///
-    /// After a timeout it may have happened or not. The same call of this client then completes it.
+    /// After a timeout it may have happened or not. The same call of this client then [completes it](super::renames).
     pub async fn rename_table(
         &self,
         name: &str,
@@ -87,62 +74,56 @@ impl Client {
         swaps: bool,
         timeout: Duration,
     ) -> Result<Table, Error> {
-        let (left, names) = (countdown(timeout), [name, new_name].map(String::from));
-        let renaming = async {
-            let table = self.rename_in_catalog(&names, swaps, timeout).await?;
+        let left = countdown(timeout);
+        let mut renaming = self.renames.begin([name, new_name].map(String::from), Instant::now());
+        let result = async {
+            let table = self.rename_in_catalog(&mut renaming, swaps, timeout).await?;
             self.await_shards(&table, left()).await?;
             // One replica of each shard has it. Any other may serve without it for so long, as to a gateway.
             sleep(MAX_STALENESS).await;
+            renaming.names.iter().for_each(|name| self.renames.forget(name));
             Ok(table)
-        };
-        let result = renaming.await;
-        if !matches!(result, Err(Error::Unavailable(_))) {
-            self.renames.lock().remove(&names);
         }
+        .await;
+        renaming.in_doubt.take_if(|_| !matches!(result, Err(Error::Unavailable(_))));
         result
     }
 
     async fn rename_in_catalog(
         &self,
-        names: &[String; 2],
+        renaming: &mut Renaming<'_>,
         swaps: bool,
         timeout: Duration,
     ) -> Result<Table, Error> {
-        let (left, [name, new_name]) = (countdown(timeout), names);
-        let holders = |set: &TableSet| names.each_ref().map(|name| set.named(name).map(|it| it.origin));
+        let (left, [name, new_name]) = (countdown(timeout), &renaming.names.clone());
         let edit = if swaps { TableEdit::SwapWith } else { TableEdit::Rename };
         self.tables(timeout).await?;
         loop {
             let before = self.map();
-            let [old, new] = holders(&before.tables);
-            if self.renames.lock().get(names) == Some(&[new, old]) {
+            let holders = [name, new_name].map(|name| before.tables.named(name).map(|it| it.origin));
+            if renaming.is_done(holders, swaps)? {
                 return named(&before.tables, new_name).cloned();
             }
             let table = named(&before.tables, name)?;
-            if let Some(oldest) = table.name_lost_to(new_name).filter(|_| !swaps && new.is_none()) {
+            if let Some(oldest) = table.name_lost_to(new_name).filter(|_| !swaps && holders[1].is_none()) {
                 return Err(Error::Invalid(format!(
                     "table {name:?} cannot reserve more former names; first drop one, such as {oldest:?}"
                 )));
             }
-            self.renames.lock().insert(names.clone(), [old, new]);
+            let earlier = renaming.in_doubt.replace(holders);
             let call = TableCall::EditVersion(table.clone(), edit(new_name.clone()));
             let (result, after) = (self.ask_catalog(call, left()).await, self.map());
             match result.map(|mut tables| tables.pop()) {
+                Ok(Some(gone)) if after.tables.has_dropped(gone.id) => {
+                    return Ok(Table { name: new_name.clone(), version: after.tables.version, ..gone });
+                }
                 Ok(Some(renamed)) => return Ok(renamed),
-                Ok(None) | Err(Error::TableDropped(_) | Error::TableRestored(_)) => {}
+                // Another change came first, which may be that of an earlier call.
+                Ok(None) => renaming.in_doubt = earlier,
                 Err(Error::Refused(_)) if !swaps && after.tables.named(new_name).is_some() => {
                     return Err(Error::TableExists(new_name.clone()));
                 }
                 Err(error) => return Err(error),
-            }
-            // Another change came before this one, or just after it. In the second case, to begin again would hit another table.
-            let present = after.tables.present(table).ok_or_else(|| Error::TableDropped(name.clone()))?;
-            let has_had_name = |it: &Table| it.name == *new_name || it.former_names.contains(new_name);
-            let has_swapped = swaps && new.is_some() && holders(&after.tables)[0] == new;
-            if has_swapped || (has_had_name(present) && !has_had_name(table)) {
-                return Ok(present.clone());
-            } else if present.name != *name {
-                return Err(Error::TableRenamed { old: name.clone(), new: present.name.clone() });
             }
         }
     }

@@ -48,6 +48,7 @@ impl Prefix {
             | Answer::OfferAgain
             | Answer::Tenancy(_)
             | Answer::DiskSize(_)
+            | Answer::Edited { .. }
             | Answer::Turn(_) => {}
         }
     }

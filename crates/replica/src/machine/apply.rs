@@ -280,9 +280,17 @@ impl Machine {
         let Some(map) = &mut self.state.map else { return Answer::Done };
         let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
         changes.iter().for_each(|change| self.state.former_nodes.follow(&map.nodes, change));
+        let tables_version = map.tables.version;
         Arc::make_mut(map).apply(&delta);
         self.state.updates += 1;
         step.out.deltas.push(delta);
+        let is_edit = match changes {
+            [Change::EditTable { edit, .. }] => *edit != embedps_table::TableEdit::Drop,
+            other => matches!(other, [Change::SetRate { .. }]),
+        };
+        if is_edit && map.level >= embedps_protocol::Level::SECOND {
+            return Answer::Edited { is_applied: map.tables.version != tables_version };
+        }
         let created =
             if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };
         created.map_or(Answer::Done, |table| Answer::Table {

@@ -115,3 +115,25 @@ fn only_a_node_that_knows_the_clients_tables_can_call_one_dropped() {
     }
     assert!(matches!(story.ended[..], [Output::Pulled(_, Err(Error::TableDropped(_)))]));
 }
+
+#[test]
+fn a_rate_is_set_anew_only_if_the_catalog_has_surely_ignored_it() {
+    use embedps_table::Rate;
+    let edited = |is_applied| Answer::Edited { is_applied };
+    for (answer, ends_well) in
+        [(edited(true), Some(true)), (edited(false), None), (Answer::Done, Some(false))]
+    {
+        let mut story = Story::new(1, Limits::default());
+        story.ask(TableCall::SetRate(table(1, 1), Rate::chosen(0.5)));
+        let [look] = story.expect();
+        story.reply(&look, Ok(story.whole_map()));
+        let [change] = story.expect();
+        story.reply(&change, Ok(answer));
+        for (version, rate) in [(1, Rate::chosen(0.5)), (2, table(1, 1).rate)] {
+            story.change(Change::SetRate { id: TableId(1), version, rate });
+        }
+        let [look] = story.expect();
+        story.reply(&look, Ok(story.whole_map()));
+        assert_eq!(story.take().is_empty().then(|| story.tables().is_ok()), ends_well);
+    }
+}

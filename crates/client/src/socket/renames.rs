@@ -1,0 +1,83 @@
+//! The renames that were sent and have not returned. To repeat such a swap must not swap back.
+//!
+//! Nor may one swallow a swap that is meant as a new one. Where a call could be either, it fails and changes nothing.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use embedps_table::TableId;
+
+use crate::Error;
+
+/// A call that comes later than this after the last one has failed may not be its repeat.
+const REPEAT_TIME: Duration = Duration::from_secs(60);
+
+/// The old name and the new one.
+type Names = [String; 2];
+/// The origins of the tables that have those.
+type Holders = [Option<TableId>; 2];
+
+/// With each, who had the names when it was sent, and when its call ended.
+#[derive(Default)]
+pub(super) struct Renames(Mutex<BTreeMap<Names, (Holders, Instant)>>);
+
+/// One call. If it is dropped with its rename in doubt, the next call with the same names takes that over.
+pub(super) struct Renaming<'a> {
+    all: &'a Renames,
+    pub names: Names,
+    /// Who had the names before a rename that may have happened.
+    pub in_doubt: Option<Holders>,
+    is_prompt: bool,
+}
+
+impl Renames {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Names, (Holders, Instant)>> {
+        self.0.lock().expect("nothing panics under it")
+    }
+
+    pub(super) fn begin(&self, names: Names, now: Instant) -> Renaming<'_> {
+        let (in_doubt, ended) = self.lock().remove(&names).unzip();
+        Renaming { all: self, names, in_doubt, is_prompt: ended.is_none_or(|at| now - at < REPEAT_TIME) }
+    }
+
+    /// The program has gone on to do something else with this name.
+    pub(super) fn forget(&self, name: &str) {
+        self.lock().retain(|names, _| names.iter().all(|it| it != name));
+    }
+}
+
+impl Renaming<'_> {
+    /// Whether an earlier call has done its work, given who has the names now.
+    pub(super) fn is_done(&self, [old, new]: Holders, swaps: bool) -> Result<bool, Error> {
+        match self.in_doubt {
+            Some(before) if before == [new, old] && (self.is_prompt || !swaps) => Ok(true),
+            Some([renamed, _]) if swaps && renamed == new => Err(Error::SwappedEarlier(self.names.clone())),
+            _ => Ok(false),
+        }
+    }
+}
+
+impl Drop for Renaming<'_> {
+    fn drop(&mut self) {
+        self.all.lock().extend(self.in_doubt.map(|holders| (self.names.clone(), (holders, Instant::now()))));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_prompt_call_for_the_same_tables_passes_for_a_repeat() {
+        let is_done = |holders: [u64; 2], pause| {
+            let (all, names) = (Renames::default(), ["next", "live"].map(String::from));
+            let now = Instant::now();
+            all.begin(names.clone(), now).in_doubt = Some([1, 2].map(|id| Some(TableId(id))));
+            all.begin(names, now + pause).is_done(holders.map(|id| Some(TableId(id))), true).ok()
+        };
+        let holders = [[1, 2], [2, 1], [3, 1]];
+        assert_eq!(holders.map(|it| is_done(it, Duration::ZERO)), [Some(false), Some(true), None]);
+        assert_eq!(holders.map(|it| is_done(it, 100 * REPEAT_TIME)), [Some(false), None, None]);
+    }
+}

@@ -1,0 +1,125 @@
+"""Each change of a table that returns has happened exactly once, whatever another client does meanwhile."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from embedps import Lifetime
+from network import Network
+from proxies import Proxies
+from proxies import proxies as proxies
+from test_table_races import filled
+
+
+def live(client: embedps.Client) -> float:
+    return float(client.table("live-table").pull([0]).item())
+
+
+def swap(client: embedps.Client, timeout: float = PATIENCE_S) -> None:
+    client.rename_table("next-table", "live-table", swap=True, timeout=timeout)
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_two_swaps_that_both_return_cancel_out(
+    start_cluster: StartCluster, proxies: Proxies, when: str
+) -> None:
+    cluster, swapped = start_cluster(prepare=proxies.attach), []
+    with cluster.connect() as first, cluster.connect() as second:
+        filled(first, "live-table", 1)
+        filled(first, "next-table", 2)
+
+        def rival() -> None:
+            swapped.append(swap(second))
+
+        def stage(request: bytes) -> Callable[[], None] | None:
+            if b"live-table" not in request:
+                return None
+            proxies.on_request = lambda _: None
+            return rival() if when == "before" else rival
+
+        proxies.on_request = stage
+        # An answer that is held for too long leaves the call in doubt.
+        with suppress(embedps.ShardUnavailable):
+            swap(first)
+        eventually(lambda: swapped, "the second swap")
+        assert live(second) == 1
+
+
+def test_an_alter_that_was_seen_and_undone_is_not_made_again(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    cluster = start_cluster(prepare=proxies.attach)
+    with cluster.connect() as first, cluster.connect() as second:
+        ours, theirs, undone = first.table("t", 1), second.table("t"), []
+
+        def undo() -> None:
+            eventually(lambda: second.table("t").lifetime.max_rows == 100, "the first alter")
+            theirs.alter(lifetime=Lifetime())
+            theirs.load(np.ones((5000, 1)))
+            undone.append(True)
+
+        def stage(request: bytes) -> Callable[[], None] | None:
+            if np.float32(0.123).tobytes() not in request:
+                return None
+            proxies.on_request = lambda _: None
+            return undo
+
+        proxies.on_request = stage
+        with suppress(embedps.ShardUnavailable):
+            ours.alter(optimizer=embedps.SGD(lr=0.123), lifetime=Lifetime(max_rows=100), timeout=PATIENCE_S)
+        eventually(lambda: undone, "the second alter")
+        assert (second.table("t").lifetime.max_rows, theirs.stats()["rows"]) == (None, 5000)
+
+
+def swap_and_time_out(cluster: Cluster, client: embedps.Client) -> None:
+    (other,) = (it for it in cluster.nodes if it is not cluster.catalog_leader())
+    filled(client, "live-table", 1)
+    new = filled(client, "next-table", 2)
+    other.pause()
+    while client.tables()["live-table"].seed != new.seed:
+        with pytest.raises(embedps.ShardUnavailable):
+            swap(client, 1)
+    other.resume()
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "other swaps", "its own drop", "another's drop"])
+def test_a_swap_that_timed_out_is_completed_once_and_swallows_no_other(
+    start_cluster: StartCluster, meanwhile: str
+) -> None:
+    cluster = start_cluster(2, replicas=1)
+    with cluster.connect() as client, cluster.connect() as builder:
+        swap_and_time_out(cluster, client)
+        if meanwhile == "other swaps":
+            for _ in range(2):
+                client.rename_table("live-table", "next-table", swap=True)
+        elif meanwhile != "nothing":
+            (client if meanwhile == "its own drop" else builder).drop_table("next-table")
+            filled(builder, "next-table", 3)
+            time.sleep(0.2)
+        if meanwhile == "another's drop":
+            with pytest.raises(embedps.Error, match="has changed nothing"):
+                swap(client)
+            assert live(client) == 2
+        swap(client)
+        assert live(client) == {"nothing": 2, "other swaps": 1}.get(meanwhile, 3)
+
+
+@pytest.mark.isolated
+def test_a_drop_does_not_return_while_a_shard_would_vouch_for_the_table(start_cluster: StartCluster) -> None:
+    network = Network()
+    cluster = start_cluster(6, shards=2, prepare=network.attach)
+    status = cluster.wait_settled()
+    catalog = set(status["catalog"]["replicas"])
+    apart = next(it["replicas"] for it in status["shards"] if len(catalog & set(it["replicas"])) < 2)
+    with cluster.connect() as client:
+        filled(client, "t", 100)
+        network.cut([cluster.node(address) for address in apart])
+        client.tables(PATIENCE_S)
+        with pytest.raises(embedps.ShardUnavailable):
+            client.drop_table("t", timeout=10)
+        assert not client.tables(PATIENCE_S)

@@ -110,6 +110,28 @@ def test_pulls_that_cost_more_than_their_size_says_leave_the_shard_to_training_t
         assert used < (time.monotonic() - began) * 0.6, "a reader keeps the shard busy"
 
 
+def test_a_flood_of_small_pulls_leaves_half_of_the_shard_to_training(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each is just too small to count as large. A busy machine only gives them less CPU in their half."""
+    cluster = one_node(start_cluster, monkeypatch, 4096)
+    (node,), read = cluster.nodes, token(cluster, "read")
+    with cluster.connect() as client, ExitStack() as closing:
+        table = client.table("t", dim=4096, init=embedps.Normal(0, 1), wire="int8")
+        readers = [closing.enter_context(Raw(node, read, AS_READER)) for _ in range(16)]
+        request = pull(0, section(readers[0].table_id("t"), np.arange(58)))
+        began, before = time.monotonic(), cpu_s(node)
+        for reader in readers:
+            reader.socket.sendall(request)
+        for _ in range(150):
+            table.push([0], np.ones((1, 4096), np.float32), PATIENCE_S)
+            for reader in readers:
+                reader.receive()
+                reader.socket.sendall(request)
+        share = (cpu_s(node) - before) / (time.monotonic() - began)
+        assert share < 0.85, "a reader keeps the shard busy"
+
+
 def cpu_s(node: Node) -> float:
     assert node.process
     fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()

@@ -210,3 +210,93 @@ def test_a_teams_cuts_do_not_end_another_teams_snapshot(start_cluster: StartClus
         own = [ads.cut(tables=[ads.table(f"ads.{nth}", 1)]) for nth in range(70)]
         feed.snapshot(tmp_path / "feed", ticket=ticket).result(PATIENCE_S)
         ads.snapshot(tmp_path / "ads", ticket=own[-1]).result(PATIENCE_S)
+
+
+@pytest.mark.parametrize("relay", [False, True], ids=["direct", "relayed"])
+def test_a_teams_offers_keep_its_own_rows_alive_and_no_others(
+    start_cluster: StartCluster, relay: bool
+) -> None:
+    """It opens a session, keeps offering a push, and never sends one."""
+    cluster = start_cluster(shards=1) if relay else start_cluster(1, replicas=1, shards=1)
+    ads, brief = Holder(cluster, "ads."), embedps.Lifetime(expire_after=2)
+    node = next(node for node in cluster.nodes if not relay or node is not cluster.leader(0))
+    with (
+        ads.connect() as team,
+        Holder(cluster, "feed.").connect() as other,
+        raw.Raw(node, ads.token, AS_TRAINER) as trainer,
+    ):
+        own, foreign = team.table("ads.t", 1, lifetime=brief), other.table("feed.t", 1, lifetime=brief)
+        opened = trainer.ask(raw.frame(raw.var(2, 0, 7), relay=relay))
+        offer = raw.frame(raw.var(23, 0, opened.number()) + opened.take(8) + raw.var(0, 0, 100), relay=relay)
+
+        def has_expired() -> bool:
+            trainer.ask(offer)
+            return not foreign.pull(IDS, PATIENCE_S).any()
+
+        trainer.ask(offer)
+        assert failure(own) is None
+        for _ in range(2):
+            assert failure(foreign) is None
+            eventually(has_expired, "the other team's rows to expire")
+        assert own.pull(IDS, PATIENCE_S).all(), "a row has expired that the offered push may name"
+
+
+def test_a_teams_writers_take_no_node_past_its_memory_limit(start_cluster: StartCluster) -> None:
+    """A token sends the request with which a restore sets positions, for a table that is in place."""
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    cluster.run("quota", "ads.", "1MiB")
+    (node,), ads, feed = cluster.nodes, Holder(cluster, "ads."), Holder(cluster, "feed.")
+    with ads.connect() as team, feed.connect() as other:
+        team.table("ads.t", 1, lifetime=SMALL)
+        assert failure(other.table("feed.t", 1)) is None
+    with raw.Raw(node, ads.token, AS_TRAINER) as trainer:
+        position = raw.var(0, 1, trainer.table_id("ads.t"), 1)
+        for shard in range(4):
+            for part in range(250):
+                names = (raw.text(f"ads.{part}.{nth}.".ljust(250, "x")) for nth in range(200))
+                op = raw.var(25, shard, 4, 200) + b"".join(name + position for name in names)
+                if trainer.ask(raw.frame(op, shards=4)).kind == raw.REFUSED:
+                    break
+    peak = peak_mib(node)
+    node.restart()
+    is_served = False
+    with feed.connect() as other, suppress(embedps.ShardUnavailable):
+        is_served = bool((other.table("feed.t").pull(IDS, PATIENCE_S) == -1).all())
+    assert peak <= 128 and is_served, (
+        f"{peak} MiB of 128; another team is served after a restart: {is_served}"
+    )
+
+
+def test_a_teams_writers_leave_room_for_another_teams(start_cluster: StartCluster) -> None:
+    """It takes new names until it is refused, and then pushes batches to more and more tables."""
+    cluster = start_cluster(1, replicas=1, shards=16, serve_arguments=["--memory-limit", "64MiB"])
+    ads, names = Holder(cluster, "ads."), [f"ads.{nth:0250}" for nth in range(5000)]
+    with pytest.raises(embedps.Error, match="no room for more writers"):
+        for name in names:
+            with ads.connect(name):
+                pass
+    with pytest.raises(embedps.Error, match="no room for more writers"):
+        for name in names:
+            with ads.connect(name) as writer:
+                for nth in range(10):
+                    writer.table(f"ads.{nth}", 1).push(IDS, ones(IDS), batch=0).result(PATIENCE_S)
+    with Holder(cluster, "feed.").connect(f"feed.{0:0250}") as other:
+        other.table("feed.t", 1).push(IDS, ones(IDS), batch=0).result(PATIENCE_S)
+
+
+@pytest.mark.heavy
+def test_a_teams_sessions_leave_no_push_of_another_team_in_doubt(start_cluster: StartCluster) -> None:
+    """It opens too many between two pushes of the other team, and again after a restart."""
+    cluster = start_cluster(1, replicas=1, shards=256, serve_arguments=["--memory-limit", "64MiB"])
+    (node,), ads, ids = cluster.nodes, Holder(cluster, "ads."), np.arange(5000)
+    with Holder(cluster, "feed.").connect() as feed:
+        table = feed.table("feed.t", 1)
+        for has_restarted in (False, True):
+            assert failure(table, ids) is None
+            if has_restarted:
+                node.restart()
+            with raw.Raw(node, ads.token, AS_TRAINER) as trainer:
+                for key in range(500):
+                    trainer.ask(raw.frame(raw.var(2, 0, key), shards=256))
+        assert failure(table, ids) is None
+        assert (table.pull(ids, PATIENCE_S) == -3).all()

@@ -1,48 +1,15 @@
 """One team's mistakes or bad input must not harm another team, or a node."""
 
-from contextlib import suppress
 
 import pytest
 
 import embedps
-import raw
 from cluster import PATIENCE_S, StartCluster, eventually
-from intruder import AS_TRAINER
-from test_hostile_tokens import peak_mib
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 from test_rollbacks import save
-from token_holders import IDS, Holder, failure, ones
+from token_holders import IDS, Holder, ones
 
 SMALL = embedps.Lifetime(max_rows=1000)
-
-
-@pytest.mark.open_bug("A team's token can get round its quota and the cluster's limits", always=False)
-@pytest.mark.parametrize("prefix", ["ads.", ""], ids=["prefix", "control"])
-def test_a_teams_writers_take_no_node_past_its_memory_limit(start_cluster: StartCluster, prefix: str) -> None:
-    """A token sends the request with which a restore sets positions, for a table that is in
-    place."""
-    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
-    cluster.run("quota", "ads.", "1MiB")
-    (node,), ads, feed = cluster.nodes, Holder(cluster, prefix), Holder(cluster, "feed.")
-    with ads.connect() as team, feed.connect() as other:
-        team.table("ads.t", 1, lifetime=SMALL)
-        assert failure(other.table("feed.t", 1)) is None
-    with raw.Raw(node, ads.token, AS_TRAINER) as trainer:
-        position = raw.var(0, 1, trainer.table_id("ads.t"), 1)
-        for shard in range(4):
-            for part in range(250):
-                names = (raw.text(f"ads.{part}.{nth}.".ljust(250, "x")) for nth in range(200))
-                op = raw.var(25, shard, 4, 200) + b"".join(name + position for name in names)
-                if trainer.ask(raw.frame(op, shards=4)).kind == raw.REFUSED:
-                    break
-    peak = peak_mib(node)
-    node.restart()
-    is_served = False
-    with feed.connect() as other, suppress(embedps.ShardUnavailable):
-        is_served = bool((other.table("feed.t").pull(IDS, 20) == -1).all())
-    assert peak <= 128 and is_served, (
-        f"{peak} MiB of 128; another team is served after a restart: {is_served}"
-    )
 
 
 @pytest.mark.open_bug("`recover` of the catalog can bring back older tables", always=False)

@@ -2,8 +2,6 @@
 
 import contextlib
 import socket
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -12,58 +10,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import embedps
 from cluster import PATIENCE_S, Node, StartCluster, reserve_port
 from intruder import AS_TRAINER, token
 from proxies import GREETING_BYTES, Proxies, proxies  # noqa: F401
-from tallies import IDS, connected, count, error_of, repeating
+from tallies import connected, count, error_of, repeating
 from test_security import SECRET
 
 CONTROL_LANE, LOG_LANE = 1, 2
-READERS = """
-import os, sys, threading, embedps
-def read():
-    table = embedps.connect().table("wide")
-    while True:
-        table.pull(range(int(sys.argv[1])), 600)
-for _ in range(int(sys.argv[2])):
-    threading.Thread(target=read, daemon=True).start()
-print(flush=True), sys.stdin.read(), os._exit(0)
-"""
-
-
-@pytest.mark.open_bug("A read token's small pulls can slow training tenfold", always=False)
-@pytest.mark.parametrize(("ids", "readers"), [(1000, 8), (58, 100)], ids=["control", "under-the-bounds"])
-def test_a_read_tokens_pulls_leave_training_a_third_of_its_speed(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int, readers: int
-) -> None:
-    """The control's readers ask for more rows, in pulls that are large enough to be spaced out."""
-    cluster = start_cluster(1, replicas=1, shards=1, token=SECRET, init_arguments=["--durability", "memory"])
-    monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
-    with cluster.connect() as worker:
-        worker.table("wide", 4096, init=embedps.Normal(0, 1), wire="int8")
-        table = worker.table("t", 64)
-
-        def median_step_s() -> float:
-            times = [time.monotonic()]
-            while times[-1] < times[0] + 4:
-                table.pull(IDS, PATIENCE_S)
-                count(table).result(PATIENCE_S)
-                times.append(time.monotonic())
-            return float(np.median(np.diff(times)))
-
-        before = median_step_s()
-        command = [sys.executable, "-c", READERS, str(ids), str(readers)]
-        environment = {**cluster.environment, "EMBEDPS_TOKEN": token(cluster, "read")}
-        with subprocess.Popen(
-            command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        ) as flood:
-            assert flood.stdout and flood.stdout.readline()
-            time.sleep(2)
-            beside = median_step_s()
-        time.sleep(1)
-        alone = max(before, median_step_s())
-    assert beside < 3 * alone, f"a step takes {beside * 1000:.1f} ms, and {alone * 1000:.1f} ms alone"
 
 
 @pytest.mark.open_bug("Backups can fail needlessly", always=False)

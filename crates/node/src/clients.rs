@@ -116,13 +116,18 @@ impl Open<'_> {
         let Some((arrival, mut permit)) = self.read_in_turns(reader).await? else { return Ok(None) };
         let mut request = arrival.clone().decode()?;
         let large_time = self.inbox.map().and_then(|map| large_time(&request.op, &map.tables));
-        if large_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. }) {
-            // It is more work than its bytes showed. It waits as it has come, since decoded it may be far larger.
+        // It is more work than its bytes showed.
+        let is_large = large_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. });
+        if let Op::Pull { shard, .. } | Op::Scan { shard, .. } | Op::Changes { shard, .. } = request.op
+            && (is_large || self.shards.is_resting(shard, now()))
+        {
+            // It waits as it has come, since decoded it may be far larger.
             let room = permit.room.take();
             drop((request, permit));
             let turn = self.inbox.huge_pulls.let_in(large_time.unwrap_or_default()).await;
-            let price = price(arrival.bytes.len(), &arrival.bytes).max(LARGE_BYTES);
-            permit = self.inbox.intake.permit(Role::Read, price).await;
+            let price =
+                price(arrival.bytes.len(), &arrival.bytes).max(if is_large { LARGE_BYTES } else { 0 });
+            permit = self.shards.after_rest(shard, || self.inbox.intake.permit(Role::Read, price)).await;
             (permit.room, permit.turn, request) = (room, turn, arrival.decode()?);
         }
         let time = least_time(&request.op);

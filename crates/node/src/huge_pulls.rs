@@ -70,6 +70,10 @@ impl HugePulls {
         self.spacing().trained_until = now + TRAINING;
     }
 
+    pub(crate) fn is_trained(&self, now: Time) -> bool {
+        now < self.spacing().trained_until
+    }
+
     /// Only a huge pull waits, and it needs a turn only while the node takes pushes.
     pub(crate) async fn let_in(self: &Arc<Self>, time: Duration) -> Option<Turn> {
         if time <= HUGE {
@@ -79,8 +83,7 @@ impl HugePulls {
         loop {
             let began = embedps_net::now();
             let Err(wait) = self.spacing().let_in(began, time) else {
-                let is_trained = began < self.spacing().trained_until;
-                return is_trained.then(|| Turn { pulls: self.clone(), began, _first });
+                return self.is_trained(began).then(|| Turn { pulls: self.clone(), began, _first });
             };
             tokio::time::sleep(wait).await;
         }

@@ -145,6 +145,8 @@ pub enum Command {
     LaggingSweep {
         sweep: Sweep,
         lag_s: u32,
+        /// The tables that lag further, in order.
+        table_lags_s: Vec<(TableId, u32)>,
     },
     /// As [`Command::KeepAll`], for these tables alone.
     KeepTables(Vec<TableId>),
@@ -191,6 +193,7 @@ impl Command {
                 list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
             }
             Self::Cut(CutStep::Take { tables, .. }) | Self::KeepTables(tables) => list_bytes(tables),
+            Self::LaggingSweep { table_lags_s, .. } => list_bytes(table_lags_s),
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),

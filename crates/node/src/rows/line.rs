@@ -9,7 +9,7 @@
 //!
 //! The one exception is that pulls may be put off. They then show more of the committed pushes, never fewer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use embedps_replica::disk::Ticket;
 use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
@@ -40,6 +40,8 @@ pub(super) struct Line {
     finished: u64,
     /// Each with the number of jobs that must have left before it does.
     places: VecDeque<(u64, Permit)>,
+    /// Those of the read tokens' jobs that wait.
+    readers_tickets: BTreeSet<Ticket>,
 }
 
 struct Begun {
@@ -47,14 +49,20 @@ struct Begun {
     job: Option<BegunJob>,
     /// A bit for each stripe that it is not through with.
     stripes: u32,
-    is_long: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Kind {
+    /// Whether it may take more than a millisecond or two.
+    pub(super) is_long: bool,
+    pub(super) is_a_readers: bool,
 }
 
 /// Work for one thread.
 pub(super) struct Step {
     work: Work,
-    /// Whether it may take more than a millisecond or two.
-    pub(super) is_long: bool,
+    pub(super) kind: Kind,
 }
 
 enum Work {
@@ -64,7 +72,7 @@ enum Work {
 
 /// A step that has been run, for [`Line::handle_done`].
 pub(super) enum Done {
-    Began { worker: Box<RowWorker>, jobs: Vec<BegunJob>, is_long: bool },
+    Began { worker: Box<RowWorker>, jobs: Vec<BegunJob>, kind: Kind },
     Visited { number: u64, job: BegunJob },
 }
 
@@ -74,7 +82,7 @@ impl Step {
             Work::Begin { mut worker, jobs, is_shared } => {
                 let begin = |job| if is_shared { worker.begin(job) } else { BegunJob::done(worker.run(job)) };
                 let jobs = jobs.into_iter().map(begin).collect();
-                Done::Began { jobs, worker, is_long: self.is_long }
+                Done::Began { jobs, worker, kind: self.kind }
             }
             Work::Visit { number, mut job, stripe } => {
                 job.visit(stripe);
@@ -94,6 +102,7 @@ impl Line {
             is_shared: false,
             finished: 0,
             places: VecDeque::new(),
+            readers_tickets: BTreeSet::new(),
         }
     }
 
@@ -110,6 +119,11 @@ impl Line {
         self.worker.take_if(|_| is_empty)
     }
 
+    /// For a read token's job that is about to be handed in.
+    pub(super) fn note_reader(&mut self, ticket: Ticket) {
+        self.readers_tickets.insert(ticket);
+    }
+
     pub(super) fn handle_job(&mut self, job: RowJob) {
         self.waiting.push_back(job);
     }
@@ -121,7 +135,8 @@ impl Line {
         let may_pass = |job: &RowJob| {
             matches!(job, RowJob::Apply { .. } | RowJob::Cut { .. } | RowJob::Measure { .. }) && !is_long(job)
         };
-        let is_at_hand = self.worker.is_some() && self.begun.iter().all(|it| it.job.is_some() && !it.is_long);
+        let is_at_hand =
+            self.worker.is_some() && self.begun.iter().all(|it| it.job.is_some() && !it.kind.is_long);
         if !is_at_hand || !self.waiting.iter().all(|job| is_pull(job) || may_pass(job)) {
             return None;
         }
@@ -160,7 +175,7 @@ impl Line {
             let free = begun.job.as_ref().map_or(0, BegunJob::next_stripes) & !taken;
             if let Some(job) = begun.job.take_if(|_| free != 0) {
                 let stripe = free.trailing_zeros() as usize;
-                return Some(Step { work: Work::Visit { number, job, stripe }, is_long: begun.is_long });
+                return Some(Step { work: Work::Visit { number, job, stripe }, kind: begun.kind });
             }
             taken |= begun.stripes;
         }
@@ -171,7 +186,9 @@ impl Line {
         let may_begin = self.begun.len() < MAX_BEGUN_JOBS && (is_shared || taken == 0);
         let worker = self.worker.take_if(|_| may_begin)?;
         let jobs: Vec<_> = self.waiting.drain(..self.small_pushes().max(1)).collect();
-        Some(Step { is_long: is_long(&jobs[0]), work: Work::Begin { worker, jobs, is_shared } })
+        let is_a_readers = reading_ticket(&jobs[0]).is_some_and(|it| self.readers_tickets.remove(&it));
+        let kind = Kind { is_long: is_long(&jobs[0]), is_a_readers };
+        Some(Step { kind, work: Work::Begin { worker, jobs, is_shared } })
     }
 
     /// How many of the next jobs are pushes that can begin in one step.
@@ -187,9 +204,9 @@ impl Line {
 
     pub(super) fn handle_done(&mut self, done: Done) {
         match done {
-            Done::Began { worker, jobs, is_long } => {
+            Done::Began { worker, jobs, kind } => {
                 self.worker = Some(worker);
-                let begun = |job: BegunJob| Begun { stripes: job.unvisited(), job: Some(job), is_long };
+                let begun = |job: BegunJob| Begun { stripes: job.unvisited(), job: Some(job), kind };
                 self.begun.extend(jobs.into_iter().map(begun));
             }
             Done::Visited { number, job } => {
@@ -212,6 +229,16 @@ impl Line {
             self.is_shared = false;
         }
         None
+    }
+}
+
+/// If it is a job that a read token may ask for.
+pub(super) fn reading_ticket(job: &RowJob) -> Option<Ticket> {
+    match job {
+        RowJob::Gather { ticket, .. } | RowJob::Scan { ticket, .. } | RowJob::Changes { ticket, .. } => {
+            Some(*ticket)
+        }
+        _ => None,
     }
 }
 

@@ -13,22 +13,24 @@
 
 mod line;
 mod pulls;
+mod share;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::{Op, Request, Role, ShardId};
+use embedps_protocol::{Op, Request, Role, ShardId, Time};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ReadPermit, RowJob, RowResult, RowWorker};
 use embedps_table::{PageDraft, Striping};
 use tokio::sync::Semaphore;
 use tokio::task;
 
-use self::line::{Done, Line, Step};
+use self::line::{Done, Kind, Line, Step, reading_ticket};
 use self::pulls::Pulls;
 pub(crate) use self::pulls::Tally;
+use self::share::Share;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, READERS_SMALL_BYTES};
 use crate::outlets::Outlet;
@@ -66,12 +68,14 @@ struct Crew {
     threads: usize,
     turns: Semaphore,
     tasks: AtomicUsize,
+    readers_share: Share,
 }
 
 struct Shard {
     id: ShardId,
     /// Never held during a step.
     state: Mutex<State>,
+    readers_share: Share,
     crew: Arc<Crew>,
     inbox: Inbox,
 }
@@ -91,7 +95,8 @@ impl Shard {
     }
 
     /// The caller runs a short pull itself if it can, and any pull for which it `has_time`.
-    fn submit<'a>(self: &'a Arc<Self>, mut state: Locked<'a>, job: RowJob, has_time: bool) {
+    fn submit<'a>(self: &'a Arc<Self>, mut state: Locked<'a>, job: RowJob, has_time: bool, is_reader: bool) {
+        let readers_ticket = reading_ticket(&job).filter(|_| is_reader);
         let is_alone = self.crew.threads == 1;
         let short_bytes = if is_alone { SHORT_KEYS_BYTES_ON_ONE_THREAD } else { SHORT_KEYS_BYTES };
         let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= short_bytes);
@@ -99,11 +104,12 @@ impl Shard {
             && let Some(mut worker) = state.line.lend_worker()
         {
             drop(state);
-            let result = worker.run(job);
-            let mut state = self.give_back(Done::Began { worker, jobs: Vec::new(), is_long: false });
+            let result = self.timing(readers_ticket.is_some(), || worker.run(job));
+            let mut state = self.give_back(Done::Began { worker, jobs: Vec::new(), kind: Kind::default() });
             self.deliver(&mut state.pulls, result.into_iter());
             return self.add_task(state);
         }
+        readers_ticket.into_iter().for_each(|ticket| state.line.note_reader(ticket));
         state.line.handle_job(job);
         if is_short
             && is_alone
@@ -114,10 +120,30 @@ impl Shard {
                 && let Some(step) = state.line.poll_step()
             {
                 drop(state);
-                state = self.give_back(step.run());
+                state = self.give_back(self.run(step));
             }
         }
         self.add_task(state);
+    }
+
+    fn run(&self, step: Step) -> Done {
+        self.timing(step.kind.is_a_readers, || step.run())
+    }
+
+    /// A node that only serves has all of its time for readers.
+    fn timing<T>(&self, is_a_readers: bool, work: impl FnOnce() -> T) -> T {
+        let began = is_a_readers.then(embedps_net::now).filter(|now| self.inbox.huge_pulls.is_trained(*now));
+        let result = work();
+        if let Some(began) = began {
+            let now = embedps_net::now();
+            self.readers_share.charge(now, now - began, 1);
+            self.crew.readers_share.charge(now, now - began, self.crew.threads);
+        }
+        result
+    }
+
+    fn rests_until(&self) -> Time {
+        self.readers_share.rests_until().max(self.crew.readers_share.rests_until())
     }
 
     /// If the line has work for one more.
@@ -158,8 +184,8 @@ impl Shard {
     /// Runs steps for as long as there are any, but no longer than a turn. Returns a long one that it has met.
     fn take_turn(&self, mut step: Step) -> Option<Step> {
         let began = Instant::now();
-        while !step.is_long {
-            let done = step.run();
+        while !step.kind.is_long {
+            let done = self.run(step);
             let is_over = began.elapsed() >= TURN;
             let mut state = self.give_back(done);
             step = (!is_over).then(|| state.line.poll_step())??;
@@ -169,6 +195,32 @@ impl Shard {
 }
 
 impl Shards {
+    /// Whether read tokens have had their [share] of the shard's time.
+    pub(crate) fn is_resting(&self, id: ShardId, now: Time) -> bool {
+        self.get(id).is_some_and(|shard| now < shard.rests_until())
+    }
+
+    /// Gets a read token's request a permit at a time when the shard is not resting.
+    pub(crate) async fn after_rest<F: Future<Output = Permit>>(
+        &self,
+        id: ShardId,
+        ask: impl Fn() -> F,
+    ) -> Permit {
+        let Some(shard) = self.get(id) else { return ask().await };
+        loop {
+            let (permit, now, until) = (ask().await, embedps_net::now(), shard.rests_until());
+            if now >= until {
+                return permit;
+            }
+            drop(permit);
+            tokio::time::sleep(until - now).await;
+        }
+    }
+
+    fn get(&self, id: ShardId) -> Option<Arc<Shard>> {
+        self.shards.read().expect("a panic aborts the process").get(&id).cloned()
+    }
+
     /// Takes the pulls that their shards' read permits cover out of `requests`, and has them answered. Returns the
     /// requests' `permit` if any is left for the driver.
     pub(crate) fn serve_pulls(
@@ -183,13 +235,13 @@ impl Shards {
             let Op::Pull { shard, keys, .. } = &request.op else { return None };
             // Beside a larger one the driver's part is nothing, and its keys should not be kept as a sample.
             let key_bytes = Some(keys.len()).filter(|bytes| *bytes <= 2 * LARGE_BYTES)?;
-            let shard = self.shards.read().expect("a panic aborts the process").get(shard)?.clone();
+            let shard = self.get(*shard)?;
             let mut state = shard.state();
             let (job, bytes) = state.pulls.begin(now, request, outlet)?;
             taken_bytes += bytes;
             let has_time =
                 taken_bytes <= AT_ONCE_BYTES && (!is_reader || key_bytes <= READERS_SMALL_BYTES / 2);
-            shard.submit(state, job, has_time);
+            shard.submit(state, job, has_time, is_reader);
             // A read token's requests come one at a time.
             if let Some(permit) = permit.take_if(|_| is_reader) {
                 shard.state().line.keep(permit);
@@ -203,8 +255,12 @@ impl Shards {
 
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
-        let crew =
-            Crew { threads, turns: Semaphore::new(threads * TURNS_IN_A_ROW), tasks: AtomicUsize::new(0) };
+        let crew = Crew {
+            threads,
+            turns: Semaphore::new(threads * TURNS_IN_A_ROW),
+            tasks: AtomicUsize::new(0),
+            readers_share: Share::default(),
+        };
         let shared = Arc::new(Shards { shards: RwLock::default(), crew: Arc::new(crew) });
         Self { shared, shards: BTreeMap::new(), places: Vec::new(), read_shards: Vec::new(), inbox }
     }
@@ -225,13 +281,13 @@ impl Rows {
     }
 
     pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {
-        if !self.places.is_empty()
-            && matches!(job, RowJob::Gather { .. } | RowJob::Scan { .. } | RowJob::Changes { .. })
-        {
+        // A worker's pull that the driver has got at the same moment counts as a reader's.
+        let is_reader = reading_ticket(&job).is_some() && self.places.iter().any(|(shard, _)| *shard == id);
+        if is_reader {
             self.read_shards.push(id);
         }
         let shard = self.shard(id);
-        shard.submit(shard.state(), job, false);
+        shard.submit(shard.state(), job, false, is_reader);
     }
 
     pub(crate) fn finish_page(&self, id: ShardId, ticket: Ticket, drafts: Vec<PageDraft>) {
@@ -255,14 +311,20 @@ impl Rows {
             let crew = self.shared.crew.clone();
             let line = Line::new(RowWorker::new(Striping::for_threads(crew.threads)));
             let state = Mutex::new(State { line, pulls: Pulls::default(), tasks: 0 });
-            let shard = Arc::new(Shard { id, state, crew, inbox: self.inbox.clone() });
+            let shard = Arc::new(Shard {
+                id,
+                state,
+                readers_share: Share::default(),
+                crew,
+                inbox: self.inbox.clone(),
+            });
             self.shared.shards.write().expect("a panic aborts the process").insert(id, shard.clone());
             shard
         })
     }
 }
 
-async fn work(shard: &Shard) {
+async fn work(shard: &Arc<Shard>) {
     loop {
         let turn = shard.crew.turns.acquire().await;
         let step = {
@@ -272,8 +334,9 @@ async fn work(shard: &Shard) {
         };
         if let Some(long) = shard.take_turn(step) {
             drop(turn);
+            let own = shard.clone();
             // It fails only when the runtime shuts down.
-            let Ok(done) = task::spawn_blocking(move || long.run()).await else { return };
+            let Ok(done) = task::spawn_blocking(move || own.run(long)).await else { return };
             drop(shard.give_back(done));
         } else {
             // With the turn still held, or the next shard would start before the sockets were looked at.

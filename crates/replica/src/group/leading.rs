@@ -44,7 +44,7 @@ impl Replica {
 
     fn put_off(&mut self, cx: &mut Context, asker: Asker, attempt: Option<Attempt>, decline: Decline) {
         if let (Some(leader), Some(attempt)) = (&mut self.leader, attempt) {
-            leader.note_waiting(view!(self, cx), attempt);
+            leader.note_waiting(view!(self, cx), asker, attempt);
         }
         self.respond(cx, asker, Err(decline));
     }
@@ -85,7 +85,7 @@ impl Replica {
                     leader.note_logged(entry);
                 }
             }
-            Err(decline) => self.respond(cx, asker, Err(decline)),
+            Err(result) => self.respond(cx, asker, result),
         }
     }
 

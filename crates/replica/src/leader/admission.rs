@@ -2,9 +2,10 @@
 
 use embedps_protocol::peer::LogRate;
 use embedps_protocol::{
-    Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, ReplicaId, ShardId, Time,
+    Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, Refusal, ReplicaId, ShardId,
+    Team, Time,
 };
-use embedps_table::{Sweep, Usage};
+use embedps_table::{Sweep, Table, TableId, TableSet, Usage};
 
 use super::Leader;
 use super::bounds::{inbox_bounds, pipe_bounds};
@@ -26,8 +27,8 @@ const AWAITED_FACTOR: usize = 4;
 /// A request has left the line.
 pub(crate) struct Admission {
     pub(crate) asker: Asker,
-    /// The leader counts on its being appended before any other.
-    pub(crate) entry: Result<Vetted, Decline>,
+    /// The leader counts on its being appended before any other. Without one, the request gets this result.
+    pub(crate) entry: Result<Vetted, Result<Answer, Decline>>,
     /// The voters for whose word on room it has waited in vain.
     pub(crate) ignored_by: Vec<ReplicaId>,
 }
@@ -43,7 +44,7 @@ impl Leader {
     ) -> Result<(), Decline> {
         let fits_in_log = !view.is_log_full() || proposal.is_an_operators();
         if let (None, Some(opening)) = (proposal.tag(), proposal.attempt()) {
-            self.note_waiting(view, opening);
+            self.note_waiting(view, asker, opening);
         }
         let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal));
         if fits_in_log && self.inbox.take_in(view.env.now, request, inbox_bounds(view.env), reserve) {
@@ -62,24 +63,24 @@ impl Leader {
         bytes: u32,
     ) -> Result<Option<(Asker, PushTag)>, Decline> {
         view.check_epoch(asker)?;
-        self.note_waiting_offer(view, tag);
+        self.note_waiting_offer(view, asker, tag);
         let first_tried = self.aging.unserved_since(tag.session).unwrap_or(view.env.now);
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize, first_tried };
         Ok(self.inbox.offer(view.env.now, offer, inbox_bounds(view.env)).map(|it| (it.asker, it.tag)))
     }
 
     /// Call it for every push that is declined, so that its rows do not expire while it waits.
-    pub(crate) fn note_waiting(&mut self, view: &View, attempt: Attempt) {
-        self.aging.turned_away(view.env.now, attempt, view.machine.state().sessions.len());
+    pub(crate) fn note_waiting(&mut self, view: &View, asker: Asker, attempt: Attempt) {
+        self.aging.turned_away(view.env.now, asker.team, attempt, view.machine.state().sessions.len());
     }
 
     /// Only if its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
     /// its client then cannot learn that it needs a new session.
-    fn note_waiting_offer(&mut self, view: &View, tag: PushTag) {
+    fn note_waiting_offer(&mut self, view: &View, asker: Asker, tag: PushTag) {
         if view.machine.applied() < self.first_index
             || view.machine.state().sessions.next_sequence(tag.session).is_some()
         {
-            self.note_waiting(view, tag.into());
+            self.note_waiting(view, asker, tag.into());
         }
     }
 
@@ -189,7 +190,12 @@ impl Leader {
         };
         let (Next { asker, proposal, loan: _loan, crowding, ignored_by, .. }, mut logged) = (next, None);
         let (tag, attempt, saves) = (proposal.tag(), proposal.attempt(), proposal.saves());
-        let entry = in_epoch.and_then(|()| self.vet(view, out, asker, proposal, fit));
+        let entry = match in_epoch.and_then(|()| self.let_writers_in(view, asker, &proposal)) {
+            Ok(true) => self.vet(view, out, asker, proposal, fit).map_err(Err),
+            // It needs no entry, since it would do no harm if a copy of the request were let in later.
+            Ok(false) => Err(Ok(Answer::Refused(Refusal::TooManyWriters))),
+            Err(decline) => Err(Err(decline)),
+        };
         if let Ok(Vetted { before, command, payload }) = &entry {
             let index = view.log().last().index + 1 + u64::from(before.is_some());
             // The answers to all that is let in may be made at once.
@@ -224,7 +230,7 @@ impl Leader {
         } else {
             out.counters.declined_pushes += u64::from(tag.is_some());
             if let Some(attempt) = attempt {
-                self.note_waiting(view, attempt);
+                self.note_waiting(view, asker, attempt);
             }
         }
         self.account.charge(view.env.ticks, logged, crowding.unwrap_or(0));
@@ -234,6 +240,12 @@ impl Leader {
     fn take_next(&mut self, now: Time) -> Option<Next> {
         let popped = |((asker, proposal), loan)| Next::new(asker, proposal, loan, now);
         self.next.take().or_else(|| self.inbox.pop().map(popped))
+    }
+
+    fn let_writers_in(&mut self, view: &View, asker: Asker, proposal: &Proposal) -> Result<bool, Decline> {
+        let Proposal::Command(Command::Writers { op, .. }) = proposal else { return Ok(true) };
+        let state = view.machine.state();
+        self.vetting.let_in(view, self.tables.at_end(state), state.writers.added_by_request(asker.team, op))
     }
 
     fn vet(
@@ -258,7 +270,7 @@ impl Leader {
                 self.vetting.vet_command(view, out, &self.inbox, asker.team, command)
             }
             Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
-                let push = Push { tag, writer, tables_version, batch, screened, fit };
+                let push = Push { team: asker.team, tag, writer, tables_version, batch, screened, fit };
                 self.vetting.vet_push(view, out, &mut self.inbox, self.tables.at_end(state), push)
             }
         }
@@ -284,6 +296,7 @@ impl Leader {
                     || self.next.as_ref().is_some_and(|it| it.proposal.pusher() == Some(session))
             },
             has_unseen_session: &|| state.sessions.has_one_unused_since(self.first_index),
+            tables_of: &|team| expiring_tables(view, self.tables.at_end(state), team),
             rows: &|| rows_to_sweep_each_second(view.machine),
         };
         self.aging.poll(view.env.now, &shard)
@@ -311,6 +324,21 @@ impl Leader {
     pub(crate) fn is_throttled(&self) -> bool {
         self.has_requests() && !self.throttle.is_open()
     }
+}
+
+/// Those that are the team's, or are about to be by a rename that only the node's map shows.
+fn expiring_tables(view: &View, tables: &TableSet, team: Team) -> Vec<TableId> {
+    let is_own = |table: &&Table| {
+        let latest = view.env.map.as_ref().and_then(|map| map.tables.get(table.id));
+        latest.into_iter().chain([*table]).any(|it| team.prefix_in(&it.name).is_some())
+    };
+    tables
+        .tables
+        .iter()
+        .filter(|it| it.spec.expire_after_s.is_some())
+        .filter(is_own)
+        .map(|it| it.id)
+        .collect()
 }
 
 /// `None` if no table's rows expire. Level 1 has no other way to spare such a table while it is being restored.

@@ -44,7 +44,7 @@ fn submit(scene: &mut Scene, leader: &mut Leader, tag: PushTag, batch: Bytes) {
 fn admit(scene: &mut Scene, leader: &mut Leader) -> Option<Result<Command, Decline>> {
     let (view, out, links) = scene.parts();
     let entry = leader.admit_next(&view, out, &Memory::default(), links)?.entry;
-    Some(entry.map(|Vetted { command, payload, .. }| {
+    Some(entry.map_err(Result::unwrap_err).map(|Vetted { command, payload, .. }| {
         scene.append(command.clone(), payload);
         command
     }))

@@ -19,7 +19,9 @@ use crate::Screened;
 use crate::asker::Asker;
 use crate::context::{Env, Outbox};
 use crate::grants::Openings;
+use crate::memory::Charges;
 use crate::push::screening;
+use crate::push::writers::Addition;
 use crate::view::View;
 
 const CROWDED: &str = "too many of a table's rows would have like hashes for the shard to be copied; use other \
@@ -27,6 +29,7 @@ const CROWDED: &str = "too many of a table's rows would have like hashes for the
 
 /// A push that has found room, or been told that there is none.
 pub(super) struct Push {
+    pub(super) team: Team,
     pub(super) tag: PushTag,
     pub(super) writer: Option<Box<WriterTag>>,
     pub(super) tables_version: u64,
@@ -55,6 +58,8 @@ pub(super) struct Vetting {
     /// Sessions' next sequence numbers, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     openings: Openings,
+    /// What teams' entries add to the writers.
+    writer_charges: Charges,
     /// In a child, the bequest that will be next at the end of the log, if this leader has logged any.
     next_bequest: Option<Serial>,
     /// When it last turned a push away because its client knew newer tables.
@@ -79,7 +84,24 @@ impl Vetting {
         self.declined_for_tables.is_some_and(|at| env.now - at < env.limits.push_patience)
     }
 
-    /// No opening may end a session that is new, or still waits for its first turn. Its client would open another and go to
+    /// Whether that is within its team's share, against which it then counts. Declines if earlier entries leave that open.
+    pub(super) fn let_in(
+        &mut self,
+        view: &View,
+        tables: &TableSet,
+        added: Option<Addition>,
+    ) -> Result<bool, Decline> {
+        let Some(added) = added else { return Ok(true) };
+        let logged_bytes = self.writer_charges.after(view.machine.applied()) as usize;
+        let session_bytes = view.env.limits.session_bytes / view.env.replicas.max(1);
+        if !view.machine.state().writers.is_within_share(&added, logged_bytes, session_bytes, tables) {
+            return if logged_bytes == 0 { Ok(false) } else { Err(Decline::Busy) };
+        }
+        self.writer_charges.add(view.env.ticks, view.log().last().index + 1, added.bytes() as u64);
+        Ok(true)
+    }
+
+    /// No opening may end a session of its own team that is new, or still waits for its first turn. Its client would open another and go to
     /// the back of the line, so with more clients than sessions, hardly any would get anything done.
     pub(super) fn vet_command(
         &mut self,
@@ -94,7 +116,8 @@ impl Vetting {
         let vetted = Vetted { before: None, command, payload: team.to_payload() };
         let Command::OpenSession { key, max_sessions, .. } = vetted.command else { return Ok(vetted) };
         // Until the last one is applied, there is no telling whom this one would end.
-        let is_next = self.openings.is_next(key) && self.openings.last_index() <= view.machine.applied();
+        let is_next =
+            self.openings.is_next(team, key) && self.openings.last_index() <= view.machine.applied();
         let new_after = view.machine.applied_earlier().unwrap_or(0);
         let may_end = |(session, has_pushed): (SessionId, bool)| {
             is_next && session.index <= new_after && (has_pushed || !inbox.is_waiting(session))
@@ -102,14 +125,14 @@ impl Vetting {
         // A push that is in the log spares its session, and any other may end in its place.
         let sessions = &view.machine.state().sessions;
         let is_spared = |id| self.next_sequences.get(&id).copied() > sessions.next_sequence(id);
-        let doomed: Vec<_> = sessions.would_end(max_sessions as usize).collect();
+        let doomed: Vec<_> = sessions.would_end_of(team, max_sessions as usize).collect();
         let is_unsure = doomed.iter().any(|(id, _)| is_spared(*id));
-        if !doomed.into_iter().all(may_end) || (is_unsure && !sessions.all().all(may_end)) {
+        if !doomed.into_iter().all(may_end) || (is_unsure && !sessions.all_of(team).all(may_end)) {
             out.cover("opening declined until its turn");
-            self.openings.keep_place(view.env.now, key);
+            self.openings.keep_place(view.env.now, team, key);
             return Err(Decline::Busy);
         }
-        self.openings.admit(key, view.engine.log().last().index + 1);
+        self.openings.admit(team, key, view.engine.log().last().index + 1);
         Ok(vetted)
     }
 
@@ -152,7 +175,7 @@ impl Vetting {
         tables: &TableSet,
         push: Push,
     ) -> Result<Vetted, Decline> {
-        let Push { tag, writer, tables_version, batch, screened, fit } = push;
+        let Push { team, tag, writer, tables_version, batch, screened, fit } = push;
         let proposed = self.next_sequences.get(&tag.session).copied();
         match proposed.or_else(|| view.machine.state().sessions.next_sequence(tag.session)) {
             Some(next) if tag.sequence == next => {}
@@ -170,6 +193,8 @@ impl Vetting {
             return Err(Decline::Behind);
         }
         let map = view.env.map.clone().ok_or(Decline::Uninitialized)?;
+        let added = writer.as_ref().and_then(|it| view.machine.state().writers.added_by_push(team, it));
+        let is_let_in = self.let_in(view, tables, added)?;
         self.next_sequences.insert(tag.session, tag.sequence + 1);
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
@@ -179,7 +204,7 @@ impl Vetting {
                 .and_then(|()| check_write(view, tables, writer, &batch, fit)),
             None => check_memory(fit),
         });
-        match verdict {
+        match verdict.and_then(|()| is_let_in.then_some(()).ok_or(Refusal::TooManyWriters)) {
             Ok(()) => {
                 let command = writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer));
                 Ok(Vetted { before: None, command, payload: batch })

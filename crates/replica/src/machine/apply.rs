@@ -117,8 +117,10 @@ impl Machine {
             Command::Noop => return Outcome::Saved,
             Command::KeepAll => self.state.keep_all(),
             Command::KeepTables(tables) => self.state.keep_tables(tables),
-            &Command::Sweep(sweep) => self.apply_sweep(step, entry, sweep, 0),
-            &Command::LaggingSweep { sweep, lag_s } => self.apply_sweep(step, entry, sweep, lag_s),
+            &Command::Sweep(sweep) => self.apply_sweep(step, entry, sweep, 0, &[]),
+            Command::LaggingSweep { sweep, lag_s, table_lags_s } => {
+                self.apply_sweep(step, entry, *sweep, *lag_s, table_lags_s)
+            }
             &Command::Shrink(table, shrink) => {
                 step.out.cover("a table shrinks by a step");
                 step.event = shrink.apply(table, &mut self.state.shrinkings).then_some(Event::NewLayout);
@@ -132,7 +134,11 @@ impl Machine {
             Command::OpenSession { key, max_sessions, max_refusal_bytes } => {
                 self.state.sessions.limit_refusals(*max_refusal_bytes);
                 let session = SessionId { index, key: *key };
-                if self.state.sessions.open(session, *max_sessions as usize) {
+                if self.state.sessions.open(
+                    session,
+                    Team::from_payload(&entry.payload),
+                    *max_sessions as usize,
+                ) {
                     step.out.cover("session evicted");
                 }
                 return Outcome::Other(Answer::Session(session));

@@ -37,7 +37,7 @@ impl State {
     }
 
     /// The rows of a table that is being restored do not age, since no push can keep them alive.
-    fn grow_older(&mut self, age_s: u32, lag_s: u32) {
+    fn grow_older(&mut self, age_s: u32, lag_s: impl Fn(TableId) -> u32) {
         let passed_s = age_s.saturating_sub(std::mem::replace(&mut self.age_s, age_s));
         for table in self.tables.tables.iter().filter(|it| it.staged.is_some() && self.level >= Level::SECOND)
         {
@@ -46,22 +46,35 @@ impl State {
         }
         self.holds.retain(|id, hold| {
             let lifetime_s = self.tables.get(*id).and_then(|table| table.spec.expire_after_s);
-            lifetime_s.is_some_and(|it| age_s.saturating_sub(hold.age_s) <= it.saturating_add(lag_s))
+            lifetime_s.is_some_and(|it| age_s.saturating_sub(hold.age_s) <= it.saturating_add(lag_s(*id)))
         });
     }
 }
 
 impl Machine {
-    pub(super) fn apply_sweep(&mut self, step: &mut Step, entry: &Entry, sweep: Sweep, lag_s: u32) {
-        self.state.grow_older(sweep.age_s, lag_s);
+    pub(super) fn apply_sweep(
+        &mut self,
+        step: &mut Step,
+        entry: &Entry,
+        sweep: Sweep,
+        lag_s: u32,
+        table_lags_s: &[(TableId, u32)],
+    ) {
+        let lags_s = BTreeMap::from_iter(table_lags_s.iter().copied());
+        self.state.grow_older(sweep.age_s, |id| lags_s.get(&id).map_or(lag_s, |it| lag_s.max(*it)));
         if sweep.age_s.saturating_sub(lag_s) < self.state.kept_until_s || lag_s == u32::MAX {
             return step.out.rows(self.shard, RowJob::Age(sweep.age_s));
         }
         let grace_s = |hold: &Hold| if hold.age_s == sweep.age_s { u32::MAX } else { hold.grace_s };
-        let grace = Grace {
+        let mut grace = Grace {
             all_s: lag_s,
             more_s: self.state.holds.iter().map(|(id, it)| (*id, grace_s(it))).collect(),
         };
+        for (id, own_s) in lags_s {
+            let is_kept = sweep.age_s.saturating_sub(own_s) < self.state.kept_until_s;
+            let more_s = grace.more_s.entry(id).or_default();
+            *more_s = more_s.saturating_add(if is_kept { u32::MAX } else { own_s.saturating_sub(lag_s) });
+        }
         let (ticket, index) = (self.begin_applying(step, entry), entry.position.index);
         step.out.rows(self.shard, RowJob::Sweep { ticket, index, sweep, grace });
     }

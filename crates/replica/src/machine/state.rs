@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy};
 use embedps_table::{Shrinkings, Table, TableSet};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::expiry::Holds;
@@ -60,13 +61,29 @@ pub(crate) struct State {
     pub(super) holds: Holds,
 }
 
-/// Comes before a tenancy. A state without one begins with a varint, and none is written with a needless zero.
-const TENANCY_MARK: [u8; 2] = [0x80, 0];
+/// Comes before a tenancy, or the sessions' teams. Without those a varint follows, and none is written with a needless zero.
+const MARK: [u8; 2] = [0x80, 0];
+
+/// What is behind the mark, if the bytes begin with one, and the rest.
+pub(super) fn take_marked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(Option<T>, &[u8])> {
+    let Some(marked) = bytes.strip_prefix(&MARK) else { return Some((None, bytes)) };
+    postcard::take_from_bytes(marked).ok().map(|(value, rest)| (Some(value), rest))
+}
+
+/// Undone by [`take_marked`].
+pub(super) fn marked<T: Serialize>(value: Option<T>) -> impl Serialize {
+    #[derive(Serialize)]
+    #[serde(untagged)]
+    enum Marked<T> {
+        Absent,
+        Present([u8; 2], T),
+    }
+    value.map_or(Marked::Absent, |value| Marked::Present(MARK, value))
+}
 
 /// The tenancy of an encoded state, and the rest.
 fn take_tenancy(bytes: &[u8]) -> Option<(Option<Tenancy>, &[u8])> {
-    let Some(marked) = bytes.strip_prefix(&TENANCY_MARK) else { return Some((None, bytes)) };
-    postcard::take_from_bytes(marked).ok().map(|(tenancy, rest)| (Some(tenancy), rest))
+    take_marked(bytes)
 }
 
 /// Where earlier releases wrote an `Option<Claim>`, whose variants have the same bytes as the first two. A level that adds
@@ -123,15 +140,15 @@ impl State {
             (Level::FIRST, claim) => claim.map_or(Extension::None, Extension::TablesClaim),
             (level, claim) => Extension::AtLevel(level, claim),
         };
-        let ahead = self.tenancy.map_or(Ok(Vec::new()), |it| postcard::to_stdvec(&(TENANCY_MARK, it)));
-        ahead
-            .and_then(|ahead| postcard::to_extend(&(self, extension, self.kept_until_s), ahead))
-            .expect("a Vec accepts every state")
+        let all = (marked(self.tenancy), self, marked(self.sessions.teams()), extension, self.kept_until_s);
+        postcard::to_stdvec(&all).expect("a Vec accepts every state")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (tenancy, bytes) = take_tenancy(bytes)?;
-        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (mut state, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (teams, mut rest) = take_marked(rest)?;
+        state.sessions.set_teams(teams);
         state.tenancy = tenancy;
         if !rest.is_empty() {
             let extension;
@@ -225,9 +242,19 @@ pub(crate) fn proof_of_pushes(head: &CheckpointHead) -> Option<(Position, bool)>
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::Change;
+    use embedps_protocol::{Change, SessionId, Team};
 
     use super::*;
+
+    #[test]
+    fn sessions_keep_their_teams_in_a_checkpoint_and_in_a_child() {
+        let (mut state, mut child) = (State { level: Level::SECOND, ..State::default() }, State::default());
+        for (index, team) in [(1, Team::UNCONFINED), (2, Team::of("ads."))] {
+            state.sessions.open(SessionId { index, key: 7 }, team, 9);
+        }
+        child.inherit(&state.encode_heritage()).unwrap();
+        assert_eq!([&State::decode(&state.encode()).unwrap(), &child], [&state; 2]);
+    }
 
     #[test]
     fn a_state_reads_back_with_each_tail_and_with_none() {

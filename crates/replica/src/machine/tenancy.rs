@@ -7,6 +7,7 @@ use embedps_protocol::{
 use embedps_table::TableSet;
 
 use super::apply::Step;
+use super::state::{marked, take_marked};
 use super::{Event, Machine, State};
 use crate::context::{Env, Outbox};
 use crate::push::Outcome;
@@ -16,8 +17,15 @@ use crate::{RowJob, SplitJob};
 impl State {
     /// All that a child inherits besides the tables and the rows.
     pub(crate) fn encode_heritage(&self) -> Bytes {
-        let heritage =
-            (self.level, &self.sessions, &self.writers, self.age_s, self.kept_until_s, &self.holds);
+        let heritage = (
+            marked(self.sessions.teams()),
+            self.level,
+            &self.sessions,
+            &self.writers,
+            self.age_s,
+            self.kept_until_s,
+            &self.holds,
+        );
         let bytes = match &self.writers.stairs {
             stairs if stairs.is_empty() => postcard::to_stdvec(&heritage),
             stairs => postcard::to_stdvec(&(heritage, stairs)),
@@ -25,7 +33,8 @@ impl State {
         bytes.expect("a Vec accepts every state").into()
     }
 
-    fn inherit(&mut self, heritage: &[u8]) -> Option<()> {
+    pub(super) fn inherit(&mut self, heritage: &[u8]) -> Option<()> {
+        let (teams, heritage) = take_marked(heritage)?;
         let (level, mut rest);
         ((level, self.sessions, self.writers, self.age_s, self.kept_until_s), rest) =
             postcard::take_from_bytes(heritage).ok()?;
@@ -38,6 +47,7 @@ impl State {
             self.writers.stairs = postcard::from_bytes(rest).ok()?;
         }
         self.level = self.level.max(level);
+        self.sessions.set_teams(teams);
         Some(())
     }
 }

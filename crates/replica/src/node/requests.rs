@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, CutStep, Decline, Op, Refusal, Request, Settings, ShardId,
-    SplitChange, SplitStep, TURN_LEASE, Team, Time,
+    Answer, Change, ClusterMap, Command, CutStep, Decline, Level, Op, Refusal, Request, Settings, ShardId,
+    SplitChange, SplitStep, TURN_LEASE, Team, Time, WriterOp,
 };
 
 use super::Node;
@@ -99,7 +99,11 @@ impl Node {
         if op.level() > self.cx.levels.active {
             return self.ask_catalog(map, asker, |it| it.refuse_early(op.level()));
         }
+        // A relay of level 1 would pass a team's restore off as an operator's, whose writers have no bound.
+        let needs_team =
+            asker.team != Team::UNCONFINED && matches!(op, Op::Writers { op: WriterOp::Raise { .. }, .. });
         if !matches!(op, Op::Push { .. })
+            && (!needs_team || self.cx.levels.active >= Level::SECOND)
             && let Some(leader) = op.relayable_to().and_then(|shard| self.next_stop(asker, shard))
         {
             self.cx.cover("a command is relayed");

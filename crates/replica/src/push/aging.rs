@@ -7,11 +7,14 @@
 //! A push that waits may name any row. So **a sweep deletes only rows that had expired before the oldest waiting push came**, be that
 //! in line or [awaited](super::awaited). That wait is the sweep's *lag*. A new leader cannot know how long the last one's clients have waited, so
 //! its lag is endless until they have had their turn, or time to come back. While pushes wait and none gets through, the age stands still too.
+//!
+//! A team's push can name only that team's rows. So while it is awaited, only those tables lag, and the age goes on.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Command, PushTag, SessionId, Time};
-use embedps_table::Sweep;
+use embedps_protocol::{Command, PushTag, SessionId, Team, Time};
+use embedps_table::{Sweep, TableId};
 
 use super::awaited::{Attempt, Awaited, RETRY_PATIENCE};
 
@@ -32,6 +35,8 @@ pub(crate) struct Standing<'a> {
     pub(crate) is_in_line: &'a dyn Fn(SessionId) -> bool,
     /// Whether some session has had no push since the election.
     pub(crate) has_unseen_session: &'a dyn Fn() -> bool,
+    /// Those whose rows expire, and that the team may push to.
+    pub(crate) tables_of: &'a dyn Fn(Team) -> Vec<TableId>,
     /// How many a second must look at, unless no table's rows expire.
     pub(crate) rows: &'a dyn Fn() -> Option<u64>,
 }
@@ -41,11 +46,12 @@ pub(crate) struct Aging {
     /// The last sweep that this leader has proposed.
     last: Option<Sweep>,
     lag_s: u32,
+    table_lags_s: BTreeMap<TableId, u32>,
     second_ends: Time,
     /// Whether a push has entered the log in this second.
     has_taken_push: bool,
     has_ever_taken_push: bool,
-    awaited: Awaited,
+    awaited: BTreeMap<Team, Awaited>,
     /// Whoever has come by then may have waited at the last leader.
     all_back: Time,
 }
@@ -55,43 +61,48 @@ impl Aging {
         Self {
             last: None,
             lag_s: 0,
+            table_lags_s: BTreeMap::new(),
             second_ends: now + SECOND,
             has_taken_push: false,
             has_ever_taken_push: false,
-            awaited: Awaited::default(),
+            awaited: BTreeMap::new(),
             all_back: now + RETRY_PATIENCE,
         }
     }
 
     /// A push was declined or only offered, so its client will send it again. The shard has so many `sessions`.
-    pub(crate) fn turned_away(&mut self, now: Time, attempt: Attempt, sessions: usize) {
-        self.awaited.add(now, attempt, sessions);
+    pub(crate) fn turned_away(&mut self, now: Time, team: Team, attempt: Attempt, sessions: usize) {
+        self.awaited.entry(team).or_default().add(now, attempt, sessions);
     }
 
     /// Since when the client has tried without getting a push into the log.
     pub(crate) fn unserved_since(&self, session: SessionId) -> Option<Time> {
-        self.awaited.unserved_since(session)
+        self.awaited.values().filter_map(|it| it.unserved_since(session)).min()
     }
 
     /// An offer has been answered.
     pub(crate) fn answered(&mut self, now: Time, session: SessionId) {
-        self.awaited.renew(now, session);
+        self.awaited.values_mut().for_each(|it| it.renew(now, session));
     }
 
     /// A push has entered the log, to be saved or refused. Either keeps its rows.
     pub(crate) fn logged(&mut self, now: Time, tag: PushTag) {
         (self.has_taken_push, self.has_ever_taken_push) = (true, true);
-        self.awaited.logged(now, tag);
+        self.awaited.values_mut().for_each(|it| it.logged(now, tag));
     }
 
     /// The sweep that is due, if any.
     pub(crate) fn poll(&mut self, now: Time, shard: &Standing) -> Option<Command> {
         let sweep = self.last.and_then(Sweep::next_part).or_else(|| self.begin_second(now, shard))?;
         self.last = Some(sweep);
-        Some(if self.lag_s == 0 {
+        Some(if self.lag_s == 0 && self.table_lags_s.is_empty() {
             Command::Sweep(sweep)
         } else {
-            Command::LaggingSweep { sweep, lag_s: self.lag_s }
+            Command::LaggingSweep {
+                sweep,
+                lag_s: self.lag_s,
+                table_lags_s: Vec::from_iter(self.table_lags_s.clone()),
+            }
         })
     }
 
@@ -103,19 +114,35 @@ impl Aging {
         if now < self.all_back && self.has_ever_taken_push && !(shard.has_unseen_session)() {
             self.all_back = now;
         }
-        let awaited = self.awaited.review(now, shard.is_in_line);
+        let review = |(team, it): (&Team, &mut Awaited)| Some((*team, it.review(now, shard.is_in_line)?));
+        let waits = BTreeMap::from_iter(self.awaited.iter_mut().filter_map(review));
+        self.awaited.retain(|team, _| waits.contains_key(team));
+        let (confined, others): (BTreeMap<_, _>, _) =
+            waits.into_iter().partition(|(team, _)| shard.may_lag && *team != Team::UNCONFINED);
         let inherited = (now < self.all_back).then(Time::default);
-        self.lag_s = match [shard.in_line, awaited, inherited].into_iter().flatten().min() {
-            None => 0,
-            Some(_) if !self.has_taken_push => return None,
-            Some(since) if since >= self.second_ends && since > self.all_back => 0,
-            Some(_) if !shard.may_lag => return None,
-            Some(since) if since <= self.all_back => u32::MAX,
-            Some(since) => (self.second_ends - since).as_secs_f64().ceil() as u32,
-        };
+        let since = others.into_values().chain(shard.in_line).chain(inherited).min();
+        self.lag_s = since.map_or(0, |since| self.lag_since_s(since));
+        if (since.is_some() && !self.has_taken_push) || (self.lag_s > 0 && !shard.may_lag) {
+            return None;
+        }
+        self.table_lags_s.clear();
+        for (team, since) in confined {
+            let lag_s = self.lag_since_s(since);
+            for table in (lag_s > self.lag_s).then(|| (shard.tables_of)(team)).into_iter().flatten() {
+                let most_s = self.table_lags_s.entry(table).or_default();
+                *most_s = lag_s.max(*most_s);
+            }
+        }
         (self.second_ends, self.has_taken_push) = (now + SECOND, false);
         let parts = (shard.rows)()?.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
         Some(Sweep::first(shard.age_s.saturating_add(1), parts))
+    }
+
+    fn lag_since_s(&self, since: Time) -> u32 {
+        if since <= self.all_back {
+            return u32::MAX;
+        }
+        (self.second_ends - since.min(self.second_ends)).as_secs_f64().ceil() as u32
     }
 }
 
@@ -129,6 +156,7 @@ mod tests {
         in_line: None,
         is_in_line: &|_| false,
         has_unseen_session: &|| false,
+        tables_of: &|_| vec![TableId(1)],
         rows: &|| Some(0),
     };
 
@@ -170,6 +198,23 @@ mod tests {
     }
 
     #[test]
+    fn a_teams_push_holds_back_only_the_sweeps_of_its_tables() {
+        let (aging, team) = (&mut settled(), Team::of("ads."));
+        aging.turned_away(at(1900), team, push(2).into(), 0);
+        assert_eq!(
+            lag_s(aging, 2000, &Standing { may_lag: false, ..IDLE }),
+            None,
+            "level 1 cannot spare a table"
+        );
+        for second in 2..10 {
+            assert_eq!(lag_s(aging, 1000 * second, &IDLE), Some(0), "other teams' rows stay");
+            assert_eq!(aging.table_lags_s, [(TableId(1), second as u32 - 1)].into());
+        }
+        aging.logged(at(9500), push(2));
+        assert!(lag_s(aging, 14_000, &IDLE) == Some(0) && aging.table_lags_s.is_empty());
+    }
+
+    #[test]
     fn a_second_is_counted_once_the_one_before_is_applied() {
         let aging = &mut settled();
         assert_eq!(aging.poll(at(9000), &IDLE), None, "sweeps pile up in the log");
@@ -196,7 +241,7 @@ mod tests {
     #[test]
     fn a_push_that_is_turned_away_holds_back_sweeps_whether_or_not_others_get_through() {
         let aging = &mut settled();
-        aging.turned_away(at(1900), push(2).into(), 0);
+        aging.turned_away(at(1900), Team::UNCONFINED, push(2).into(), 0);
         assert_eq!(lag_beside_pushes_s(aging, 2000, &IDLE), Some(1), "rows go while a push is turned away");
         assert_eq!([13_899, 13_900].map(|ms| lag_s(aging, ms, &IDLE)), [None, Some(0)]);
     }

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::Refusal;
 use embedps_protocol::codec::encoded_bytes;
+use embedps_protocol::{Refusal, Team};
 use serde::{Deserialize, Serialize};
 
 /// What a run takes beside its reason, in a tree whose nodes are half empty. Every replica must reckon the same.
@@ -66,16 +66,18 @@ impl Refusals {
         }
     }
 
-    /// The sessions that must end to keep within `max_bytes`: those that hold the most, and of equals the oldest.
+    /// The sessions that must end to keep within `max_bytes`: of the team that holds most, those that hold the most, and of equals the oldest.
     /// They free an eighth more than is needed, so that a full shard does not look for them at every refusal.
-    pub(super) fn hoarders(&self, max_bytes: usize) -> BTreeSet<u64> {
+    pub(super) fn hoarders(&self, max_bytes: usize, team_of: impl Fn(u64) -> Team) -> BTreeSet<u64> {
         if self.bytes <= max_bytes {
             return BTreeSet::new();
         }
         let mut held = BTreeMap::<u64, usize>::new();
         self.runs.iter().for_each(|((session, _), run)| *held.entry(*session).or_default() += run.bytes());
         let mut held: Vec<_> = held.into_iter().collect();
-        held.sort_by_key(|(_, bytes)| Reverse(*bytes));
+        let mut by_team = BTreeMap::<Team, usize>::new();
+        held.iter().for_each(|(session, bytes)| *by_team.entry(team_of(*session)).or_default() += bytes);
+        held.sort_by_cached_key(|(session, bytes)| Reverse((by_team[&team_of(*session)], *bytes)));
         let mut left_bytes = self.bytes;
         let needed = held.into_iter().take_while(|(_, bytes)| {
             let is_needed = left_bytes > max_bytes / 8 * 7;

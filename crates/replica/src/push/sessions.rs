@@ -5,8 +5,11 @@
 //!
 //! A killed worker never closes its session, and a broken one never reads its refusals. So both have a bound, which
 //! the leader sets from its node's memory. A session that ends for it leaves pushes in doubt, but repeats none.
+//! It is always one of the team that holds most.
 
-use embedps_protocol::{Command, PushTag, Refusal, SessionId};
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Command, PushTag, Refusal, SessionId, Team};
 use serde::{Deserialize, Serialize};
 
 use super::refusals::Refusals;
@@ -35,6 +38,8 @@ struct Session {
     answered_below: u64,
     /// The index of the last entry that named it.
     used: u64,
+    #[serde(skip)]
+    team: Team,
 }
 
 /// The entry that opens a session, in a shard that may have `max_sessions` and keep them in `room_bytes`.
@@ -75,37 +80,62 @@ impl Sessions {
         self.max_refusal_bytes = max_bytes;
     }
 
-    /// The sessions last used up to this index must end before another opens, if any must.
-    fn cutoff(&self, max_sessions: usize) -> Option<u64> {
-        (self.len() >= max_sessions.max(1)).then(|| {
-            // A sixty-fourth go at once, so that a full shard does not sort its sessions at every opening.
-            let mut uses: Vec<u64> = self.open.iter().map(|session| session.used).collect();
-            let last_to_go = (self.len() - max_sessions + max_sessions / 64).min(self.len() - 1);
-            *uses.select_nth_unstable(last_to_go).1
-        })
+    /// Which must end before the `opener` gets another, if any must: those of this team that were last used up to this index.
+    fn cutoff(&self, opener: Team, max_sessions: usize) -> Option<(Team, u64)> {
+        if self.len() < max_sessions.max(1) {
+            return None;
+        }
+        let mut counts = BTreeMap::<Team, usize>::new();
+        self.open.iter().for_each(|session| *counts.entry(session.team).or_default() += 1);
+        let (&team, &count) = counts.iter().max_by_key(|(team, count)| (**count, **team == opener))?;
+        let room = max_sessions.saturating_sub(self.len() - count).max(max_sessions / counts.len());
+        // A sixty-fourth go at once, so that a full shard does not sort its sessions at every opening.
+        let last_to_go = (count - room + room / 64).min(count - 1);
+        let mut uses = Vec::from_iter(self.of(team).map(|session| session.used));
+        Some((team, *uses.select_nth_unstable(last_to_go).1))
     }
 
-    /// Those that an opening would end now, each with whether it has had a push.
-    pub(crate) fn would_end(&self, max_sessions: usize) -> impl Iterator<Item = (SessionId, bool)> {
-        let doomed = |cutoff| self.open.iter().filter(move |session| session.used <= cutoff);
-        self.cutoff(max_sessions).into_iter().flat_map(doomed).map(|session| (session.id, session.next > 0))
+    fn of(&self, team: Team) -> impl Iterator<Item = &Session> {
+        self.open.iter().filter(move |session| session.team == team)
     }
 
-    /// As [`Self::would_end`], of every session.
-    pub(crate) fn all(&self) -> impl Iterator<Item = (SessionId, bool)> {
-        self.open.iter().map(|session| (session.id, session.next > 0))
+    /// Those of its own that an opening of the team's would end now, each with whether it has had a push.
+    pub(crate) fn would_end_of(
+        &self,
+        team: Team,
+        max_sessions: usize,
+    ) -> impl Iterator<Item = (SessionId, bool)> {
+        let cutoff = self.cutoff(team, max_sessions).filter(|(loser, _)| *loser == team);
+        let doomed = |(team, used)| self.of(team).filter(move |session| session.used <= used);
+        cutoff.into_iter().flat_map(doomed).map(|session| (session.id, session.next > 0))
+    }
+
+    /// As [`Self::would_end_of`], of all its sessions.
+    pub(crate) fn all_of(&self, team: Team) -> impl Iterator<Item = (SessionId, bool)> {
+        self.of(team).map(|session| (session.id, session.next > 0))
+    }
+
+    /// That of each session in turn, unless none has a prefix. The state encodes them apart, since the first level has none.
+    pub(crate) fn teams(&self) -> Option<Vec<Team>> {
+        let teams = self.open.iter().map(|session| session.team);
+        teams.clone().any(|team| team != Team::UNCONFINED).then(|| teams.collect())
+    }
+
+    /// Undoes [`Self::teams`].
+    pub(crate) fn set_teams(&mut self, teams: Option<Vec<Team>>) {
+        self.open.iter_mut().zip(teams.into_iter().flatten()).for_each(|(session, team)| session.team = team);
     }
 
     /// Opens the session, and says whether others had to end for it.
-    pub(crate) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
-        let cutoff = self.cutoff(max_sessions);
-        if let Some(cutoff) = cutoff {
-            self.end_all(|session| session.used <= cutoff);
+    pub(crate) fn open(&mut self, id: SessionId, team: Team, max_sessions: usize) -> bool {
+        let cutoff = self.cutoff(team, max_sessions);
+        if let Some((loser, used)) = cutoff {
+            self.end_all(|session| session.team == loser && session.used <= used);
         }
         if self.len() == self.open.capacity() {
             self.open.reserve_exact(self.len() / 8 + 1);
         }
-        self.open.push(Session { id, next: 0, answered_below: 0, used: id.index });
+        self.open.push(Session { id, next: 0, answered_below: 0, used: id.index, team });
         cutoff.is_some()
     }
 
@@ -175,7 +205,11 @@ impl Sessions {
             Intent::Refuse(refusal) => {
                 session.next += 1;
                 self.refusals.add(tag.session.index, tag.sequence, refusal);
-                let hoarders = self.refusals.hoarders(self.max_refusal_bytes as usize);
+                let team_of = |index| {
+                    let at = self.open.binary_search_by_key(&index, |session| session.id.index);
+                    at.map_or(Team::UNCONFINED, |at| self.open[at].team)
+                };
+                let hoarders = self.refusals.hoarders(self.max_refusal_bytes as usize, team_of);
                 if !hoarders.is_empty() {
                     self.end_all(|session| hoarders.contains(&session.id.index));
                 }
@@ -198,7 +232,7 @@ mod tests {
     fn opened() -> Sessions {
         let mut sessions = Sessions::default();
         sessions.limit_refusals(10_000);
-        sessions.open(SESSION, 2);
+        sessions.open(SESSION, Team::UNCONFINED, 2);
         sessions
     }
 
@@ -225,9 +259,9 @@ mod tests {
     fn the_least_recently_used_session_ends_and_lets_no_duplicate_in() {
         let mut sessions = opened();
         let other = SessionId { index: 6, key: 1 };
-        sessions.open(other, 2);
+        sessions.open(other, Team::UNCONFINED, 2);
         sessions.judge(7, &tag(0), Intent::Apply);
-        assert!(sessions.open(SessionId { index: 8, key: 2 }, 2));
+        assert!(sessions.open(SessionId { index: 8, key: 2 }, Team::UNCONFINED, 2));
         assert_eq!(sessions.next_sequence(other), None);
         sessions.close(SESSION);
         assert_eq!(sessions.judge(10, &tag(0), Intent::Apply), Verdict::SessionEnded);
@@ -236,7 +270,7 @@ mod tests {
     #[test]
     fn whoever_hoards_refusals_loses_its_session_and_nobody_else() {
         let (mut sessions, hoarder) = (opened(), SessionId { index: 6, key: 1 });
-        sessions.open(hoarder, 2);
+        sessions.open(hoarder, Team::UNCONFINED, 2);
         for sequence in 0..10_000 {
             sessions.judge(7, &tag(sequence), Intent::Refuse(&Refusal::OutOfMemory));
             let refusal = Refusal::Invalid(sequence.to_string());
@@ -255,10 +289,25 @@ mod tests {
         let Command::OpenSession { max_sessions, .. } = opening(0, u32::MAX, 100_000) else { unreachable!() };
         let mut sessions = Sessions::default();
         for index in u64::MAX - 10_000..u64::MAX {
-            sessions.open(SessionId { index, key: u64::MAX }, max_sessions as usize);
+            sessions.open(SessionId { index, key: u64::MAX }, Team::UNCONFINED, max_sessions as usize);
         }
         let bytes = sessions.memory_bytes() + embedps_protocol::codec::encoded_bytes(&sessions);
         assert!((50_000..=75_000).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn a_teams_many_sessions_and_their_refusals_end_no_other_teams() {
+        let (mut sessions, long) = (opened(), Refusal::Invalid("a longer reason".into()));
+        sessions.judge(6, &tag(0), Intent::Refuse(&long));
+        for index in 7..1000 {
+            let session = SessionId { index, key: 1 };
+            sessions.open(session, Team::of("ads."), 200);
+            if index > 500 {
+                sessions.judge(index, &PushTag { session, ..tag(0) }, Intent::Refuse(&Refusal::OutOfMemory));
+            }
+            assert!(sessions.len() <= 200);
+        }
+        assert_eq!(sessions.judge(1000, &tag(0), Intent::Apply), Verdict::Refused(long));
     }
 
     #[test]

@@ -10,6 +10,8 @@
 //! Even a restore's room ends. The writers that find none are stopped all together, by the [name](WriterState::UNLISTED)
 //! that stands for them and always has room.
 
+mod share;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::share::Addition;
 use super::stairs::Stairs;
 
 const _: () = assert!(2 * size_of::<(Arc<str>, Writer)>() + 48 <= WriterState::BYTES);
@@ -84,6 +87,10 @@ impl Writer {
     }
 }
 
+fn usual_room_bytes(session_bytes: usize) -> usize {
+    (session_bytes / SHARE).min(MAX_BYTES)
+}
+
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
         self.bytes + self.stairs.memory_bytes()
@@ -92,18 +99,18 @@ impl Writers {
     /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.
     ///
     /// A restore has checked the nodes' memory, so what it brings is let in. That does not count against the others until its
-    /// tables are in place, and never if it fails.
+    /// tables are in place, and never if it fails. A team's has a [bound of its own](share).
     pub(crate) fn room_bytes(&self, op: &WriterOp, session_bytes: usize, tables: &TableSet) -> u32 {
         let exempt_bytes = match op {
             WriterOp::Raise { writers } => self.bytes + WriterState::room_bytes_of(writers),
-            _ => self.unplaced_bytes(tables),
+            _ => self.exempt_bytes(tables, |_| true),
         };
         // Names must find a quarter of the room free.
-        ((session_bytes / SHARE).min(MAX_BYTES) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES) as u32
+        (usual_room_bytes(session_bytes) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES) as u32
     }
 
-    /// Of the positions in staged tables, and of the names that have no others and were never taken.
-    fn unplaced_bytes(&self, tables: &TableSet) -> usize {
+    /// Of the positions in staged tables, of the names that have no others and were never taken, and of the unlisted writers.
+    fn exempt_bytes(&self, tables: &TableSet, counts: impl Fn(&str) -> bool) -> usize {
         // One restore's tables have IDs in a row.
         let mut staged = tables.tables.iter().filter(|table| table.staged.is_some()).map(|table| table.id);
         let ends = staged.next().map(|first| (first, staged.next_back().unwrap_or(first)));
@@ -112,13 +119,13 @@ impl Writers {
                 positions.partition_point(|(id, _)| *id <= last)
                     - positions.partition_point(|(id, _)| *id < first)
             });
-            if holder.is_none() && count == positions.len() {
+            if (holder.is_none() && count == positions.len()) || **name == *WriterState::UNLISTED {
                 writer.bytes(name)
             } else {
                 count * POSITION_BYTES
             }
         };
-        self.by_name.iter().map(bytes).sum()
+        self.by_name.iter().filter(|(name, _)| counts(name)).map(bytes).sum()
     }
 
     /// The writers whose names come after this one, without their holders.

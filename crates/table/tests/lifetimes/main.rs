@@ -247,6 +247,13 @@ fn resident_bytes() -> Option<u64> {
 #[test]
 fn deleted_rows_give_their_memory_back() {
     const ROWS: u64 = 600_000;
+    // The other tests' threads would add to what the process holds.
+    if !std::env::args().any(|it| it == "--exact") {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = alone.args(["--exact", "deleted_rows_give_their_memory_back"]).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        return assert!(text.contains("ok. 1 passed"), "{text}");
+    }
     let mut rows = shard(TableSpec { dim: 64, ..PLAIN });
     for round in 0..2 {
         for first in (round * ROWS..(round + 1) * ROWS).step_by(1000) {

@@ -40,9 +40,12 @@ def test_a_shard_can_be_rebuilt_whatever_a_team_alters(start_cluster: StartClust
     eventually(lambda: cluster.status().get("healthy"), "the shard of all teams to be rebuilt", timeout=45)
 
 
-def test_a_teams_restores_make_no_more_tables_than_a_cluster_may_have(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("shards", [4, 30])
+def test_a_teams_restores_make_no_more_tables_than_a_cluster_may_have(
+    start_cluster: StartCluster, shards: int
+) -> None:
     """A token begins 30 restores of 1,000 tiny tables, and only then finishes them."""
-    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    cluster = start_cluster(1, replicas=1, shards=shards, serve_arguments=["--memory-limit", "128MiB"])
     cluster.run("quota", "ads.", "10MiB")
     (node,), ads, last = cluster.nodes, Holder(cluster, "ads."), "ads.t"
     with ads.connect() as team:
@@ -62,7 +65,9 @@ def test_a_teams_restores_make_no_more_tables_than_a_cluster_may_have(start_clus
             trainer.ask(raw.frame(raw.var(20, 1, key)))
     with cluster.connect() as operator:
         made, peak = len(operator.tables(PATIENCE_S)), peak_mib(node)
-    assert made <= 4096 and peak <= 128, f"there are {made} tables, and the node took {peak} MiB of 128"
+    assert made <= min(4096, 32_768 // shards) and peak <= 128, (
+        f"there are {made} tables, and the node took {peak} MiB of 128"
+    )
 
 
 @pytest.mark.parametrize(("dim", "max_rows"), [(1024, 32), (16, 20_000)], ids=["few_wide_rows", "many_rows"])
@@ -300,3 +305,29 @@ def test_a_teams_sessions_leave_no_push_of_another_team_in_doubt(start_cluster: 
                     trainer.ask(raw.frame(raw.var(2, 0, key), shards=256))
         assert failure(table, ids) is None
         assert (table.pull(ids, PATIENCE_S) == -3).all()
+
+
+def test_a_teams_connections_leave_room_for_another_teams(start_cluster: StartCluster) -> None:
+    """This node has room for 128 connections of train tokens."""
+    cluster = start_cluster(1, replicas=1, shards=1, serve_arguments=["--memory-limit", "64MiB"])
+    ads, feed = Holder(cluster, "ads."), Holder(cluster, "feed.")
+    with ExitStack() as closing:
+        with pytest.raises(ConnectionError):
+            for _ in range(129):
+                trainer = closing.enter_context(raw.Raw(cluster.nodes[0], ads.token, AS_TRAINER))
+                trainer.ask(raw.frame(raw.var(4, 0)))
+        with feed.connect() as other:
+            assert failure(other.table("feed.t", 1)) is None
+
+
+def test_a_teams_former_names_have_a_bound(start_cluster: StartCluster) -> None:
+    """Every replica holds them all."""
+    with Holder(start_cluster(1, replicas=1, shards=1), "ads.").connect() as team:
+        with pytest.raises(embedps.Error, match="too many former names"):
+            for nth in range(200):
+                if nth % 50 == 0:
+                    team.table(f"ads.{nth:0250}", 1)
+                else:
+                    team.rename_table(f"ads.{nth - 1:0250}", f"ads.{nth:0250}")
+        team.drop_table(f"ads.{0:0250}")
+        team.rename_table(f"ads.{nth - 1:0250}", f"ads.{nth:0250}")

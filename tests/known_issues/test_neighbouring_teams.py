@@ -1,6 +1,5 @@
 """One team's mistakes or bad input must not harm another team, or a node."""
 
-
 import pytest
 
 import embedps

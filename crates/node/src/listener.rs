@@ -106,7 +106,7 @@ impl Door {
         let serving = async {
             match purpose {
                 Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
-                Purpose::Client => match self.quotas.admit(pass.access.role) {
+                Purpose::Client => match self.quotas.admit(pass.access.role, pass.access.team()) {
                     Some(guest) => {
                         clients::serve(
                             id,

@@ -108,7 +108,7 @@ impl Outlet {
             outbox,
             from,
             role: access.role,
-            team: access.prefix.as_ref().map_or(Team::UNCONFINED, |prefix| prefix.team()),
+            team: access.team(),
             access,
             answers,
             reserve,

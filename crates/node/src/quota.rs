@@ -9,13 +9,13 @@
 //! Of a request that is too large for the node, only the head and the IDs are kept. That is enough to refuse it, and to
 //! keep its rows from expiring.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
-use embedps_protocol::{MAX_TABLES, Request, Role};
+use embedps_protocol::{MAX_TABLES, Request, Role, Team};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -68,6 +68,8 @@ impl Overflow {
 /// What all connections of one role share.
 pub(crate) struct Quota {
     connections: Arc<Semaphore>,
+    /// Each connection of a team holds a reference to its entry.
+    teams: Mutex<BTreeMap<Team, Weak<()>>>,
     max_request_bytes: usize,
     requests: Unfinished,
     answers: Pool,
@@ -87,6 +89,7 @@ pub(crate) struct Guest {
     displace: Arc<Notify>,
     pace: Pace,
     _place: OwnedSemaphorePermit,
+    _team: Arc<()>,
     _descriptor: Option<OwnedSemaphorePermit>,
 }
 
@@ -106,12 +109,19 @@ pub(crate) struct Arrival {
 }
 
 impl Quotas {
-    /// `None` if the role has too many connections.
-    pub(crate) fn admit(&self, role: Role) -> Option<Guest> {
+    /// `None` if the role or the team has too many connections.
+    pub(crate) fn admit(&self, role: Role, team: Team) -> Option<Guest> {
         let quota = match role {
             Role::Owner => &self.owner,
             Role::Train => &self.train,
             Role::Read => &self.read,
+        };
+        let free_descriptors = if role > Role::Read { self.descriptors.free_bytes() } else { usize::MAX };
+        let Some(_team) = quota.count_in(team, free_descriptors) else {
+            complain(format_args!(
+                "too many connections with {role} of one prefix; raise `ulimit -n` or --memory-limit"
+            ));
+            return None;
         };
         let (place, displace) = (quota.connections.clone().try_acquire_owned().ok(), Arc::default());
         let descriptor = (role > Role::Read).then(|| self.descriptors.try_take(1)).flatten();
@@ -123,7 +133,15 @@ impl Quotas {
             self.overflow.enter(&displace);
         }
         let pace = Pace::default();
-        Some(Guest { role, quota: quota.clone(), displace, pace, _place: place?, _descriptor: descriptor })
+        Some(Guest {
+            role,
+            quota: quota.clone(),
+            displace,
+            pace,
+            _team,
+            _place: place?,
+            _descriptor: descriptor,
+        })
     }
 }
 
@@ -131,7 +149,18 @@ impl Quota {
     pub(crate) fn new(connections: usize, max_request_bytes: usize, answer_bytes: usize) -> Arc<Self> {
         let connections = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
         let (requests, answers) = (Unfinished::new(max_request_bytes), Pool::new(answer_bytes));
-        Arc::new(Self { connections, max_request_bytes, requests, answers })
+        Arc::new(Self { connections, teams: Mutex::default(), max_request_bytes, requests, answers })
+    }
+
+    /// Counts one more connection of the team for as long as the result is kept, unless that is beyond its share.
+    fn count_in(&self, team: Team, free_descriptors: usize) -> Option<Arc<()>> {
+        let mut teams = self.teams.lock().expect("a panic aborts the process");
+        teams.retain(|_, count| count.strong_count() > 0);
+        let count = teams.get(&team).and_then(Weak::upgrade).unwrap_or_default();
+        teams.insert(team, Arc::downgrade(&count));
+        let (held, free) =
+            (Arc::strong_count(&count) - 1, self.connections.available_permits().min(free_descriptors));
+        (team == Team::UNCONFINED || held < Team::share(held + free, 0)).then_some(count)
     }
 }
 

@@ -13,6 +13,9 @@ use crate::{Change, ClusterMap, Prefix, RestoreStep, Team};
 pub const MAX_TABLES: usize = 4096;
 /// What a node counts for a table in one replica, before it has a row or a count.
 const EMPTY_TABLE_BYTES: u64 = 1 << 10;
+/// What a team's former names may take in every replica: enough for one table to have all that it may, and some for each other.
+const FORMER_NAME_BYTES: usize = 32 << 10;
+const FORMER_NAME_BYTES_PER_TABLE: usize = 320;
 
 /// What some tables may take. The order is that of the fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +71,7 @@ impl ClusterMap {
         let changed = self.after(change);
         self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
         check_renames(&self.tables, &changed.tables, team)?;
+        check_former_names(&self.tables, &changed.tables, change, team)?;
         check_count(&self.tables, &changed.tables, change, team)
     }
 
@@ -119,6 +123,28 @@ fn check_renames(before: &TableSet, after: &TableSet, team: Team) -> Result<(), 
         }
         _ => Ok(()),
     }
+}
+
+fn check_former_names(
+    before: &TableSet,
+    after: &TableSet,
+    change: &Change,
+    team: Team,
+) -> Result<(), String> {
+    let Change::EditTable { id, .. } = change else { return Ok(()) };
+    let Some(prefix) = before.get(*id).and_then(|table| team.prefix_in(&table.name)) else { return Ok(()) };
+    let excess_bytes = |set: &TableSet| {
+        let own = set.tables.iter().filter(|table| table.name.starts_with(prefix));
+        let bytes: usize =
+            own.clone().flat_map(|it| &it.former_names).map(|it| size_of_val(it) + it.len()).sum();
+        bytes.saturating_sub(FORMER_NAME_BYTES + own.count() * FORMER_NAME_BYTES_PER_TABLE)
+    };
+    if excess_bytes(after) > excess_bytes(before) {
+        return Err(format!(
+            "too many former names that begin with {prefix:?} are reserved; free some with drop_table()"
+        ));
+    }
+    Ok(())
 }
 
 /// Every restore may be finished, so the names of staged tables count too.

@@ -33,6 +33,11 @@ pub struct Access {
 }
 
 impl Access {
+    /// That of its prefix.
+    pub fn team(&self) -> Team {
+        self.prefix.as_ref().map_or(Team::UNCONFINED, Prefix::team)
+    }
+
     /// It may change the request, so that it reaches nothing outside the prefix. `map` gives the node's.
     pub fn admit(&self, op: &mut Op, map: impl FnOnce() -> Option<Arc<ClusterMap>>) -> Admission {
         let needed = op.needs(self.prefix.is_some());

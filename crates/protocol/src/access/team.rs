@@ -1,6 +1,6 @@
 //! Who shares what: all tokens with one prefix are a team, and no team can use up the room of the others.
 //!
-//! Where room can be taken back, as that of sessions and cuts, the team that holds most gives way. Tables and writers are never
+//! Where room can be taken back, as that of sessions and cuts, the team that holds most gives way. Tables, writers and connections are never
 //! taken back, so there a team must [leave some room](Team::share) in advance.
 
 use bytes::Bytes;
@@ -29,7 +29,8 @@ impl Team {
 
     /// What a team may hold of some room that cannot be taken back: seven eighths of what the others leave.
     pub fn share(room: usize, held_by_others: usize) -> usize {
-        room.saturating_sub(held_by_others) / 8 * 7
+        let left = room.saturating_sub(held_by_others);
+        left - left / 8
     }
 
     /// For an entry that [names its team](crate::Command::names_its_team).

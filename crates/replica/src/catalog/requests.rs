@@ -109,11 +109,15 @@ impl Requests<'_> {
             return Break(Ok(Answer::Done));
         }
         require(check_restore(&step))?;
-        let RestoreStep::Begin { tables_version, .. } = step else { return edit(Change::Restore(step)) };
+        let RestoreStep::Begin { tables_version, ref tables, .. } = step else {
+            return edit(Change::Restore(step));
+        };
         // It would pass the check for having no effect, and might have one by the time that it is applied.
         if self.applied_map.is_some_and(|map| tables_version > map.tables.version) {
             return Break(Err(Decline::Behind));
         }
+        let map = self.applied_map.filter(|map| tables_version == map.tables.version);
+        require(map.map_or(Ok(()), |map| super::table_room::check_staging(map, tables)))?;
         let change = Change::Restore(step);
         self.check_bounds(&change)?;
         add(change)

@@ -48,6 +48,15 @@ pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String
     }
 }
 
+/// Says why a restore may not stage these tables beside those of all other restores. The log does not count those.
+pub(super) fn check_staging(map: &ClusterMap, tables: &[(String, TableSpec, Rate)]) -> Result<(), String> {
+    let (all, names) = (&map.tables.tables, BTreeSet::from_iter(tables.iter().map(|(name, ..)| name)));
+    let ended =
+        BTreeSet::from_iter(all.iter().filter(|it| names.contains(&it.name)).filter_map(|it| it.staged));
+    let kept = all.iter().filter(|table| table.staged.is_none_or(|key| !ended.contains(&key)));
+    check_empty_tables(map, kept.map(|table| &table.spec).chain(tables.iter().map(|(_, spec, _)| spec)))
+}
+
 fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     if map.tables.formerly_named(name).is_some() {
         // The new name may be outside the prefix of the caller's token.

@@ -36,13 +36,17 @@ struct Candidate<'a> {
     updates: u64,
     /// Whether all that it has applied was surely committed.
     is_committed: bool,
+    /// If not, at least so many of its pushes were.
+    committed_updates: u64,
     is_partial: bool,
 }
 
 impl Candidate<'_> {
     /// After a halt there may be two branches, and the one with the later term need not be the one with more in it.
     fn contains(&self, other: &Self, has_halted: bool) -> bool {
-        let is_ahead = self.last > other.last && self.last.index >= other.applied;
+        let is_ahead = self.last > other.last
+            && self.last.index >= other.applied
+            && self.most_pushes() >= other.committed_pushes();
         self.history.id == other.history.id && (self.last.covers(other.last) || (is_ahead && !has_halted))
     }
 
@@ -57,9 +61,19 @@ impl Candidate<'_> {
     /// Whether a later leader has left its last entries out, who had all that were committed.
     fn is_overruled_by(&self, other: &Self) -> bool {
         !self.is_committed
+            && other.most_pushes() >= self.committed_pushes()
             && other.is_sound()
             && other.history.id == self.history.id
             && other.last.term > self.last.term
+    }
+
+    /// Each entry that it has yet to apply may be one.
+    fn most_pushes(&self) -> u64 {
+        self.updates.saturating_add(self.last.index.saturating_sub(self.applied))
+    }
+
+    fn committed_pushes(&self) -> u64 {
+        if self.is_committed { self.updates } else { self.committed_updates }
     }
 
     fn is_sound(&self) -> bool {
@@ -123,6 +137,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         applied: replica.applied,
         updates: replica.updates,
         is_committed: !replica.retiring,
+        committed_updates: replica.committed_updates,
         is_partial: is_partial(replica.tenancy),
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
@@ -138,6 +153,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         applied: relic.position.index,
         updates: relic.updates,
         is_committed: relic.is_committed,
+        committed_updates: relic.committed_updates,
         is_partial: is_partial(relic.tenancy),
     });
     replicas.chain(relics).collect()

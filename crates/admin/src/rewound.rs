@@ -41,7 +41,14 @@ impl Rewound {
             if then.keys().all(|key| is_kept.get(key).is_some_and(|is_kept| *is_kept || is_down)) {
                 continue;
             }
-            let now = positions(writers(admin, survey.map.clone(), shard).await?);
+            let (mut now, births) = writers(admin, survey.map.clone(), shard).await?;
+            if let Some((index, tables)) = backup.cut(settled, shard) {
+                // A name that was taken anew may well have passed its old position.
+                for (writer, _) in now.iter_mut().zip(births).filter(|(_, born)| *born > index) {
+                    writer.positions.retain(|(table, _)| !tables.contains(table));
+                }
+            }
+            let now = positions(now);
             for (key, position) in then {
                 let has_kept = now.get(&key).is_some_and(|now| *now >= position);
                 *is_kept.entry(key).or_insert(false) |= has_kept;
@@ -77,15 +84,23 @@ fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
     writers.into_iter().flat_map(own).filter(|(_, at)| (1..Batch::UNKNOWN_POSITION).contains(at)).collect()
 }
 
-async fn writers(admin: &Admin, map: Arc<ClusterMap>, shard: ShardId) -> Result<Vec<WriterState>, Error> {
+/// With their [births](embedps_protocol::WriterPage::births).
+async fn writers(
+    admin: &Admin,
+    map: Arc<ClusterMap>,
+    shard: ShardId,
+) -> Result<(Vec<WriterState>, Vec<u64>), Error> {
+    let mut births = Vec::new();
     let (mut caller, mut writers) =
         (Caller::new(admin, routes(&map)?, shard, MAX_SILENCE), Vec::<WriterState>::new());
     loop {
         let after = writers.last().map(|last| last.name.clone()).unwrap_or_default();
         let page = caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;
         writers.extend(page.writers);
+        births.extend(page.births);
+        births.resize(writers.len(), 0);
         if !page.more {
-            return Ok(writers);
+            return Ok((writers, births));
         }
     }
 }

@@ -38,6 +38,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         damaged: false,
         tenancy: None,
         is_committed: true,
+        committed_updates: 0,
     }
 }
 
@@ -235,6 +236,14 @@ fn a_later_term_beats_a_checkpoint_with_more_pushes_only_if_those_may_not_be_com
         source_among([Some(relic), None], |replica| replica.last.term = 3).0
     };
     assert_eq!([best(true), best(false)], ["b", "a"]);
+}
+
+#[test]
+fn a_later_term_never_beats_more_pushes_that_were_committed() {
+    for index in [90, 300] {
+        let relic = Relic { is_committed: false, committed_updates: 80, ..relic(index, 85) };
+        assert_eq!(source_among([Some(relic), None], |replica| replica.last.term = 3).0, "b");
+    }
 }
 
 #[test]

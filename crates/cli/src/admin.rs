@@ -143,6 +143,12 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         for name in snapshot.check(cluster, &plan.refilled_tables).map_err(unchanged)? {
             show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;
         }
+        for name in snapshot.with_other_rates(cluster, &plan.refilled_tables) {
+            show(format_args!(
+                "The learning rate of table {name:?} was altered since the snapshot. For the same rows, replay each batch \
+                 at the rate that it had.\n"
+            ))?;
+        }
     }
     if !plan.restarts.is_empty() {
         if !args.yes {

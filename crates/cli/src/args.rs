@@ -332,7 +332,7 @@ pub(crate) struct Recover {
     /// Load the shards whose rows no node has from this snapshot, a path or s3://bucket/prefix; other shards keep their rows
     #[arg(long, value_name = "SNAPSHOT")]
     pub(crate) from: Option<String>,
-    /// Vouch that this table has gone on from the snapshot's table of that name, as after a restore; may be repeated
+    /// Vouch that this table has gone on from the snapshot's table of that name, as after a restore or an alter; may be repeated
     #[arg(long, value_name = "TABLE", requires = "from")]
     pub(crate) same_table: Vec<String>,
     /// Put initial values in the place of rows that neither a node nor --from has, instead of leaving their shards closed

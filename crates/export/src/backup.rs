@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
-use embedps_protocol::{ClusterId, ClusterMap, FillContent, ShardId, WriterState};
-use embedps_table::{Table, TableSet};
+use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, ShardId, WriterState};
+use embedps_table::{Aspects, Table, TableId, TableSet, TableSpec};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -58,7 +58,12 @@ impl SnapshotBackup {
                 Some(held) if !held.definition.fitted_to(spec).is_like(spec) => bail!(
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
                 ),
-                Some(_) if ids.contains(id) || self.same_tables.contains(name) => {}
+                Some(_) if self.same_tables.contains(name) => {}
+                Some(held) if !has_optimizer_of(spec, &held.definition) => bail!(
+                    "the optimizer of table {name:?} was altered since the snapshot, so a replay would not give the lost \
+                     rows again. Name a later snapshot, or add --same-table {name} to accept that"
+                ),
+                Some(_) if ids.contains(id) => {}
                 Some(_) => unproven.push(name),
                 None if self.may_lack_tables => lacking.push(&**name),
                 None => bail!(
@@ -74,6 +79,13 @@ impl SnapshotBackup {
              the snapshot's rows. If one was trained anew, name another snapshot, or drop that table"
         );
         Ok(lacking)
+    }
+
+    /// The tables whose learning rate has changed since. A replay must set the rates of its time.
+    pub fn with_other_rates<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Vec<&'a str> {
+        let differs =
+            |(table, held): &(&Table, Option<&Described>)| held.is_some_and(|it| it.lr != table.rate.lr);
+        self.pair(cluster, tables).filter(differs).map(|(table, _)| &*table.name).collect()
     }
 
     /// Each table, with the snapshot's that has its ID, or else its name. After a rename, a name may be another table's.
@@ -132,6 +144,14 @@ impl Backup for SnapshotBackup {
         map.ranges.of(shard).map_or(Vec::new(), |range| dealer.deal(range, &tables))
     }
 
+    fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<(u64, BTreeSet<TableId>)> {
+        let (range, parts) =
+            (map.ranges.of(shard).filter(|_| self.snapshot.is_of(map.cluster))?, &self.snapshot.parts);
+        let mut cuts = parts.iter().flat_map(|part| part.about.ranges.iter().zip(&part.about.cut_indexes));
+        let (_, index) = cuts.find(|(it, _)| it.overlaps(HashRange { last: range.first, ..range }))?;
+        Some((*index, Ticket::tables_in(&parts[0].source).collect()))
+    }
+
     fn rows<'a>(
         &'a self,
         map: &'a ClusterMap,
@@ -156,6 +176,11 @@ impl Backup for SnapshotBackup {
         };
         contents.try_flatten_stream().map_err(|error| format!("{error:#}")).boxed_local()
     }
+}
+
+/// The learning rate aside.
+fn has_optimizer_of(spec: &TableSpec, other: &TableSpec) -> bool {
+    spec.with(Aspects { optimizer: true, ..Aspects::NONE }, other).with_lr(0.0) == spec.with_lr(0.0)
 }
 
 fn assignment(table: &Table, chunk: &Columns) -> FillContent {

@@ -111,6 +111,7 @@ mod tests {
                 tables,
                 writers: ShardPositions::default(),
                 ranges: Vec::new(),
+                cut_indexes: Vec::new(),
                 shared_rows: Vec::new(),
             };
             let part = Part { index, count: 2 };

@@ -117,7 +117,9 @@ async fn draft(
         ticket.tables.iter().map(|(_, it)| it.clone()).collect(),
         cuts.iter().filter(|_| is_past_level_1).map(|(range, _)| *range).collect(),
     );
-    let about = Snapshot { notes: ticket.notes.clone(), tables, writers, ranges, shared_rows };
+    let cut_indexes =
+        cuts.iter().filter(|_| is_past_level_1).map(|(_, cut)| cut.claim.position.index).collect();
+    let about = Snapshot { notes: ticket.notes.clone(), tables, writers, ranges, cut_indexes, shared_rows };
     Ok(Manifest::new(ticket.source()?, about, job.part, files))
 }
 

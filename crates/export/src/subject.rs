@@ -89,6 +89,9 @@ pub(crate) struct Snapshot {
     /// Those of this part's shards. Format 1 names none, and its shards have equal ones in the order of their numbers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) ranges: Vec<ShardRange>,
+    /// For each of those, the index of the entry at which it was cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) cut_indexes: Vec<u64>,
     /// How many rows each table has in those of this part's files that several share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) shared_rows: Vec<u64>,

@@ -161,6 +161,7 @@ fn head() -> CheckpointHead {
         cluster: None,
         is_committed: false,
         is_sealed: false,
+        committed_updates: 0,
     }
 }
 

@@ -230,6 +230,9 @@ pub struct CheckpointHead {
     /// The store keeps this behind the cluster.
     #[serde(skip)]
     pub is_sealed: bool,
+    /// Unless it `is_committed`: at least so many of its state's updates were. The store keeps it with `is_sealed`.
+    #[serde(skip)]
+    pub committed_updates: u64,
 }
 
 /// A request about a shard's checkpoint.

@@ -47,6 +47,11 @@ impl History {
         history
     }
 
+    /// Whether `recover` has begun a history between these indexes. A child's indexes go on from its parent's, so this holds across splits.
+    pub fn has_begun_between(earlier: u64, later: u64) -> bool {
+        later.saturating_sub(earlier) >= Self::LEAD / 2
+    }
+
     /// Whether it began with pushes that only a minority were known to hold, though a majority of the replicas had survived.
     ///
     /// As a part of the first index, that reaches every member's disk. Earlier releases chose any index, which can only delay pulls.
@@ -119,6 +124,13 @@ impl Claim {
 pub struct SignedClaim {
     pub claim: Claim,
     pub signature: [u8; 16],
+}
+
+impl SignedClaim {
+    /// What a client shows to a new shard in place of its parent's claims. It names no entry, so it needs no signature.
+    pub fn inherited() -> Self {
+        Self { claim: Claim::default(), signature: *b"before the split" }
+    }
 }
 
 /// Signs and checks claims, with a key for each of the cluster's secrets. No token reveals one.
@@ -210,6 +222,17 @@ impl Lineage {
     /// How many reigns have begun since this entry, if it is part of the state.
     pub fn reigns_since(&self, position: Position) -> Option<usize> {
         self.ends.iter().rev().position(|end| end.covers(position))
+    }
+
+    /// For a child: what it says of the pushes that its parent had saved. They are held unless `recover` has begun the list anew.
+    pub fn judge_heritage(&self, history: &History) -> Verdict {
+        match self.ends.first() {
+            _ if history.replaced.is_empty() => Verdict::Held,
+            // A history's terms begin at its first index.
+            Some(first) if !History::has_begun_between(0, first.term) => Verdict::Held,
+            _ if self.forgotten_through > 0 => Verdict::Forgotten,
+            _ => Verdict::Replaced,
+        }
     }
 
     /// Whether the entry is older than the list.

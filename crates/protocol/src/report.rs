@@ -122,6 +122,9 @@ pub struct ReplicaReport {
     pub whole: bool,
     /// Whether it has left its group for good. It then applies its whole log, even entries that were never committed.
     pub retiring: bool,
+    /// Of a retiring one: at least so many of its `updates` were committed.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub committed_updates: u64,
     pub term: u64,
     /// The end of its log.
     pub last: Position,
@@ -245,6 +248,9 @@ pub struct Relic {
     pub damaged: bool,
     /// Whether all its pushes were surely committed.
     pub is_committed: bool,
+    /// If not, at least so many were.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub committed_updates: u64,
     /// `None` if no split has touched the shard, which then owns its [first range](crate::ClusterMap::first_range).
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,

@@ -168,6 +168,9 @@ pub struct WriterPage {
     pub writers: Vec<WriterState>,
     /// The list goes on.
     pub more: bool,
+    /// In a list, for each writer: the index of the entry that took its name anew after any was forgotten, or else 0.
+    #[serde(skip_serializing_if = "crate::layout::omits", deserialize_with = "crate::layout::added")]
+    pub births: Vec<u64>,
 }
 
 /// What anybody may know of a holder's key. A process can tell its own by it, and no other can push with it.

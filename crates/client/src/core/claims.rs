@@ -26,6 +26,14 @@ impl HeldClaims {
         self.publish();
     }
 
+    /// The shard has taken over rows from one that has acknowledged pushes.
+    pub(super) fn inherit(&mut self, serial: u64) {
+        if self.held.is_empty() {
+            self.held.push((SignedClaim::inherited(), serial));
+            self.publish();
+        }
+    }
+
     /// Returns whether the claim was still held.
     pub(super) fn retire(&mut self, claim: &Claim, fate: ClaimFate, serial: u64) -> bool {
         let was_held = self.held.extract_if(.., |(held, _)| held.claim == *claim).count() > 0;

@@ -28,6 +28,7 @@ impl Prefix {
                 // A list is in order, and has begun within the prefix.
                 page.more &= page.writers.iter().all(|writer| self.covers(&writer.name));
                 page.writers.retain(|writer| self.covers(&writer.name));
+                page.births.clear();
                 self.redact_positions(page, &map.tables);
             }
             Answer::CutWriters(page) => {

@@ -78,7 +78,9 @@ impl Replica {
             return self.refuse_checkpoint(cx);
         };
         self.peers.meet_all(&state.members);
+        let committed_updates = if head.is_committed { state.updates } else { head.committed_updates };
         self.machine.replace(state, head.position.index);
+        self.machine.note_committed_updates(committed_updates);
         self.engine = Engine::out(log);
         self.stage = Stage::Loading(Load::new(head));
         self.machine.reset_rows(&cx.env, &mut cx.out, false);

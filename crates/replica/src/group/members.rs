@@ -247,6 +247,9 @@ impl Replica {
         } else if !self.is_retiring() {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
             cx.cover("replica retires");
+            if self.takeover.is_none() {
+                self.machine.note_committed_updates(self.machine.state().updates);
+            }
             self.step_out(cx);
             self.meta.origin = Origin::Retiring(self.meta.origin.position());
             self.meta.halted = None;

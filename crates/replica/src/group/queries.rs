@@ -253,6 +253,7 @@ impl Replica {
             fresh: self.is_fresh(cx),
             whole: self.is_whole(),
             retiring: self.is_retiring(),
+            committed_updates: self.machine.committed_updates(),
             term: self.meta.term,
             last: self.last_kept(cx),
             applied: self.machine.applied(),

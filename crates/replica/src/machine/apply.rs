@@ -145,7 +145,7 @@ impl Machine {
             }
             Command::CloseSession(session) => self.state.sessions.close(*session),
             Command::Writers { op, max_bytes } => {
-                let page = self.state.writers.apply(index, op, *max_bytes);
+                let page = self.state.writers.apply_at(self.state.level, index, op, *max_bytes);
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
             Command::Level(level) => self.state.level = self.state.level.max(*level),
@@ -236,7 +236,9 @@ impl Machine {
             Verdict::OutOfOrder => Outcome::OutOfOrder,
             Verdict::SessionEnded => {
                 step.out.cover("push after its session ended");
-                let is_recovered = tag.session.index < step.host.history.first_index;
+                // No split outlives its parent's history, so a child is younger than any `recover` of its ancestors.
+                let is_recovered = tag.session.index < step.host.history.first_index
+                    || History::has_begun_between(tag.session.index, self.applied);
                 let recovered = is_recovered.then_some(step.host.history_age);
                 Outcome::Other(Answer::SessionEnded { session: tag.session, recovered })
             }

@@ -128,7 +128,7 @@ impl Cuts {
             bytes += bytes_of(writer);
             writers.push(writer.clone());
         }
-        Ok(WriterPage { index, writers, more: rest.next().is_some() })
+        Ok(WriterPage { index, writers, more: rest.next().is_some(), births: Vec::new() })
     }
 
     /// Whether the cut at this index can be read from there on.

@@ -19,6 +19,10 @@ impl Machine {
         let is_child =
             matches!(self.state.tenancy, Some(Tenancy::Filling { ready: None, .. } | Tenancy::Cancelled));
         gains.unknown.extend(tables.filter(|table| is_child || table.staged.is_some()).map(|table| table.id));
+        // Even a child that was ready may have been given more before it opened.
+        if self.state.tenancy.is_some_and(|it| it.range().is_none()) {
+            self.state.lineage = Lineage::default();
+        }
         let max_steps = if self.state.level() > Level::FIRST { Stairs::MAX_STEPS } else { 0 };
         self.state.writers.take_in(gains, max_steps);
     }

@@ -46,6 +46,8 @@ pub(crate) struct Machine {
     tenancy_index: u64,
     /// Of the entry that opened it as a child, if this replica has applied that.
     opened_index: u64,
+    /// The updates that it had when it was loaded or retired. It then also applies entries that may never have been committed.
+    committed_updates: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     rows: RowWork,
@@ -66,6 +68,7 @@ impl Machine {
             last_visible: 0,
             tenancy_index: 0,
             opened_index: 0,
+            committed_updates: 0,
             applied_lately: VecDeque::new(),
             rows: RowWork::default(),
             cuts: Cuts::default(),
@@ -122,6 +125,15 @@ impl Machine {
     /// Goes on from the state of a checkpoint or a copy, or from none. [`Self::reset_rows`] must follow.
     pub(crate) fn replace(&mut self, state: State, applied: u64) {
         (self.state, self.applied, self.tenancy_index) = (state, applied, applied);
+        (self.opened_index, self.committed_updates) = (0, 0);
+    }
+
+    pub(crate) fn committed_updates(&self) -> u64 {
+        self.committed_updates
+    }
+
+    pub(crate) fn note_committed_updates(&mut self, updates: u64) {
+        self.committed_updates = updates;
     }
 
     /// Begins a history at `position`, with the rows that it has. The catalog's begins with a `map`.

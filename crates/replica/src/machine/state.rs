@@ -12,8 +12,7 @@ use super::expiry::Holds;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
 use crate::push::sessions::Sessions;
-use crate::push::stairs::Stairs;
-use crate::push::writers::Writers;
+use crate::push::writers::{Additions, Writers};
 
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
 /// [`describe_checkpoint`] reads the first three fields.
@@ -95,7 +94,7 @@ enum Extension {
     AtLevel(Level, Option<Claim>),
     Shrinking(Level, Option<Claim>, Shrinkings),
     Holding(Level, Option<Claim>, Shrinkings, Holds),
-    Stairs(Level, Option<Claim>, Shrinkings, Holds, Stairs),
+    Writers(Level, Option<Claim>, Shrinkings, Holds, Additions),
 }
 
 impl State {
@@ -124,13 +123,6 @@ impl State {
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
         let extension = match (self.level, self.tables_claim) {
-            (level, claim) if !self.writers.stairs.is_empty() => Extension::Stairs(
-                level,
-                claim,
-                self.shrinkings.clone(),
-                self.holds.clone(),
-                self.writers.stairs.clone(),
-            ),
             (level, claim) if !self.holds.is_empty() => {
                 Extension::Holding(level, claim, self.shrinkings.clone(), self.holds.clone())
             }
@@ -140,6 +132,15 @@ impl State {
             (Level::FIRST, claim) => claim.map_or(Extension::None, Extension::TablesClaim),
             (level, claim) => Extension::AtLevel(level, claim),
         };
+        let extension = self.writers.additions().map_or(extension, |additions| {
+            Extension::Writers(
+                self.level,
+                self.tables_claim,
+                self.shrinkings.clone(),
+                self.holds.clone(),
+                additions,
+            )
+        });
         let all = (marked(self.tenancy), self, marked(self.sessions.teams()), extension, self.kept_until_s);
         postcard::to_stdvec(&all).expect("a Vec accepts every state")
     }
@@ -165,8 +166,9 @@ impl State {
                     state.shrinkings = shrinkings;
                     (level, claim)
                 }
-                Extension::Stairs(level, claim, shrinkings, holds, stairs) => {
-                    (state.shrinkings, state.holds, state.writers.stairs) = (shrinkings, holds, stairs);
+                Extension::Writers(level, claim, shrinkings, holds, additions) => {
+                    (state.shrinkings, state.holds) = (shrinkings, holds);
+                    state.writers.set_additions(additions);
                     (level, claim)
                 }
             };
@@ -218,6 +220,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         updates,
         damaged,
         is_committed: head.is_committed,
+        committed_updates: head.committed_updates,
         tenancy,
     })
 }

@@ -26,9 +26,9 @@ impl State {
             self.kept_until_s,
             &self.holds,
         );
-        let bytes = match &self.writers.stairs {
-            stairs if stairs.is_empty() => postcard::to_stdvec(&heritage),
-            stairs => postcard::to_stdvec(&(heritage, stairs)),
+        let bytes = match self.writers.additions() {
+            None => postcard::to_stdvec(&heritage),
+            Some(additions) => postcard::to_stdvec(&(heritage, additions)),
         };
         bytes.expect("a Vec accepts every state").into()
     }
@@ -44,7 +44,7 @@ impl State {
             (self.holds, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            self.writers.stairs = postcard::from_bytes(rest).ok()?;
+            self.writers.set_additions(postcard::from_bytes(rest).ok()?);
         }
         self.level = self.level.max(level);
         self.sessions.set_teams(teams);

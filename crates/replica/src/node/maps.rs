@@ -453,6 +453,7 @@ pub(super) mod tests {
             cluster: None,
             is_committed: true,
             is_sealed: true,
+            committed_updates: 0,
         };
         for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
             let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };

@@ -17,7 +17,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Batch, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,
+    Batch, Level, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,
 };
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,17 @@ pub(crate) struct Writers {
     forgotten: u64,
     bytes: usize,
     max_bytes: usize,
-    /// Where some rows are beyond a position. The state encodes them apart, since the first level has none.
+    /// Where some rows are beyond a position.
     #[serde(skip)]
     pub(crate) stairs: Stairs,
+}
+
+/// What the first level lacks, so that the state encodes it apart.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Additions {
+    stairs: Stairs,
+    /// In order of name.
+    births: Vec<u64>,
 }
 
 /// What a checkpoint's pieces hold of the writers, beyond what its head says.
@@ -65,6 +73,9 @@ struct Writer {
     holder: Option<u64>,
     /// The index of the entry that made it the holder.
     taken: u64,
+    /// See [`WriterPage::births`].
+    #[serde(skip)]
+    born: u64,
     /// In order of ID.
     positions: Vec<(TableId, u64)>,
 }
@@ -94,6 +105,39 @@ fn usual_room_bytes(session_bytes: usize) -> usize {
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
         self.bytes + self.stairs.memory_bytes()
+    }
+
+    pub(crate) fn additions(&self) -> Option<Additions> {
+        let births = self.by_name.values().map(|writer| writer.born);
+        (!self.stairs.is_empty() || births.clone().any(|born| born > 0))
+            .then(|| Additions { stairs: self.stairs.clone(), births: births.collect() })
+    }
+
+    pub(crate) fn set_additions(&mut self, Additions { stairs, births }: Additions) {
+        self.stairs = stairs;
+        self.by_name.values_mut().zip(births).for_each(|(writer, born)| writer.born = born);
+    }
+
+    /// As [`Self::apply`]. From level 2 on, it notes when a name may have begun to stand for other batches.
+    pub(crate) fn apply_at(
+        &mut self,
+        level: Level,
+        index: u64,
+        op: &WriterOp,
+        max_bytes: u32,
+    ) -> Result<WriterPage, Refusal> {
+        let new = match op {
+            WriterOp::Take { name, .. } if self.forgotten > 0 && !self.by_name.contains_key(name) => {
+                Some(name)
+            }
+            _ => None,
+        };
+        let page = self.apply(index, op, max_bytes);
+        if let Some(writer) = new.filter(|_| level > Level::FIRST).and_then(|name| self.by_name.get_mut(name))
+        {
+            writer.born = index;
+        }
+        page
     }
 
     /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.
@@ -159,7 +203,7 @@ impl Writers {
     /// Carries out the entry at `index`.
     pub(crate) fn apply(&mut self, index: u64, op: &WriterOp, max_bytes: u32) -> Result<WriterPage, Refusal> {
         self.max_bytes = max_bytes as usize;
-        let mut page = WriterPage { index, writers: Vec::new(), more: false };
+        let mut page = WriterPage { index, writers: Vec::new(), more: false, births: Vec::new() };
         let name = match op {
             WriterOp::Look { name } => name,
             WriterOp::Take { name, holder, seen } => {
@@ -191,6 +235,7 @@ impl Writers {
                     && let Some(writer) = rest.next()
                 {
                     bytes += self.by_name[&writer.name].bytes(&writer.name);
+                    page.births.push(self.by_name[&writer.name].born);
                     page.writers.push(writer);
                 }
                 page.more = rest.next().is_some();
@@ -319,7 +364,7 @@ impl Writers {
     }
 
     fn enrol(&mut self, name: &Arc<str>, is_exempt: bool) -> Result<&mut Writer, Refusal> {
-        let new = Writer { holder: None, taken: self.forgotten, positions: Vec::new() };
+        let new = Writer { holder: None, taken: self.forgotten, born: 0, positions: Vec::new() };
         if !self.by_name.contains_key(name) {
             check_writer_name(name).map_err(Refusal::Invalid)?;
             // The last quarter is kept for the positions of those that are let in.

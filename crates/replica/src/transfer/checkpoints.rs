@@ -332,6 +332,7 @@ mod tests {
             cluster: None,
             is_committed: true,
             is_sealed: true,
+            committed_updates: 0,
         };
         let mut checkpoints = Checkpoints::new(0, Time::default());
         let reserve = crate::reserve::Reserve::new(1);

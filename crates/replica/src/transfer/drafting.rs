@@ -81,6 +81,7 @@ impl Checkpoints {
             cluster: view.env.map.as_ref().map(|map| map.cluster),
             is_committed: !matches!(view.meta.origin, Origin::Retiring(_)),
             is_sealed: true,
+            committed_updates: view.machine.committed_updates(),
         };
         out.checkpoint(view.shard(), CheckpointOp::Begin(head.clone()));
         self.begin(view.env.now, head, paced);

@@ -50,7 +50,12 @@ pub(crate) fn judge_claims(
         let is_old =
             view.machine.state().lineage.reigns_since(claim.position) > Some(view.env.limits.reigns / 2);
         let outdated = |fate| decline(Decline::Outdated(*claim, fate));
-        match view.judge(claim) {
+        let verdict = if *signed == SignedClaim::inherited() {
+            view.machine.state().lineage.judge_heritage(view.history())
+        } else {
+            view.judge(claim)
+        };
+        match verdict {
             Verdict::Held if is_old => outdated(ClaimFate::Renewed(view.sign_applied())),
             Verdict::Replaced => outdated(ClaimFate::Lost),
             Verdict::Forgotten => outdated(ClaimFate::Unknown),

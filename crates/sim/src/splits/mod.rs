@@ -190,6 +190,10 @@ impl World {
             self.eventually(|world| match world.shards().len() as u32 {
                 present if present >= shards => Ok(()),
                 present => {
+                    // The faults may have kept the operator from it so far.
+                    if world.finalize_from.is_some() {
+                        world.finalize();
+                    }
                     let leader = world.leader(ShardId::CATALOG);
                     let answer = leader.and_then(|it| world.ask(it, Op::SetShards { shards }));
                     Err(format!(

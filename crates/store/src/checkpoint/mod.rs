@@ -208,7 +208,11 @@ impl Checkpoints {
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         let is_of_level_1 = !self.disk.is_past_level_1.load(Ordering::Acquire);
         self.drafts.insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0 });
-        let words = head.cluster.iter().flat_map(|id| [id.0].into_iter().chain(head.is_sealed.then_some(1)));
+        // Release 0.3.0 reads the first word and the flag, and passes over any words between.
+        let words = head
+            .cluster
+            .iter()
+            .flat_map(|id| [id.0].into_iter().chain(head.is_sealed.then_some(head.committed_updates)));
         let bytes = words.flat_map(u64::to_le_bytes);
         self.add(shard, head, &Vec::from_iter(bytes.chain(head.is_committed.then_some(1))))
     }
@@ -273,7 +277,14 @@ impl Checkpoints {
         Ok(self.finish_read(shard, reading)?.map(|(head, rest)| {
             let (words, flag) = rest.as_chunks();
             let cluster = words.first().map(|id| ClusterId(u64::from_le_bytes(*id)));
-            CheckpointHead { cluster, is_committed: flag == [1], is_sealed: words.len() > 1, ..head }
+            let committed_updates = words.get(1).copied().map_or(0, u64::from_le_bytes);
+            CheckpointHead {
+                cluster,
+                is_committed: flag == [1],
+                is_sealed: words.len() > 1,
+                committed_updates,
+                ..head
+            }
         }))
     }
 

@@ -20,6 +20,7 @@ fn head(index: u64) -> CheckpointHead {
         cluster: index.is_multiple_of(2).then_some(embedps_protocol::ClusterId(index)),
         is_committed: !index.is_multiple_of(3),
         is_sealed: index % 4 == 2,
+        committed_updates: if index % 4 == 2 { index } else { 0 },
     }
 }
 

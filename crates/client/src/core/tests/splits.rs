@@ -105,8 +105,12 @@ fn a_parents_word_divides_a_push_under_its_old_tag_and_a_late_answer_to_the_whol
     let halves: [_; 2] = story.expect();
     story.assert_dealt(&halves, &all_ids());
     assert_eq!(halves.each_ref().map(tag), [tag(&whole); 2]);
-    let claims = |it: &Sent| if let Op::Push { claims, .. } = &it.1.op { claims.len() } else { panic!() };
-    assert_eq!(halves.each_ref().map(claims), [1, 0]);
+    let claims = |it: &Sent| if let Op::Push { claims, .. } = &it.1.op { claims.to_vec() } else { panic!() };
+    assert_eq!(claims(&whole).len(), 1);
+    assert_eq!(
+        halves.each_ref().map(claims),
+        [claims(&whole), vec![embedps_protocol::SignedClaim::inherited()]]
+    );
 
     story.reply(&whole, saved());
     story.reply(&halves[0], saved());

@@ -7,7 +7,7 @@ use super::*;
 pub(super) fn held_by(holder: Option<u64>) -> Result<Answer, Decline> {
     let writers =
         vec![WriterState { name: "w".into(), holder: holder.map(fingerprint), positions: Vec::new() }];
-    Ok(Answer::Writers(WriterPage { index: 5, writers, more: false }))
+    Ok(Answer::Writers(WriterPage { index: 5, writers, more: false, births: Vec::new() }))
 }
 
 /// Answers the look at both shards, and then the taking, which a rival wins on the first if `is_lost`. Returns the key.

@@ -10,10 +10,7 @@ from test_recover_plans import IDS, counts, shard_apart_from_the_catalog
 from test_regrowth import MINUS_ONES
 
 
-@pytest.mark.open_bug(
-    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
-)
-@pytest.mark.parametrize("altered", ["after_the_snapshot", "control_before_it"])
+@pytest.mark.parametrize("altered", ["after_the_snapshot", "before_it"])
 def test_a_replay_is_exact_unless_recover_has_objected(start_cluster: StartCluster, altered: str) -> None:
     """An operator adds clipping to a table, and a shard is later loaded from a snapshot."""
     cluster = start_cluster(6, shards=2)
@@ -32,7 +29,7 @@ def test_a_replay_is_exact_unless_recover_has_objected(start_cluster: StartClust
             counts(client).alter(optimizer=embedps.SGD(lr=1.0, max_gradient=0.5))
 
     train(1)
-    if altered == "control_before_it":
+    if altered == "before_it":
         alter()
     path = snapshot(cluster)
     train(3)
@@ -41,6 +38,10 @@ def test_a_replay_is_exact_unless_recover_has_objected(start_cluster: StartClust
     before = train(4)
     destroy(lost)
     done = cluster.run("recover", "--yes", "--from", path, check=False)
-    if done.returncode == 0 and "alter" not in done.stdout:
+    if altered == "before_it":
         cluster.wait_healthy()
-        assert train(4) == before, "the loaded shard differs after the replay, and `recover` said nothing"
+        assert train(4) == before
+    else:
+        assert done.returncode != 0
+        assert "was altered since the snapshot" in done.stderr
+        cluster.run("recover", "--yes", "--from", path, "--same-table", "counts")

@@ -1,4 +1,4 @@
-"""What a client knows of a shard does not reach the shard's child."""
+"""What a client knows of a shard reaches the shard's child."""
 
 import warnings
 
@@ -13,8 +13,7 @@ IDS = np.arange(1000)
 ONES = np.ones((len(IDS), 2), np.float32)
 
 
-@pytest.mark.open_bug("After both a split and `recover`, a client may not hear of lost pushes", always=False)
-@pytest.mark.parametrize("pushed", ["before_the_split", "control_after_the_split"])
+@pytest.mark.parametrize("pushed", ["before_the_split", "after_the_split"])
 def test_a_client_is_told_that_a_new_shard_lost_its_push(start_cluster: StartCluster, pushed: str) -> None:
     cluster = start_cluster(shards=1)
     cluster.run("repairs", "pause")
@@ -40,14 +39,9 @@ def test_a_client_is_told_that_a_new_shard_lost_its_push(start_cluster: StartClu
         assert any(it.category is embedps.PushesLost for it in told), f"{lost} rows lost a push in silence"
 
 
-@pytest.mark.open_bug("After both a split and `recover`, a client may not hear of lost pushes", always=False)
-@pytest.mark.parametrize(
-    "steps",
-    ["recover,split", "recover", "split", "split,recover"],
-    ids=["both", "control-recover", "control-split", "control-reversed"],
-)
+@pytest.mark.filterwarnings("error::embedps.PushesLost")
+@pytest.mark.parametrize("steps", ["recover,split", "split,recover"])
 def test_an_idle_workers_next_push_is_saved(start_cluster: StartCluster, steps: str) -> None:
-    """The first case fails, and the others are its controls."""
     cluster = start_cluster(shards=1)
     with cluster.connect() as client:
         table = client.table("t", dim=2)

@@ -6,7 +6,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, StartCluster, eventually
-from test_recover_plans import IN_MEMORY, counts
+from test_recover_plans import counts
 from test_writers_after_loss import as_writer, push
 
 

@@ -208,6 +208,11 @@ impl Lineage {
         }
     }
 
+    /// Of its earlier reigns.
+    pub fn memory_bytes(&self) -> usize {
+        self.ends.len().saturating_sub(1) * size_of::<Position>()
+    }
+
     /// The newest entry.
     pub fn last(&self) -> Position {
         self.ends.last().copied().unwrap_or_default()
@@ -221,7 +226,11 @@ impl Lineage {
 
     /// How many reigns have begun since this entry, if it is part of the state.
     pub fn reigns_since(&self, position: Position) -> Option<usize> {
-        self.ends.iter().rev().position(|end| end.covers(position))
+        self.ends
+            .iter()
+            .rev()
+            .take_while(|end| end.index >= position.index)
+            .position(|end| end.covers(position))
     }
 
     /// For a child: what it says of the pushes that its parent had saved. They are held unless `recover` has begun the list anew.

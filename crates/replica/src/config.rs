@@ -29,8 +29,8 @@ pub struct Limits {
     pub tick: Duration,
     /// Silent ticks after which a follower may stand for election. The voters then stand one after another.
     pub election_ticks: usize,
-    /// How many leaders a group remembers, on all nodes alike. A client's claim is renewed after half of these. One that is
-    /// idle for them all gets an error, once.
+    /// How many leaders a group remembers from level 2 on, on all nodes alike. A client's claim is renewed after half of these.
+    /// One that is idle for them all gets an error, once.
     pub reigns: usize,
     /// The period of a node's announcements to the catalog, in a small cluster.
     pub announce: Duration,
@@ -192,7 +192,7 @@ impl Default for Limits {
             routing_seed: None,
             tick: Duration::from_millis(25),
             election_ticks: 16,
-            reigns: 1024,
+            reigns: 1 << 20,
             announce: Duration::from_millis(500),
             pull_wait: Duration::from_millis(50),
             disk_patience: Duration::from_secs(2),

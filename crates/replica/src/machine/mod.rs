@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
-use embedps_protocol::{ClusterMap, Membership, Position, ShardId, Tenancy, Time, WriterOp};
+use embedps_protocol::{ClusterMap, Level, Membership, Position, ShardId, Tenancy, Time, WriterOp};
 use embedps_table::{Portion, ShrinkStep, TableId};
 
 pub(crate) use self::apply::{Applied, Event, Host};
@@ -128,6 +128,12 @@ impl Machine {
         (self.opened_index, self.committed_updates) = (0, 0);
     }
 
+    /// How many leaders the state remembers.
+    pub(crate) fn max_reigns(&self, limits: &Limits) -> usize {
+        const AT_LEVEL_1: usize = 1024;
+        if self.state.level() > Level::FIRST { limits.reigns } else { limits.reigns.min(AT_LEVEL_1) }
+    }
+
     pub(crate) fn committed_updates(&self) -> u64 {
         self.committed_updates
     }
@@ -147,7 +153,7 @@ impl Machine {
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
         self.state.map = map.or(self.state.map.take());
-        self.state.lineage.extend(position, limits.reigns);
+        self.state.lineage.extend(position, self.max_reigns(limits));
         (self.state.last_update, self.state.updated_reign) = (None, None);
         (self.state.members, self.applied) = (members, position.index);
     }
@@ -224,8 +230,10 @@ impl Machine {
 
     /// What the replica holds besides its rows and its log.
     pub(crate) fn state_bytes(&self) -> u64 {
-        (self.state.sessions.memory_bytes() + self.state.writers.memory_bytes() + self.rows.table_bytes())
-            as u64
+        (self.state.sessions.memory_bytes()
+            + self.state.writers.memory_bytes()
+            + self.state.lineage.memory_bytes()
+            + self.rows.table_bytes()) as u64
     }
 
     /// That, its rows, and what is reserved for more of them.

@@ -43,6 +43,18 @@ fn the_replica_is_told_of_a_dropped_table_that_comes_back() {
 }
 
 #[test]
+fn from_level_2_on_a_shard_remembers_a_century_of_hourly_elections() {
+    for (level, remembered) in [(Level::FIRST, 1024), (Level::SECOND, 900_000)] {
+        let mut scene = Scene::new();
+        scene.apply(Command::Level(level), Bytes::new());
+        let at = |nth: u64| Position { term: 10 + nth, ..position(10 + nth) };
+        let max_reigns = scene.machine.max_reigns(&scene.env.limits);
+        (0..=remembered).for_each(|nth| scene.machine.state.lineage.extend(at(nth), max_reigns));
+        assert_eq!(scene.machine.state.lineage.has_forgotten(at(0)), level == Level::FIRST);
+    }
+}
+
+#[test]
 fn a_new_history_ends_every_session() {
     let mut scene = Scene::new();
     let push = Command::Push(tag(scene.open_session(), 0));

@@ -47,8 +47,8 @@ pub(crate) fn judge_claims(
         return None;
     }
     claims.iter().find_map(|signed @ SignedClaim { claim, .. }| {
-        let is_old =
-            view.machine.state().lineage.reigns_since(claim.position) > Some(view.env.limits.reigns / 2);
+        let is_old = view.machine.state().lineage.reigns_since(claim.position)
+            > Some(view.machine.max_reigns(&view.env.limits) / 2);
         let outdated = |fate| decline(Decline::Outdated(*claim, fate));
         let verdict = if *signed == SignedClaim::inherited() {
             view.machine.state().lineage.judge_heritage(view.history())

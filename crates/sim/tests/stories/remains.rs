@@ -182,7 +182,7 @@ fn checkpoints_of_former_members_without_a_push_halt_nothing() {
     });
 }
 
-/// Open bug: A rollback goes unnoticed after 1,024 changes of leader.
+/// Open bug: A rollback goes unnoticed after a million changes of leader.
 #[test]
 #[should_panic(expected = "a push is given up in silence")]
 fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {

@@ -3,7 +3,8 @@
 use std::fmt::Debug;
 
 use bytes::Bytes;
-use embedps_protocol::codec::{Message, decode, encode};
+use embedps_protocol::codec::{Message, decode, encode, encode_in};
+use embedps_protocol::layout::Layout;
 use embedps_protocol::peer::Frame;
 use embedps_protocol::{Request, Response};
 
@@ -30,7 +31,8 @@ fn attack<M: Message + Clone + Debug>(input: &[u8]) {
 }
 
 fn check_round_trip<M: Message + Clone + Debug>(message: M) {
-    let back: M = decode(encode(message.clone()).to_bytes()).expect("what was encoded decodes");
+    decode::<M>(encode(message.clone()).to_bytes()).expect("what was encoded decodes");
+    let back: M = decode(encode_in(Layout::Full, message.clone()).to_bytes()).expect("also with all fields");
     // As text, because a NaN does not equal itself.
     assert_eq!(format!("{back:?}"), format!("{message:?}"));
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode, encoded_bytes, message_bytes};
 use embedps_protocol::peer::{Body, Frame, KeptPayload, Note, Parcel, RaftKind, RaftMessage, Start};
 use embedps_protocol::{
-    Address, Answer, ClusterId, Command, Decline, Entry, Epoch, LevelOffer, Member, Membership, Op,
+    Address, Answer, ClusterId, Command, Decline, Entry, Epoch, Level, LevelOffer, Member, Membership, Op,
     Placement, Position, PushTag, ReplicaId, Request, Response, SessionId, Settings, ShardId,
 };
 use embedps_table::{Cursor, Init, Optimizer, Piece, Table, TableId, TableSpec};
@@ -66,7 +66,7 @@ fn frame() -> Frame {
         note(Body::Parcel { nonce: 8, number: 1, parcel: Some(Box::new(parcel)) }),
     ];
     Frame {
-        levels: LevelOffer::OURS,
+        levels: LevelOffer { active: Some(Level::SECOND), ..LevelOffer::OURS },
         from: "host:1".into(),
         cluster: None,
         map_version: 4,

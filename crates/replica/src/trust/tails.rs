@@ -98,7 +98,7 @@ impl Trust {
         let start = log.position(unreadable).unwrap_or(log.base());
         let after = if wanted.index < start.index { start } else { wanted };
         let may_send = match is_loading {
-            true => log.cached_from() <= after.index + 1,
+            true => log.cached_from() - 1 <= after.index,
             false => stage.is_ready(),
         };
         if !may_send || !log.holds(after) {

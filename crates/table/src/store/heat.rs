@@ -38,6 +38,11 @@ pub(super) fn of_idle_time(idle_s: u32) -> i64 {
     -(TURNOVER >> 12) * i64::from(idle_s.min(1 << 29))
 }
 
+/// The same in a table that gets its capacity at once, as all do at level 1.
+pub(super) fn of_idle_time_at_once(idle_s: u32) -> i64 {
+    -TICK * (1 + i64::from(idle_s))
+}
+
 /// After one more use.
 #[inline(always)]
 pub(super) fn warm(heat: i64) -> i64 {

@@ -91,6 +91,7 @@ pub(super) struct Marks {
 /// A table with an expiry has got a capacity, and some heats have yet to be worked out from the ages. Each is before its age changes.
 struct Ranking {
     at_age_s: u32,
+    heat_of: fn(u32) -> i64,
     /// With their first age, if the table no longer keeps them.
     ages: Option<(Slab<u32>, u32)>,
     is_ranked: Bits,
@@ -139,8 +140,14 @@ impl Marks {
             }
             (Some(pools), None) => {
                 pools.start_clocks();
+                let heat_of = if pools.division.is_shrinking() {
+                    heat::of_idle_time
+                } else {
+                    heat::of_idle_time_at_once
+                };
                 let ranking = || Ranking {
                     at_age_s: now_s,
+                    heat_of,
                     ages: None,
                     is_ranked: Bits::new(0..records),
                     next_record: 0,
@@ -165,7 +172,7 @@ impl Marks {
         let (ages, first_age_s) = former.or(self.ages.as_ref().map(|ages| (ages, self.first_age_s)))?;
         let age_s = (record < ages.len()).then(|| ages.get(record)[0].wrapping_add(first_age_s))?;
         let mark = Mark { age_s, heat: 0 };
-        Some(heat::of_idle_time(mark.idle_s(ranking.at_age_s)))
+        Some((ranking.heat_of)(mark.idle_s(ranking.at_age_s)))
     }
 
     #[inline(always)]

@@ -69,6 +69,10 @@ impl Division {
         }
     }
 
+    pub(super) fn is_shrinking(self) -> bool {
+        self.former.0 > self.max_rows
+    }
+
     /// Pools are trimmed after each so many IDs of a section. Until then the new rows take memory beside the old.
     pub(crate) fn stride(self) -> u32 {
         (self.max_rows / 32).clamp(64, 4096) as u32

@@ -268,7 +268,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1461: The catalog's work leaves `Node`](1461-the-catalog-leaves-the-node.md)
 - [1540: What a new reader stumbled over](1540-a-new-reader.md)
 - [3222: A CI that does not depend on luck](3222-a-ci-that-does-not-depend-on-luck.md)
-- [3223: Two fixes that are not finished](3223-two-fixes-that-are-not-finished.md)
 
 ## Checks and reviews
 

@@ -7,7 +7,7 @@ pub const DISK_SLACK_BYTES: u64 = 256 << 20;
 /// A smaller log caps the pushes, since checkpoints must write all rows to free it once.
 pub const LEAST_LOG_PER_ROW_BYTE: u64 = 2;
 /// About what that comes to, with the checkpoints and their drafts.
-const DISK_PER_ROW_BYTE: u64 = 4;
+pub(crate) const DISK_PER_ROW_BYTE: u64 = 4;
 
 /// The rows of a node's replicas.
 #[derive(Clone, Copy, Debug, Default)]

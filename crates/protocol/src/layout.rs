@@ -62,13 +62,14 @@ pub(crate) fn added<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     if is_first() { Ok(T::default()) } else { T::deserialize(from) }
 }
 
-/// For a list in whose place the first layout has exactly one item.
+/// For a list that is never empty, and of which the first layout has only the first item.
 pub(crate) mod one_or_list {
+    use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     pub(crate) fn serialize<S: Serializer, T: Serialize>(list: &[T], to: S) -> Result<S::Ok, S::Error> {
         match list {
-            [item] if super::is_first() => item.serialize(to),
+            [item, ..] if super::is_first() => item.serialize(to),
             _ => list.serialize(to),
         }
     }
@@ -76,6 +77,7 @@ pub(crate) mod one_or_list {
     pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
         from: D,
     ) -> Result<Vec<T>, D::Error> {
-        if super::is_first() { Ok(vec![T::deserialize(from)?]) } else { Vec::deserialize(from) }
+        let list = if super::is_first() { vec![T::deserialize(from)?] } else { Vec::deserialize(from)? };
+        if list.is_empty() { Err(D::Error::invalid_length(0, &"an item")) } else { Ok(list) }
     }
 }

@@ -107,7 +107,10 @@ impl Shortfall {
         const LEAST_LIMIT_MIB: u64 = 64;
         let mib = (memory_limit_for(self.limit_bytes) >> 20).max(LEAST_LIMIT_MIB);
         let nodes = if self.nodes == 1 { "a node".into() } else { format!("{} nodes", self.nodes) };
-        format!("Add {nodes} with --memory-limit {mib}MiB or more, or as much memory on more nodes")
+        let disk_mib = (self.limit_bytes >> 20).max(1) * crate::disk_need::DISK_PER_ROW_BYTE;
+        format!(
+            "Add {nodes} with --memory-limit {mib}MiB or more and {disk_mib} MiB of disk, or as much on more nodes"
+        )
     }
 }
 

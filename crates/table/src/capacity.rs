@@ -66,7 +66,7 @@ impl TableSpec {
         let (least_rows, now) = (self.capacity?.max_rows, shrinking.copied().unwrap_or_default());
         let [former_rows, max_rows] =
             [now.max_rows, now.next_max_rows].map(|it| portion.of(it.max(least_rows)));
-        Some(Division::new(self, max_rows, (former_rows, now.hash)))
+        Some(Division::new(self, max_rows, shrinking.map(|_| (former_rows, now.hash))))
     }
 
     /// The memory that each replica of a shard sets aside for the table's rows. It is 0 without a capacity.

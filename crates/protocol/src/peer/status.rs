@@ -44,6 +44,9 @@ pub struct DiskShortage {
     pub for_pushes: bool,
     /// It could hardly take the checkpoints of more rows, so imports and restores must stop.
     pub for_loads: bool,
+    /// A single push that adds more than this to each shard would leave no room for checkpoints. `None` if none can.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub above_mib: Option<u16>,
 }
 
 /// How fast a node's checkpoints free its log. `None` is no limit.

@@ -137,7 +137,7 @@ impl Account {
             let known = screened.as_ref().and_then(|it| it.crowding(batch, tables, seed));
             known.unwrap_or_else(|| most_crowding(batch, tables, seed, view.env.limits.row_bytes))
         });
-        let lacks_disk = lacks_disk(view, tables, batch);
+        let lacks_disk = lacks_disk(view, tables, batch, bytes - own_bytes);
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(view, crowding) => None,
@@ -265,17 +265,15 @@ fn restores(tables: &TableSet, batch: &[u8]) -> impl Iterator<Item = u64> {
 }
 
 /// A minority's disks have no push refused.
-fn lacks_disk(view: &View, tables: &TableSet, batch: &[u8]) -> bool {
+fn lacks_disk(view: &View, tables: &TableSet, batch: &[u8], growth_bytes: u64) -> bool {
     let is_load = || batch::is_import(batch) || restores(tables, batch).next().is_some();
     view.meta.members.is_majority(|id| {
         let shortage = match id == view.meta.id {
             true => view.disk.shortage,
             false => view.peers.get(id).map(|peer| peer.disk_shortage).unwrap_or_default(),
         };
-        if shortage.for_loads != shortage.for_pushes && is_load() {
-            shortage.for_loads
-        } else {
-            shortage.for_pushes
-        }
+        let for_push =
+            shortage.for_pushes || shortage.above_mib.is_some_and(|mib| growth_bytes >> 20 > mib.into());
+        if shortage.for_loads != for_push && is_load() { shortage.for_loads } else { for_push }
     })
 }

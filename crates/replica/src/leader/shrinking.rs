@@ -44,7 +44,12 @@ impl Shrinker {
             let all_rows = (u128::from(rows(view, table.id)) << 32) / u128::from(portion.of(1 << 32).max(1));
             let held_rows =
                 (all_rows + all_rows / u128::from(ROWS_PER_SPARE_ROW)).min(old_rows.into()) as u64;
-            steps(view, table.id).filter(|_| held_rows > new_rows)?;
+            // A first capacity is always held, if at no rows, since that is what ranks the rows as level 2 does.
+            let held_rows = match steps(view, table.id) {
+                Some(_) if held_rows > new_rows => held_rows,
+                _ if old_rows == u64::MAX => 0,
+                _ => return None,
+            };
             Some(Command::Shrink(table.id, ShrinkStep::Hold(held_rows)))
         };
         let holds =

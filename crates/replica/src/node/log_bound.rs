@@ -26,10 +26,15 @@ const USUAL_LOG_PER_ROW_BYTE: u64 = 5;
 const MINUTE_OF_REPLAY_BYTES: u64 = 60 * 1_500_000_000;
 /// Within half as many ticks, the store has usually removed the files that the node no longer counts.
 const MAX_LOOKS: usize = 160;
+/// The last push before new rows are refused may pass their planned size by this part.
+const ROWS_PER_OVERSHOT_ROW: u64 = 4;
+/// No push adds so much, even if its bytes become floats with Adam's state.
+const MAX_GROWTH_MIB: u64 = 4096;
 
 /// What a node's replicas take.
 #[derive(Default)]
 pub(super) struct Usage {
+    pub(super) shards: u64,
     pub(super) all: RowSizes,
     /// Without what a restore has staged, and with what tables have reserved, since their pushes are not refused.
     pub(super) in_use: RowSizes,
@@ -69,8 +74,13 @@ impl Capacity {
             self.free_row_bytes = (!limits_rows).then_some(u64::MAX);
             return DiskShortage::default();
         }
-        self.free_row_bytes = Some(most_row_bytes(bytes).saturating_sub(usage.in_use.bytes));
+        let free_bytes =
+            *self.free_row_bytes.insert(most_row_bytes(bytes).saturating_sub(usage.in_use.bytes));
+        // A push has a part for each shard.
+        let push_mib =
+            ((free_bytes + most_row_bytes(bytes) / ROWS_PER_OVERSHOT_ROW) / usage.shards.max(1)) >> 20;
         DiskShortage {
+            above_mib: (push_mib < MAX_GROWTH_MIB).then_some(push_mib as u16),
             for_pushes: match limits.log_grows_with_rows {
                 true => usage.in_use.fill_for_pushes(bytes),
                 false => usage.in_use.fill_for_loads(bytes),
@@ -132,6 +142,7 @@ mod tests {
         let limits = Limits { log_bytes: 60 * GIB, log_grows_with_rows, ..Limits::default() };
         let rows = RowSizes { bytes: 100 * GIB, largest_bytes: 10 * GIB };
         let usage = Usage {
+            shards: 10,
             all: rows,
             in_use: rows,
             checkpoint_bytes: checkpoints * GIB,

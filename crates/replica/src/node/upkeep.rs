@@ -156,7 +156,8 @@ impl Node {
 
     /// Returns the log's [bound](super::log_bound).
     fn measure_disk(&mut self) -> u64 {
-        let mut usage = Usage { log_bytes: self.log_bytes(), ..Usage::default() };
+        let shards = self.replicas.keys().filter(|shard| **shard != ShardId::CATALOG).count() as u64;
+        let mut usage = Usage { shards, log_bytes: self.log_bytes(), ..Usage::default() };
         for replica in self.replicas.values() {
             let (bytes, draft_bytes) = (replica.row_bytes(), replica.checkpoints().cut_bytes());
             usage.all.add(bytes);

@@ -40,7 +40,7 @@ pub(super) fn of_idle_time(idle_s: u32) -> i64 {
 
 /// The same in a table that gets its capacity at once, as all do at level 1.
 pub(super) fn of_idle_time_at_once(idle_s: u32) -> i64 {
-    -TICK * (1 + i64::from(idle_s))
+    -TICK * i64::from(idle_s)
 }
 
 /// After one more use.

@@ -140,11 +140,8 @@ impl Marks {
             }
             (Some(pools), None) => {
                 pools.start_clocks();
-                let heat_of = if pools.division.is_shrinking() {
-                    heat::of_idle_time
-                } else {
-                    heat::of_idle_time_at_once
-                };
+                let heat_of =
+                    if pools.division.is_shrinking { heat::of_idle_time } else { heat::of_idle_time_at_once };
                 let ranking = || Ranking {
                     at_age_s: now_s,
                     heat_of,

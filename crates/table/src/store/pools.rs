@@ -55,22 +55,20 @@ pub(crate) struct Division {
     pub(crate) bits: u32,
     /// While the table [shrinks](crate::Shrinking), the pools from that of this cursor's hash on have their part of these rows.
     former: (u64, u32),
+    pub(super) is_shrinking: bool,
 }
 
 impl Division {
-    pub(crate) fn new(spec: &TableSpec, max_rows: u64, former: (u64, u32)) -> Self {
+    pub(crate) fn new(spec: &TableSpec, max_rows: u64, former: Option<(u64, u32)>) -> Self {
         let row_bytes = 4 * u64::from(spec.whole_row_floats()).max(1);
         let by_rows = max_rows.div_ceil((MAX_POOL_BYTES / row_bytes).clamp(MIN_POOL_ROWS, MAX_POOL_ROWS));
         let by_counts = spec.admission.map_or(0, |rule| rule.candidates / MAX_POOL_CANDIDATES);
         Self {
             max_rows,
-            former,
+            former: former.unwrap_or((max_rows, 0)),
+            is_shrinking: former.is_some(),
             bits: by_rows.max(by_counts.into()).min(MAX_POOLS).next_power_of_two().ilog2(),
         }
-    }
-
-    pub(super) fn is_shrinking(self) -> bool {
-        self.former.0 > self.max_rows
     }
 
     /// Pools are trimmed after each so many IDs of a section. Until then the new rows take memory beside the old.
@@ -234,8 +232,10 @@ impl Pools {
     }
 
     /// So that a heat of 0 is of a use before all others, also after pools whose clocks have drifted apart are merged.
+    /// Only at level 1 does a table get its first capacity at once, and there the clocks start as in release 0.3.0.
     pub(super) fn start_clocks(&mut self) {
-        self.pools.iter_mut().for_each(|pool| pool.clock = TURNOVER);
+        let start = if self.division.is_shrinking { TURNOVER } else { TICK };
+        self.pools.iter_mut().for_each(|pool| pool.clock = start);
     }
 
     fn cursor_hashes(&self, at: usize) -> RangeInclusive<u32> {

@@ -50,7 +50,9 @@ fn may_relieve(layout: &Layout, group: usize, giver: usize, taker: usize) -> boo
     to.is_usable()
         && is_free(layout, group, taker)
         && !layout.groups[group].stalled.contains(&taker)
-        && (group == layout.catalog() || to.room.may_relieve(&from.room, layout.groups[group].bytes))
+        && (group == layout.catalog()
+            || (to.room.may_relieve(&from.room, layout.groups[group].bytes)
+                && layout.fits_disk(group, taker)))
 }
 
 /// In each set that has spares, lets the emptiest nodes take replicas from the busiest, where that crowds no zone.

@@ -64,7 +64,7 @@ pub(super) fn place(
         let home = choose(layout, &shares, parent.0 as usize, range.width() as i128, bytes);
         if let Ok(nodes) = &home {
             hand_over(&mut shares, &layout.targets[parent.0 as usize], nodes, range);
-            nodes.iter().for_each(|node| layout.nodes[*node].keep_room_for_child(bytes));
+            nodes.iter().for_each(|node| layout.nodes[*node].keep_room_for(bytes));
         }
         let named =
             |nodes: Vec<usize>| nodes.iter().map(|node| layout.nodes[*node].address.clone()).collect();
@@ -87,6 +87,8 @@ fn choose(
         let gained = if layout.targets[parent].contains(&node) { 0 } else { hashes };
         (shares[node].hashes + gained) / layout.nodes[node].size as i128
     };
+    let best_spread = layout.best_spread.get(..layout.replicas()).unwrap_or(&layout.best_spread);
+    let unavoidable = layout.zones.crowding(best_spread).max(layout.zones.crowding(&layout.targets[parent]));
     let pick = |set: &Vec<usize>, fits: &dyn Fn(&Node) -> bool| {
         let mut target = Vec::new();
         while target.len() < layout.replicas() {
@@ -101,10 +103,10 @@ fn choose(
                 set.iter().copied().filter(suits).min_by_key(|node| (neighbours(*node), level(*node)))?,
             );
         }
-        Some(target)
+        Some(target).filter(|it| layout.zones.crowding(it) <= unavoidable)
     };
     let has_memory = |node: &Node| node.room.fits(bytes, MOST_PERCENT);
-    let has_room = |node: &Node| has_memory(node) && bytes <= node.disk_free_bytes;
+    let has_room = |node: &Node| has_memory(node) && node.has_disk_for(bytes);
     let targets = layout.sets.iter().filter_map(|set| pick(set, &has_room));
     let Some(mut target) = targets.min_by_key(|target| target.iter().map(|node| level(*node)).max()) else {
         let any_set = |fits: &dyn Fn(&Node) -> bool| layout.sets.iter().any(|set| pick(set, fits).is_some());

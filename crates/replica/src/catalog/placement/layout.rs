@@ -27,7 +27,9 @@ pub(super) struct Node<'a> {
     pub(super) size: usize,
     pub(super) room: Room,
     /// The rows that may come, besides those of the pending children, before its disk makes it refuse new ones.
-    pub(super) disk_free_bytes: u64,
+    disk_free_bytes: u64,
+    /// Of the replicas and children that it has been given, and does not hold yet.
+    coming_bytes: u64,
     /// In memory mode, the rows whose checkpoints its disk surely has room for.
     checkpoint_room_bytes: u64,
     /// The shards that it has all rows of, in order, and what each takes.
@@ -41,9 +43,13 @@ pub(super) struct Node<'a> {
 }
 
 impl Node<'_> {
-    pub(super) fn keep_room_for_child(&mut self, bytes: u64) {
+    pub(super) fn keep_room_for(&mut self, bytes: u64) {
         self.room.add(bytes);
-        self.disk_free_bytes = self.disk_free_bytes.saturating_sub(bytes);
+        self.coming_bytes = self.coming_bytes.saturating_add(bytes);
+    }
+
+    pub(super) fn has_disk_for(&self, bytes: u64) -> bool {
+        self.coming_bytes.saturating_add(bytes) <= self.disk_free_bytes
     }
 
     /// Whether it may be given replicas and leadership.
@@ -87,7 +93,7 @@ pub(super) struct Layout<'a> {
     pub(super) nodes: Vec<Node<'a>>,
     pub(super) zones: Zones,
     /// As many active nodes as a group can have, spread as well as can be. Those that are full or down count too.
-    best_spread: Vec<usize>,
+    pub(super) best_spread: Vec<usize>,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
     pub(super) sets: Vec<Vec<usize>>,
@@ -125,6 +131,7 @@ impl<'a> Layout<'a> {
                     leaving_bytes: 0,
                 },
                 disk_free_bytes: usage.and_then(|usage| usage.disk_free_bytes).unwrap_or(u64::MAX),
+                coming_bytes: 0,
                 checkpoint_room_bytes: usage
                     .and_then(|usage| usage.disk_free_bytes)
                     .filter(|_| map.settings.durability == Durability::Memory)
@@ -203,7 +210,7 @@ impl<'a> Layout<'a> {
                 node.replicas += weights.replicas.of(shard);
                 node.placed_bytes += u128::from(group.bytes);
                 if node.held_bytes(shard).is_none() {
-                    node.room.peak_bytes = node.room.peak_bytes.saturating_add(group.bytes);
+                    node.keep_room_for(group.bytes);
                 }
             }
             let invited =
@@ -227,16 +234,16 @@ impl<'a> Layout<'a> {
             sets: Vec::new(),
             homes: Vec::new(),
         };
-        layout.keep_room_for_children();
+        layout.keep_room_forren();
         layout
     }
 
-    fn keep_room_for_children(&mut self) {
+    fn keep_room_forren(&mut self) {
         for (ShardId(child), parent, range) in self.map.ranges.pending() {
             let bytes = self.bytes_of_child(parent, range);
             for node in &self.targets[child as usize] {
                 let node = &mut self.nodes[*node];
-                node.keep_room_for_child(bytes.saturating_sub(node.held_bytes(child as usize).unwrap_or(0)));
+                node.keep_room_for(bytes.saturating_sub(node.held_bytes(child as usize).unwrap_or(0)));
             }
         }
     }
@@ -299,8 +306,13 @@ impl<'a> Layout<'a> {
             _ if group == self.catalog() => true,
             Some(bytes) => Room { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
                 .fits(bytes, room::MOST_PERCENT),
-            None => room.fits(self.groups[group].bytes, percent),
+            None => room.fits(self.groups[group].bytes, percent) && self.fits_disk(group, node),
         }
+    }
+
+    pub(super) fn fits_disk(&self, shard: usize, node: usize) -> bool {
+        self.nodes[node].held_bytes(shard).is_some()
+            || self.nodes[node].has_disk_for(self.groups[shard].bytes)
     }
 
     /// Whether the group fits on the node, and leaves it no fuller than any of its other nodes. Those would stop the rows
@@ -377,7 +389,10 @@ impl<'a> Layout<'a> {
             node.placed_bytes -= u128::from(bytes);
             match node.held_bytes(group) {
                 Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_add(bytes),
-                None => node.room.peak_bytes = node.room.peak_bytes.saturating_sub(bytes),
+                None => {
+                    node.room.peak_bytes = node.room.peak_bytes.saturating_sub(bytes);
+                    node.coming_bytes = node.coming_bytes.saturating_sub(bytes);
+                }
             }
         }
         let needs_copy = self.needs_copy(group, joining);
@@ -387,7 +402,7 @@ impl<'a> Layout<'a> {
         node.inbound += usize::from(needs_copy);
         match node.held_bytes(group) {
             Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_sub(bytes),
-            None => node.room.peak_bytes = node.room.peak_bytes.saturating_add(bytes),
+            None => node.keep_room_for(bytes),
         }
     }
 

@@ -2,8 +2,6 @@
 
 import struct
 
-import pytest
-
 from cluster import StartCluster
 from intruder import AS_OWNER
 from raw import Raw
@@ -12,7 +10,6 @@ from raw import Raw
 SCAN = bytes.fromhex("12000000000001000000000000000211000000000000")
 
 
-@pytest.mark.open_bug("Release 0.3.0 cannot share a cluster with this one")
 def test_a_scan_of_the_earlier_release_gets_a_reply(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, replicas=1, shards=1)
     with Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as worker:

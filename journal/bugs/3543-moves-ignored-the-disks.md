@@ -1,0 +1,11 @@
+# 3543: Moves ignored the disks
+
+**Found by** the tester of the core. The second one showed that in memory mode no node could stop afterwards.
+
+**How it showed.** Draining nine of twelve nodes succeeded, and no checkpoint fitted on the rest, so all pushes waited.
+
+**Cause.** The planner weighed memory alone.
+
+**Fix.** The planner counts what is coming to each node against the room that its disk has announced, for drains, repairs, rebalancing and splits alike. A repair may still use a node that it leaves no fuller than the shard's other nodes, since a missing replica is worse.
+
+**Tests.** `test_a_drain_onto_disks_that_hold_each_shard_but_not_all_is_refused`.

@@ -120,7 +120,7 @@ BUGS = [
         [
             Edit(
                 f"{REPLICA}/machine/state.rs",
-                "map.tables.is_behind(table)",
+                "map.tables.get(table.id) != Some(*table)",
                 "map.tables.get(table.id).is_none()",
             )
         ],
@@ -131,7 +131,7 @@ BUGS = [
     Bug(
         "recovered-rate-goes-back",
         "`recover` has the shards go back to a learning rate that has been changed since.",
-        [Edit("crates/table/src/spec.rs", "it.version < table.version", "@ && false")],
+        [Edit("crates/admin/src/rival_maps.rs", "table.is_as_created()", "!@")],
         story("tables", "recover_keeps_a_learning_rate_that_only_the_shards_know", "the rate has gone back"),
     ),
     Bug(

@@ -90,7 +90,8 @@ impl Restart {
         match self.source {
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map that a node holds.\n    \
-                 MAY LOSE: tables created, restored or dropped since that map, with their rows."
+                 MAY LOSE: tables created, restored or dropped since that map, with their rows.\n    \
+                 A later `alter` or rename that no node knows of is undone, and the old lifetime then deletes rows."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
@@ -167,6 +168,14 @@ impl fmt::Display for RecoveryPlan {
                 writeln!(
                     f,
                     "The nodes' maps and checkpoints differ in their tables, so those of all are kept. Look at: {names}."
+                )?;
+            }
+            self.names.iter().try_for_each(|name| writeln!(f, "{name}"))?;
+            self.merged_settings.iter().try_for_each(|setting| writeln!(f, "{setting}"))?;
+            for (prefix, bytes) in &self.quotas {
+                writeln!(
+                    f,
+                    "The maps differ in the quota of {prefix}, so it gets the lowest: {bytes} bytes."
                 )?;
             }
             self.rates.iter().try_for_each(|rate| writeln!(f, "{rate}"))?;

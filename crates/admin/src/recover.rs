@@ -95,14 +95,22 @@ impl Admin {
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
-        plan.check_rates(options)?;
+        plan.check_choices(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Cell::new(Instant::now() + timeout);
         let (map, restarts, begun) =
             self.in_turn(plan, self.give_orders(plan, options, backup, &deadline, &mut progress)).await?;
         let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
         let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
-        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline.get(), progress).await
+        let result =
+            self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline.get(), &mut progress).await;
+        // Even after a failure, since the map that had them may be gone by the next run.
+        for (prefix, bytes) in &plan.quotas {
+            if let Err(error) = self.set_quota(prefix.clone(), Some(*bytes)).await {
+                progress(&format!("a quota is NOT SET ({error}); run `embedps quota {prefix} {bytes}`"));
+            }
+        }
+        result
     }
 
     /// Returns the map that they went by, what they said, and the histories that they have begun.
@@ -148,7 +156,7 @@ impl Admin {
                 now.node.clone_from(&accepted.node);
             }
         }
-        if present.rates != plan.rates
+        if (&present.rates, &present.names) != (&plan.rates, &plan.names)
             || present.restarts.len() < plan.restarts.len()
             || !present.restarts.iter().zip(&plan.restarts).all(|(now, accepted)| now.is_covered_by(accepted))
         {

@@ -120,11 +120,18 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
             return Err(format!("--lr names the table {table:?} twice; give it one rate").into());
         }
     }
+    let mut names = BTreeMap::new();
+    for (id, name) in args.name {
+        if names.insert(embedps_table::TableId(id), name).is_some() {
+            return Err(format!("--name has the ID {id} twice; give that table one name").into());
+        }
+    }
     let options = RecoveryOptions {
         force: args.force.unwrap_or_default(),
         empty: args.empty,
         from_snapshot: args.from.is_some(),
         rates,
+        names,
     };
     let unchanged = |error| format!("nothing was changed: {error:#}");
     let snapshot = match &args.from {
@@ -138,7 +145,7 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
-    plan.check_rates(&options)?;
+    plan.check_choices(&options)?;
     if let Some((snapshot, cluster)) = snapshot.as_ref().zip(plan.refilled_cluster) {
         for name in snapshot.check(cluster, &plan.refilled_tables).map_err(unchanged)? {
             show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;

@@ -213,7 +213,7 @@ impl World {
         self.map().map(|map| (self.plan_recovery(&map, &surveys, options), map))
     }
 
-    /// Of the rates that it shows for a table, the operator takes the lowest.
+    /// Of the rates or names that it shows for a table, the operator takes the lowest.
     fn plan_recovery(
         &self,
         map: &ClusterMap,
@@ -227,6 +227,9 @@ impl World {
             plan.keep_tables(map, &held, &self.reports(), options);
             plan
         };
+        let names =
+            draw(options).names.into_iter().filter_map(|mut it| Some((it.table, it.names.pop_first()?)));
+        let options = &RecoveryOptions { names: names.collect(), ..options.clone() };
         let disputes = draw(options).rates;
         let rates = disputes.into_iter().map(|it| (it.table.name, it.rates[0])).collect();
         draw(&RecoveryOptions { rates, ..options.clone() })

@@ -29,6 +29,7 @@ mod init;
 mod keeper;
 mod links;
 mod manifest;
+mod merge;
 mod occupancy;
 mod optimizer;
 mod page;

@@ -351,7 +351,7 @@ impl Table {
 
     /// Whether anybody has altered its optimizer or set its rate, even if that was taken back.
     pub fn is_retuned(&self) -> bool {
-        self.spec.altered.optimizer || self.rate.is_chosen || self.has_old_rate()
+        self.spec.altered.optimizer || self.has_set_rate()
     }
 
     /// Whether release 0.2.0 has changed its rate, perhaps for a schedule, and nobody has set one since.
@@ -415,21 +415,12 @@ impl TableSet {
 
     /// Whether it has this table, and not just staged. One that stays staged is dropped.
     pub fn has_in_place(&self, id: TableId) -> bool {
-        self.get(id).is_some_and(|it| it.staged.is_none())
+        self.in_place(id).is_some()
     }
 
-    /// Whether it lacks this table of a set that has gone another way, has only staged it, or has an earlier rate for it.
-    pub fn is_behind(&self, table: &Table) -> bool {
-        self.get(table.id).is_none_or(|it| it.staged.is_some() || it.version < table.version)
-    }
-
-    /// What it must [keep](Self::keep) of such a table. `keeps_name` says whether a namesake in this set does.
-    pub fn to_keep(&self, table: &Table, keeps_name: impl FnOnce(&Table) -> bool) -> Option<Table> {
-        self.is_behind(table).then(|| match self.get(table.id).filter(|it| it.staged.is_none()) {
-            Some(known) => Table { name: known.name.clone(), ..table.clone() },
-            None if self.named(&table.name).is_some_and(keeps_name) => table.set_aside(),
-            None => table.clone(),
-        })
+    /// That table.
+    pub fn in_place(&self, id: TableId) -> Option<&Table> {
+        self.get(id).filter(|it| it.staged.is_none())
     }
 
     /// The table with this ID.

@@ -183,16 +183,13 @@ impl State {
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
 
-    /// Those on which the node's map [is behind](TableSet::is_behind) or has another rate, unless it is known to be the later.
-    /// `recover` keeps them, and asks about the rates.
+    /// Those that the node's map lacks or has otherwise, unless it is known to be the later. `recover` merges them with the map's.
     pub(crate) fn stray_tables<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
         let claim = self.tables_claim.filter(|claim| !map.succeeds(claim));
-        let differs = |table: &&Table| {
-            map.tables.is_behind(table) || map.tables.get(table.id).is_some_and(|it| it.rate != table.rate)
-        };
+        let differs = |table: &&Table| map.tables.get(table.id) != Some(*table);
         let lacking = move || self.tables.visible().filter(differs);
         claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }

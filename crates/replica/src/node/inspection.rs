@@ -62,8 +62,14 @@ impl Node {
             .map
             .iter()
             .flat_map(|map| replicas.clone().flat_map(|it| it.machine().state().stray_tables(map)));
-        let strays: BTreeMap<_, _> =
-            strays.map(|(claim, it)| ((it.id, it.version, it.rate.lr.to_bits()), (claim, it))).collect();
+        // Shards of two lines of maps may have different tables under one version.
+        let mut distinct = BTreeMap::<_, Vec<(_, embedps_table::Table)>>::new();
+        for (claim, table) in strays {
+            let alike = distinct.entry((table.id, table.version)).or_default();
+            if alike.iter().all(|(_, known)| known != table) {
+                alike.push((claim, table.clone()));
+            }
+        }
         NodeReport {
             address: cx.address.clone(),
             zone: self.zone.clone(),
@@ -72,7 +78,7 @@ impl Node {
             folder_levels: cx.levels,
             map_version: cx.map_version(),
             map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
-            stray_tables: strays.into_values().map(|(claim, table)| (claim, table.clone())).collect(),
+            stray_tables: distinct.into_values().flatten().collect(),
             later_tables: self.later_tables().cloned(),
             row_bytes: self.memory_bytes() + self.spools().memory_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,

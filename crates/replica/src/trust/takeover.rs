@@ -6,7 +6,6 @@ use embedps_protocol::{
     ClusterMap, FoundShards, HashRange, Member, Membership, Order, Position, ReplicaId, ShardId, Source,
     Splitting, Tenancy,
 };
-use embedps_table::Table;
 
 use crate::machine::State;
 use crate::view::View;
@@ -54,18 +53,35 @@ impl Takeover {
             (map.ranges, map.splitting) = (ranges.clone(), Splitting::default());
             map.shards.extend_from_slice(placements);
         }
-        // The plan knew nothing of what a later map has done to its tables.
-        let is_overtaken = |table: &Table| match newest.tables.get(table.id) {
-            Some(later) => later.version > table.version,
-            None => self.order.map.tables.has_in_place(table.id),
-        };
-        self.order.tables.iter().filter(|it| !is_overtaken(it)).for_each(|it| map.tables.keep(it.clone()));
-        let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
-        for table in rivals.flat_map(|rival| rival.tables.visible()) {
-            if let Some(table) = map.tables.to_keep(table, |_| true) {
-                map.tables.keep(table);
+        for kept in &self.order.tables {
+            // The plan knew nothing of what a later map has done to its tables.
+            match (self.order.map.tables.in_place(kept.id), newest.tables.in_place(kept.id)) {
+                (Some(_), None) => {}
+                (planned, Some(later)) if planned != Some(later) => {
+                    let mut later = later.clone();
+                    if planned.is_some_and(|it| it.name == later.name) {
+                        (later.name, later.former_names) = (kept.name.clone(), kept.former_names.clone());
+                    }
+                    if planned.is_some_and(|it| it.rate == later.rate) {
+                        later.rate = kept.rate;
+                    }
+                    map.tables.keep(later.merged_with(kept));
+                }
+                _ => map.tables.keep(kept.clone()),
             }
         }
+        let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
+        for rival in rivals {
+            for table in rival.tables.visible() {
+                map.tables.keep(match map.tables.in_place(table.id) {
+                    Some(_) if newest.succeeds(&rival.claim()) => continue,
+                    Some(known) => known.merged_with(table),
+                    None if map.tables.named(&table.name).is_some() => table.set_aside(),
+                    None => table.clone(),
+                });
+            }
+        }
+        map.tables.free_taken_names();
         map
     }
 
@@ -195,5 +211,20 @@ mod tests {
         let order = order(planned, (1..=3).map(|id| with_rate(id, 3 + id)).collect());
         let map = Takeover::new(order).map(None, Some(&logged.into()));
         assert_eq!(map.tables.tables, [with_rate(1, 7), with_rate(2, 5)]);
+    }
+
+    #[test]
+    fn a_rate_that_the_log_has_set_since_the_plan_undoes_neither_its_name_nor_its_lifetime() {
+        let first = Table::new(TableId(1), "ads.t".into(), TableSpec { expire_after_s: Some(1), ..SPEC });
+        let mut kept = Table { name: "feed.t".into(), spec: SPEC, version: 3, ..first.clone() };
+        kept.spec.altered.lifetime = true;
+        let mut planned = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        planned.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        planned.tables.keep(first.clone());
+        let (mut logged, rate) = (planned.clone(), Rate::chosen(0.5));
+        logged.advance_to(Position { index: 3, term: 1, reign: Reign(1) });
+        logged.tables.keep(Table { rate, version: 9, ..first });
+        let map = Takeover::new(order(planned, vec![kept.clone()])).map(None, Some(&logged.into()));
+        assert_eq!(map.tables.tables, [Table { rate, version: 10, ..kept }]);
     }
 }

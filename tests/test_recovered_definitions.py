@@ -1,0 +1,169 @@
+"""`recover` of the catalog undoes no change to a table that some node remembers, unless its plan says so."""
+
+import re
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
+from test_rollbacks import save
+
+IDS = np.arange(20_000)
+Change = Callable[[embedps.Client], object]
+
+
+def fork(cluster: Cluster, forgotten: Change, later: Change) -> None:
+    """The catalog's nodes forget one change, and make another before the other nodes are back."""
+    others = cluster.replicas(sound := shard_apart_from_the_catalog(cluster))
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    with cluster.connect() as client:
+        forgotten(client)
+    cluster.verify()
+    for node in others:
+        node.kill()
+    reboot_onto(old_disks)
+    with cluster.connect() as client:
+        later(client)
+    for node in others:
+        node.start()
+    eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
+    eventually(lambda: cluster.status()["shards"][sound]["healthy"], "the sound shard")
+
+
+def warm_up(table: embedps.Table) -> None:
+    """Its line of maps ends with the higher versions."""
+    for step in range(20):
+        table.set_lr((step + 1) / 20, timeout=PATIENCE_S)
+
+
+def fill(table: embedps.Table, shard: int, value: float = 1) -> None:
+    ids = IDS[table.shard_of(IDS) == shard]
+    table.assign(ids, np.full((len(ids), 1), value, np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
+
+
+def values(table: embedps.Table, shard: int) -> set[float]:
+    return set(table.pull(IDS[table.shard_of(IDS) == shard], PATIENCE_S).flat)
+
+
+@pytest.mark.parametrize("alters_too", [False, True], ids=["one line alters", "both lines alter"])
+def test_a_lifetime_that_was_lifted_deletes_no_rows(start_cluster: StartCluster, alters_too: bool) -> None:
+    sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        client.table("t", 1, lifetime=embedps.Lifetime(max_rows=2000, expire_after=2))
+
+    def lift(client: embedps.Client) -> None:
+        table = client.table("t", timeout=PATIENCE_S)
+        table.alter(lifetime=embedps.Lifetime(), timeout=PATIENCE_S)
+        fill(table, sound)
+
+    def later(client: embedps.Client) -> None:
+        warm_up(table := client.table("t", timeout=PATIENCE_S))
+        bounded = embedps.Lifetime(max_rows=3000)
+
+        def alter() -> bool:
+            # The sound shard is down, and cannot confirm it.
+            with pytest.raises(embedps.ShardUnavailable):
+                table.alter(lifetime=bounded, timeout=2)
+            return client.table("t", timeout=PATIENCE_S).lifetime == bounded
+
+        if alters_too:
+            eventually(alter, "the catalog to take the new lifetime")
+
+    fork(cluster, lift, later)
+    plan = cluster.run("recover", "--yes").stdout
+    assert ('"t" has several lifetimes' in plan) == alters_too
+    with cluster.connect() as client:
+        table = client.table("t", timeout=PATIENCE_S)
+        assert (table.lifetime, table.optimizer.lr, values(table, sound)) == (embedps.Lifetime(), 1, {1})
+
+
+def test_a_table_stays_with_its_new_team_and_under_its_quota(start_cluster: StartCluster) -> None:
+    sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        client.table("other", 1)
+        client.table("ads.t", 1, lifetime=embedps.Lifetime(max_rows=100_000))
+
+    def hand_over(client: embedps.Client) -> None:
+        client.tables(PATIENCE_S)
+        cluster.run("quota", "feed.", "1GiB")
+        fill(client.rename_table("ads.t", "feed.t", timeout=PATIENCE_S), sound)
+
+    fork(cluster, hand_over, lambda client: warm_up(client.table("other", timeout=PATIENCE_S)))
+    cluster.run("recover", "--yes")
+    with cluster.connect() as client:
+        assert set(client.tables(PATIENCE_S)) == {"other", "feed.t"}
+        assert values(client.table("feed.t"), sound) == {1}
+    assert "feed." in cluster.run("quota").stdout
+
+
+@pytest.mark.parametrize("keeps_swap", [False, True])
+def test_the_operator_chooses_between_two_names(start_cluster: StartCluster, keeps_swap: bool) -> None:
+    sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        fill(client.table("live", 1), sound, 1)
+        client.table("trial", 1)
+
+    def swap(client: embedps.Client) -> None:
+        fill(client.rename_table("trial", "live", swap=True, timeout=PATIENCE_S), sound, 2)
+
+    fork(cluster, swap, lambda client: [warm_up(it) for it in client.tables(PATIENCE_S).values()])
+    refused = cluster.run("recover", "--yes", check=False)
+    first, second = re.findall(r"--name (\d+)=NAME", refused.stdout)
+    assert refused.returncode and '"live" and "trial"' in refused.stdout
+    for choices, complaint in [
+        ([f"{first}=live", f"{second}=live"], "two tables"),
+        ([f"{first}=live", f"{second}=third"], "choose one"),
+        ([f"{first}=live", f"{first}=trial"], "twice"),
+        (["0=live"], "no name of a table"),
+        (["live"], "1234=users"),
+    ]:
+        refused = cluster.run("recover", "--yes", *(f"--name={it}" for it in choices), check=False)
+        assert refused.returncode and complaint in refused.stderr, refused
+    names = ["trial", "live"] if keeps_swap else ["live", "trial"]
+    cluster.run("recover", "--yes", f"--name={first}={names[0]}", f"--name={second}={names[1]}")
+    with cluster.connect() as client:
+        assert [values(client.table(name, timeout=PATIENCE_S), sound) for name in names] == [{1}, {2}]
+
+
+@pytest.mark.heavy
+def test_a_node_that_was_long_away_brings_no_table_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """After a power cut, a machine that was given up boots again, and another never does."""
+    cluster = start_cluster(4, shards=1)
+    with cluster.connect() as client:
+        for name in "t", "dropped":
+            fill(client.table(name, 1), 0)
+    cluster.verify()
+    with cluster.connect() as reader:
+        table = reader.table("t")
+        (away := cluster.replicas(0)[0]).power_off()
+        cluster.leader(0).restart()
+        cluster.run("repairs", "--grace", "2s")
+        cluster.wait_settled(away_from=[away])
+        cluster.run("repairs", "--grace", "60s")
+        with cluster.connect() as client:
+            client.drop_table("dropped")
+            client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
+            client.restore(tmp_path / "snapshot")
+        # A map remembers the last 32 leaders that have changed it.
+        for nth in range(36):
+            (leader := cluster.catalog_leader()).stop()
+            leader.start()
+            cluster.wait_healthy()
+            cluster.run("repairs", "--grace", f"{100 + nth}s")
+        assert values(table, 0) == {1}
+
+        lost = cluster.replicas(0)[0]
+        for node in cluster.nodes:
+            node.power_off()
+        for node in cluster.nodes:
+            if node is not lost:
+                node.start()
+        time.sleep(3)
+        cluster.run("recover", "--yes")
+        assert [it["name"] for it in cluster.wait_healthy()["tables"]] == ["t"]
+        assert list(reader.tables(PATIENCE_S)) == ["t"] and values(table, 0) == {1}

@@ -89,7 +89,6 @@ def test_a_table_stays_with_its_new_team_and_under_its_quota(start_cluster: Star
         client.table("ads.t", 1, lifetime=embedps.Lifetime(max_rows=100_000))
 
     def hand_over(client: embedps.Client) -> None:
-        client.tables(PATIENCE_S)
         cluster.run("quota", "feed.", "1GiB")
         fill(client.rename_table("ads.t", "feed.t", timeout=PATIENCE_S), sound)
 

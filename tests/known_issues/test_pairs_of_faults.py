@@ -1,15 +1,12 @@
 """Known limits that stop a shard, or a call, though a majority of the nodes is up."""
 
 import time
-from contextlib import suppress
 
 import pytest
 
-import embedps
 from cluster import PATIENCE_S, Node, StartCluster
 from network import Network
 from tallies import IDS, connected, count, error_of, tally
-from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 
 
 @pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
@@ -95,32 +92,3 @@ def test_a_node_with_one_cut_link_is_not_given_up(start_cluster: StartCluster, f
     time.sleep(15)
     after = sum(sound.address in shard["replicas"] for shard in cluster.status()["shards"])
     assert before and after, f"a sound node had {before} replicas, and has none"
-
-
-@pytest.mark.open_bug(
-    "Removed nodes that return on old disks can serve old rows and lose pushes", always=False
-)
-@pytest.mark.parametrize("is_silent", [False, True], ids=["control", "silent-catalog"])
-def test_drained_nodes_that_never_held_the_catalog_serve_no_old_rows(
-    start_cluster: StartCluster, is_silent: bool
-) -> None:
-    """They return on old disks. The catalog is a witness outside them, but its nodes are paused."""
-    cluster = start_cluster(6, shards=2)
-    former = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
-    with connected(cluster) as client:
-        table = client.table("t", 1)
-        count(table, ids := IDS[table.shard_of(IDS) == shard]).result(PATIENCE_S)
-        cluster.verify()
-        old_disks = {node: node.save_disk() for node in former}
-        for node in former:
-            node.start()
-        cluster.wait_healthy()
-        cluster.run("drain", *map(str, former))
-        count(table, ids).result(PATIENCE_S)
-    for node in cluster.nodes:
-        if is_silent and node not in former:
-            node.pause()
-    reboot_onto(old_disks)
-    with suppress(embedps.Error), embedps.connect(list(map(str, former))) as client:
-        got = tally(client.table("t", timeout=15).pull(ids, 15))
-        assert got == {2: len(ids)}, f"a pull lacks an acknowledged push: {got}"

@@ -2,5 +2,6 @@
 
 #![cfg(test)]
 
+mod probation;
 mod search;
 mod split;

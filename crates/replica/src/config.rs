@@ -63,7 +63,7 @@ pub struct Limits {
     pub out_of_memory_lifetime: Duration,
     /// For how long after its start a node listens for a catalog that has moved.
     pub arrival_time: Duration,
-    /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
+    /// How long a replica that has restarted waits for the catalog, before it serves unchecked, if it ever may.
     pub catalog_patience: Duration,
     /// A node is slow only if its delay exceeds a multiple of its peers' by this much.
     pub slow_margin: Duration,

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use embedps_admin::{RecoveryPlan, Status};
+use embedps_protocol::disk::Trust;
 use embedps_protocol::{Phase, ShardId};
 
 use crate::dice::{Dice, ms};
@@ -191,7 +192,9 @@ impl World {
                 leader.is_some_and(|it| it.fresh && it.phase == Phase::Leading)
             };
             let before = std::mem::replace(&mut refusing, self.groups());
-            refusing.retain(|group| has_halted(group) || !is_led(group));
+            // Such a shard is judged in the next round, and `recover` must leave it alone.
+            let is_held_up = |group: &ShardId| !is_led(&ShardId::CATALOG) && self.awaits_catalog(*group);
+            refusing.retain(|group| has_halted(group) || !(is_led(group) || is_held_up(group)));
             let mut services = self.shards().into_iter().map(|shard| self.service(shard, since));
             let is_decided = match &refusing[..] {
                 [] => {
@@ -206,6 +209,17 @@ impl World {
         }
         assert!(!refusing.is_empty(), "a shard neither serves every worker nor refuses\n{}", self.picture());
         refusing
+    }
+
+    /// Whether the shard has a leader, and a voter that has recovered from a reboot but is yet to be checked.
+    fn awaits_catalog(&self, shard: ShardId) -> bool {
+        let is_unchecked = |node: usize| {
+            self.machines[node].disk.image.meta(shard).is_some_and(|it| it.trust == Trust::Unproven)
+                && self.replica(node, shard).is_some_and(|it| it.phase != Phase::Recovering)
+        };
+        shard != ShardId::CATALOG
+            && self.leader(shard).is_some()
+            && self.running().into_iter().any(is_unchecked)
     }
 
     /// A worker with the map of another catalog may take any time to find this one, so it may halt it while `recover` watches.

@@ -247,7 +247,10 @@ impl Replica {
                 let is_held = self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
-                self.trust.advance_probation(view!(self, cx), &mut cx.out, &self.stage);
+                if self.trust.advance_probation(view!(self, cx), &mut cx.out, &self.stage) {
+                    self.meta.trust = disk::Trust::Current;
+                    self.save_meta(cx);
+                }
                 self.tell_commit(cx);
                 self.acknowledge(cx);
                 if !self.has_admissible(cx) || (is_held && self.log_indexes() == indexes) {

@@ -127,7 +127,7 @@ impl Replica {
         Status {
             asks: false,
             beat: if is_synced { self.beat_for(to) } else { None },
-            knows: if is_synced { self.view(cx).known_commit() } else { 0 },
+            knows: if is_synced && !self.trust.may_be_former() { self.view(cx).known_commit() } else { 0 },
             trusted: self.trust.trusted_commit(view!(self, cx), &self.stage).is_some(),
             checked: !self.trust.is_on_probation(),
             fit: self.reads.proofs().cover(cx.now) && self.view(cx).is_able(),
@@ -167,6 +167,9 @@ impl Replica {
         peer.hear_status(cx.now, &status, committed);
         if let Some(round) = round.filter(|_| status.trusted && status.checked) {
             self.reads.hear_answer(round, from, committed);
+            if self.stage.is_joined() {
+                self.trust.hear_checked(view!(self, cx), from, committed);
+            }
         }
         if matches!(status.beat, Some(Beat::Leads { .. })) {
             self.elections.hear_heartbeat(from);
@@ -325,6 +328,9 @@ impl Replica {
                         .into_iter()
                         .for_each(|it| peer.stopwatch.send(cx.now, it.position.index));
                 }
+            }
+            Body::Raft(message) if message.kind == RaftKind::AppendResponse && self.trust.may_be_former() => {
+                message.commit = Position::default();
             }
             Body::Raft(message)
                 if message.kind == RaftKind::AppendResponse && self.view(cx).is_meta_synced() =>

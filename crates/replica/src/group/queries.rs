@@ -221,6 +221,9 @@ impl Replica {
             None if self.engine.followed().is_none() => "it knows no leader",
             None => return None,
             Some(_) if self.view(cx).is_log_full() => "its log is full",
+            Some(_) if self.trust.may_be_former() => {
+                "its disk may be old, and it waits for the catalog to check that"
+            }
             Some(_) if !self.is_in_office() => "it leads, but takes no pushes yet",
             Some(_) if self.view(cx).has_too_few_replicas() => {
                 "it saves nothing until a majority of its replicas are rebuilt"

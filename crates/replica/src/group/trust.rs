@@ -33,6 +33,9 @@ impl Replica {
         self.meta.trust = disk::Trust::RolledBack;
         self.save_meta(cx);
         self.trust.begin_recovery(cx.now, cx.nonce());
+        if self.shard != embedps_protocol::ShardId::CATALOG {
+            self.trust.begin_probation();
+        }
     }
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
@@ -54,7 +57,8 @@ impl Replica {
             tracing::debug!(shard = %self.shard, ?floor, "recovered");
             *started_at = floor.max(*started_at);
             cx.out.counters.full_recoveries += 1;
-            self.meta.trust = disk::Trust::Current;
+            self.meta.trust =
+                if self.trust.may_be_former() { disk::Trust::Unproven } else { disk::Trust::Current };
             self.save_meta(cx);
             return self.stand_if_wanted(cx);
         }

@@ -36,7 +36,7 @@ use self::early_commit::EarlyCommit;
 pub(crate) use self::lives::lives_with;
 pub(crate) use self::pairing::{Pairing, pair};
 pub(crate) use self::parting::{Parting, Reaction};
-use self::probation::Probation;
+use self::probation::{Probation, Vouchers};
 use self::recovery::Recovery;
 pub(crate) use self::rollbacks::{MAX_CLAIMS, Objection, judge_claims, shows_fork};
 pub(crate) use self::tails::TailUse;
@@ -54,6 +54,8 @@ pub(crate) struct Trust {
     /// The requests for [`tails`] that it has yet to answer: after which entry, and up to which floor.
     wanted_tails: BTreeMap<ReplicaId, (Position, Position)>,
     probation: Probation,
+    /// While it is on probation with a disk that may be old.
+    vouchers: Option<Vouchers>,
     /// A committed entry that it lacked as a leader, and the term in which it heard of that.
     lacked: Option<(Loss, u64)>,
     early_commit: EarlyCommit,
@@ -68,6 +70,7 @@ impl Trust {
             former_life: None,
             wanted_tails: BTreeMap::new(),
             probation: Probation::Over,
+            vouchers: None,
             lacked: None,
             early_commit: EarlyCommit::new(links.rounds.next()),
             in_history_since: now,
@@ -81,10 +84,24 @@ impl Trust {
     /// The operator has vouched for the replica.
     pub(crate) fn take_over(&mut self, now: Time) {
         (self.recovery, self.probation, self.in_history_since) = (None, Probation::Over, now);
+        self.vouchers = None;
     }
 
+    /// Call it after [`Self::begin_recovery`].
     pub(crate) fn begin_probation(&mut self) {
         self.probation = Probation::START;
+        self.vouchers = self.recovery.as_ref().map(|_| Vouchers::default());
+    }
+
+    /// Whether it may be a former member on an old disk. It then helps to acknowledge nothing, and its disk stays unproven.
+    pub(crate) fn may_be_former(&self) -> bool {
+        self.vouchers.is_some()
+    }
+
+    pub(crate) fn hear_checked(&mut self, view: &View, from: ReplicaId, committed: Position) {
+        if let Some(vouchers) = &mut self.vouchers {
+            vouchers.hear(from, view.claim_at(committed));
+        }
     }
 
     pub(crate) fn is_on_probation(&self) -> bool {
@@ -99,16 +116,19 @@ impl Trust {
         self.probation.hear(recorded);
     }
 
-    pub(crate) fn advance_probation(&mut self, view: &View, out: &mut Outbox, stage: &Stage) {
-        if self.is_on_probation()
-            && self.trusted_commit(view, stage).is_some()
-            && self
-                .probation
-                .advance(view.env.now, view.env.limits.catalog_patience, |claim| view.has_reached(claim))
-        {
+    /// Returns whether that has just proven its disk.
+    pub(crate) fn advance_probation(&mut self, view: &View, out: &mut Outbox, stage: &Stage) -> bool {
+        if !self.is_on_probation() || self.trusted_commit(view, stage).is_none() {
+            return false;
+        }
+        let holds = |claim: &Claim| view.has_reached(claim);
+        let is_vouched_for = self.vouchers.as_ref().is_none_or(|it| it.suffice(view.members(), holds));
+        let patience = is_vouched_for.then_some(view.env.limits.catalog_patience);
+        if self.probation.advance(view.env.now, patience, holds) {
             tracing::warn!(shard = %view.shard(), "the catalog does not answer, so the replica serves before it is checked");
             out.cover("replica serves unchecked");
         }
+        !self.is_on_probation() && self.vouchers.take().is_some()
     }
 
     pub(crate) fn history_age(&self, view: &View) -> HistoryAge {

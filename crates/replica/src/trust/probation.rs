@@ -2,10 +2,30 @@
 //!
 //! It serves nothing then, and helps no other replica to a freshness proof: one that never restarted may lack the
 //! same pushes. Only the catalog's silence ends that unchecked. An answer that the replica fails never does.
+//!
+//! Silence is not enough for a disk that may be old. Its voters may all be former ones that have returned on old disks too, and
+//! have only each other for witnesses. So it also needs [`Vouchers`]. `model/src/probation.rs` checks these rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Claim, Time};
+use embedps_protocol::{Claim, Membership, ReplicaId, Time};
+
+/// The other voters that are past their own probation, each with what it had committed when it first said so.
+///
+/// The shard cannot have moved without one of any majority, and that one has not forgotten it.
+#[derive(Default)]
+pub(crate) struct Vouchers(BTreeMap<ReplicaId, Claim>);
+
+impl Vouchers {
+    pub(crate) fn hear(&mut self, from: ReplicaId, committed: Claim) {
+        self.0.entry(from).or_insert(committed);
+    }
+
+    pub(crate) fn suffice(&self, members: &Membership, holds: impl Fn(&Claim) -> bool) -> bool {
+        members.is_majority(|id| self.0.get(&id).is_some_and(&holds))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Probation {
@@ -29,10 +49,16 @@ impl Probation {
     }
 
     /// Called while the replica could otherwise serve. Returns whether it has just stopped waiting for the catalog.
-    pub(crate) fn advance(&mut self, now: Time, patience: Duration, passes: impl Fn(&Claim) -> bool) -> bool {
+    pub(crate) fn advance(
+        &mut self,
+        now: Time,
+        patience: Option<Duration>,
+        passes: impl Fn(&Claim) -> bool,
+    ) -> bool {
         let (is_over, timed_out) = match self {
             Self::Waiting { since } => {
-                let timed_out = now - *since.get_or_insert(now) >= patience;
+                let waited = now - *since.get_or_insert(now);
+                let timed_out = patience.is_some_and(|patience| waited >= patience);
                 (timed_out, timed_out)
             }
             Self::Told(claim) => (passes(claim), false),
@@ -56,9 +82,9 @@ mod tests {
         let (start, mut silent, mut told) = (Time::from_nanos(7), Probation::START, Probation::START);
         told.hear(Claim::default());
         for probation in [&mut silent, &mut told] {
-            assert!(!probation.advance(start, PATIENCE, |_| false));
+            assert!(!probation.advance(start, Some(PATIENCE), |_| false));
             assert_ne!(*probation, Probation::Over);
-            probation.advance(start + PATIENCE, PATIENCE, |_| false);
+            probation.advance(start + PATIENCE, Some(PATIENCE), |_| false);
         }
         assert_eq!((silent, told), (Probation::Over, Probation::Told(Claim::default())));
     }

@@ -89,16 +89,64 @@ fn a_shard_serves_nothing_older_than_the_catalog_has_recorded() {
     });
 }
 
+/// With two, the third has never restarted, and lacks the pushes too.
+#[test]
+fn old_disks_wait_for_a_silent_catalog_even_through_another_restart() {
+    for count in [3, 2] {
+        tell(twelve_nodes, |world| {
+            let (shard, nodes, catalog) = apart(world);
+            let (disks, cut) = (save(world, &nodes[..count]), world.isolate(&nodes[count..]));
+            world.run_for(ms(4000));
+            hide_from_workers(world, &nodes);
+            catalog.iter().for_each(|node| world.crash(*node));
+            world.expect_rollback(count == 2);
+            reboot_onto(world, disks);
+            world.mend(cut);
+            for key in 1..3 {
+                world.run_for(ms(8000));
+                for &node in &nodes {
+                    assert!(!world.read_from(node, shard), "an old state is served");
+                    let answer = world.ask(node, Op::OpenSession { shard, key });
+                    assert!(!matches!(answer, Some(Ok(_))), "an old state acknowledges");
+                }
+                for &node in &nodes[..count] {
+                    world.crash(node);
+                    world.start(node);
+                }
+            }
+            catalog.iter().for_each(|node| world.start(*node));
+            assert!(world.run_until(ms(15_000), |world| has_halted(world, shard)), "the loss goes unnoticed");
+            world.see_rollback_through();
+        });
+    }
+}
+
+#[test]
+fn one_replica_that_has_rebooted_serves_without_the_catalog() {
+    tell(twelve_nodes, |world| {
+        let (shard, nodes, catalog) = apart(world);
+        catalog.iter().for_each(|node| world.crash(*node));
+        for node in nodes {
+            world.power_off(node);
+            world.start(node);
+            world.run_for(ms(10_000));
+            assert!(world.read_from(node, shard), "it waits for the catalog, though the others vouch for it");
+        }
+        catalog.iter().for_each(|node| world.start(*node));
+    });
+}
+
+/// Its marks have gone back with its disks.
 #[test]
 fn a_shard_that_started_without_the_catalog_is_checked_when_that_returns() {
     tell(twelve_nodes, |world| {
         let (shard, nodes, catalog) = apart(world);
-        let disks = save(world, &nodes);
+        let left = Vec::from_iter(nodes.iter().map(|node| (*node, world.save_with_mark(*node))));
         world.run_for(ms(3000));
         hide_from_workers(world, &nodes);
         catalog.iter().for_each(|node| world.power_off(*node));
         world.expect_rollback(false);
-        reboot_onto(world, disks);
+        left.iter().for_each(|(node, left)| world.move_back(*node, left));
         world.run_for(ms(8000));
         assert!(world.read_from(nodes[0], shard), "the shard waits for the catalog without end");
         catalog.iter().for_each(|node| world.start(*node));

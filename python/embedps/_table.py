@@ -275,8 +275,8 @@ class Table:
     ) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
-        It is a push in all else. But without a `batch`, a shard may apply a large one in several steps,
-        so that even a node at its memory limit can take it.
+        It is a push in all else. But without a `batch`, a shard that cannot take it whole, as at its
+        memory limit, gets it in several steps.
         """
         return self._edit(as_ids(ids), None, batch, timeout)
 

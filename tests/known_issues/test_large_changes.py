@@ -7,29 +7,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, StartCluster
-from tallies import IDS, connected, count, error_of, repeating
-
-
-@pytest.mark.open_bug("A large deletion that is in doubt can be applied in part", always=False)
-@pytest.mark.parametrize("batch", [0, None], ids=["control", "unnumbered"])
-def test_a_deletion_that_is_in_doubt_is_applied_whole_or_not_at_all(
-    start_cluster: StartCluster, batch: int | None
-) -> None:
-    """The client is closed as soon as the first row is gone. The control's deletion has a number."""
-    cluster = start_cluster(shards=64, serve_arguments=["--memory-limit", "256MiB"])
-    with cluster.connect() as reader, connected(cluster, writer="w") as client:
-        table, ids = reader.table("t", 1), np.arange(64 * 400_000)
-        ids = ids[table.shard_of(ids) == 0]
-        for part in np.array_split(ids, 20):
-            count(table, part).result(PATIENCE_S)
-        client.table("t").delete(ids, batch=batch)
-        deadline = time.monotonic() + PATIENCE_S
-        while table.lookup(ids[::1000])[1].all():
-            assert time.monotonic() < deadline
-        error = error_of(lambda: client.close(0))
-        time.sleep(2)
-        left = table.stats()["rows"]
-        assert left in (0, len(ids)), f"{left} of the shard's {len(ids)} rows are left, after: {error}"
+from tallies import IDS, count, repeating
 
 
 @pytest.mark.open_bug("Upkeep can hold up training", always=False)

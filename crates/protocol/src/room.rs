@@ -67,11 +67,15 @@ impl NodeInfo {
 }
 
 impl WorkerMap {
+    /// See [`ClusterMap::max_part_bytes`].
+    pub fn max_part_bytes(&self, location: &Location) -> u64 {
+        location.voters.iter().filter_map(|node| *self.nodes.get(node)?).min().unwrap_or(u64::MAX)
+    }
+
     /// See [`ClusterMap::small_part_bytes`].
     pub fn small_part_bytes(&self, location: &Location) -> u64 {
-        let max_bytes = location.voters.iter().filter_map(|node| *self.nodes.get(node)?).min();
         small_part_bytes(
-            max_bytes.unwrap_or(u64::MAX),
+            self.max_part_bytes(location),
             self.shards.len() * self.replicas as usize,
             self.nodes.len(),
         )

@@ -1,5 +1,6 @@
 //! Admits a push to the windows of all its shards or of none, and collects the outcomes of its parts.
 
+mod deletions;
 mod reroute;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,6 +8,7 @@ use std::sync::Arc;
 
 use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
+use self::deletions::Cut;
 use super::context::{Attempt, Context, Task};
 use super::lag::Lag;
 use super::slow_calls::SlowCalls;
@@ -61,10 +63,6 @@ impl Pushes {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
-            } else if let Some(pieces) =
-                cx.map.current.as_ref().and_then(|map| plan.pieces(map, *shard, batch))
-            {
-                admitted.extend(pieces.into_iter().map(|piece| (*shard, piece)));
             } else {
                 admitted.push((*shard, batch.clone()));
             }
@@ -82,18 +80,16 @@ impl Pushes {
             writer.pushed(batch);
             writer.note_tables(plan.tables.iter().map(|table| (table.id, table.origin)));
         }
-        let shards = admitted.chunk_by(|(one, _), (next, _)| one == next);
         self.calls.insert(
             call,
             (0, PushReport { batch, routing: Some(plan.routing.clone()), ..PushReport::default() }),
         );
-        self.pieces.extend(shards.filter(|it| it.len() > 1).map(|it| ((call, it[0].0), (it.len(), None))));
         self.lag.add(call, &plan.trained);
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version_to_push(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let (writer, admitted) = (writer.clone(), cx.now);
-            let mut part = Part {
+            let part = Part {
                 serial: 0,
                 call,
                 batch,
@@ -103,12 +99,17 @@ impl Pushes {
                 admitted,
                 depth: 0,
                 sent: None,
+                may_be_cut: false,
             };
-            part.serial = self.list(cx, shard, &part);
-            self.window(shard).add(cx, part);
+            self.add_or_cut(cx, shard, part, Cut::IfTooLarge);
             cx.stats.pushes += 1;
         }
         Ok(skipped)
+    }
+
+    fn add(&mut self, cx: &mut Context, shard: ShardId, mut part: Part) {
+        part.serial = self.list(cx, shard, &part);
+        self.window(shard).add(cx, part);
     }
 
     fn window(&mut self, shard: ShardId) -> &mut Window {
@@ -174,7 +175,8 @@ impl Pushes {
         let Some(shard) = self.shard_of(serial) else { return };
         let ended =
             self.windows.get_mut(&shard).map(|window| window.handle_push(cx, serial, attempt, result));
-        self.record(cx, shard, ended.unwrap_or_default());
+        let ended = self.cut_refused(cx, shard, ended.unwrap_or_default());
+        self.record(cx, shard, ended);
     }
 
     pub(super) fn handle_session(

@@ -115,12 +115,10 @@ impl PushPlan {
         })
     }
 
-    /// The pieces that are sent for one shard's part, if it is a deletion. A full node must be able to take them.
-    ///
-    /// One that has a number stays whole, because a shard counts a number once.
-    pub(crate) fn pieces(&self, map: &WorkerMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
-        let (Payload::Own(part), []) = (part, &self.trained[..]) else { return None };
-        let is_cut = |it: &Section| it.action == Action::Delete && self.number.is_none();
+    /// One shard's part in pieces that even a full node takes, if it is a deletion that needs several.
+    pub(crate) fn pieces(map: &WorkerMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
+        let Payload::Own(part) = part else { return None };
+        let is_cut = |it: &Section| it.action == Action::Delete;
         let table = batch::sections(part).flatten().next().filter(is_cut)?.table;
         // The leader may go by another map, so half of its bound is left to spare.
         let max_bytes = map.small_part_bytes(map.location(shard)?) as usize / 2;
@@ -131,6 +129,7 @@ impl PushPlan {
         };
         // Where `recover` has undone a split, the part has a section for each half.
         let sections = batch::sections(part).flatten();
-        Some(sections.flat_map(|it| it.ids.chunks(max_bytes / size_of::<u64>())).map(piece).collect())
+        let pieces = sections.flat_map(|it| it.ids.chunks(max_bytes / size_of::<u64>())).map(piece);
+        (part.len() > HEADER_BYTES + max_bytes).then(|| pieces.collect())
     }
 }

@@ -72,8 +72,9 @@ proptest! {
         wire in prop::sample::select(&[Wire::Float32, Wire::Bfloat16, Wire::Int8]),
         [is_packed, borrow] in any::<[bool; 2]>(),
     ) {
-        let (map, mut tables) = (map(shards), [table(1, 3), table(2, 3), table(3, 5)]);
+        let (mut map, mut tables) = (map(shards), [table(1, 3), table(2, 3), table(3, 5)]);
         tables.iter_mut().for_each(|table| table.spec.wire = wire);
+        std::sync::Arc::make_mut(&mut map).tables.tables = tables.to_vec();
         let ids = ids.map(|ids| Vec::from_iter(BTreeSet::from_iter(ids)));
         let row = |table: &Table, id: u64| Vec::from_iter((0..table.spec.dim).map(|at| (mix(id ^ table.id.0) % 999) as f32 - at as f32));
         let values = [0, 1, 2].map(|nth| Vec::from_iter(ids[nth].iter().flat_map(|id| row(&tables[nth], *id))));

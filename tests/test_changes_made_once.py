@@ -123,3 +123,22 @@ def test_a_drop_does_not_return_while_a_shard_would_vouch_for_the_table(start_cl
         with pytest.raises(embedps.ShardUnavailable):
             client.drop_table("t", timeout=10)
         assert not client.tables(PATIENCE_S)
+
+
+def test_a_rename_that_a_swap_overtakes_still_happens(start_cluster: StartCluster, proxies: Proxies) -> None:
+    """The swap gives its table the new name as a reserved one, which must not pass for the rename."""
+    cluster = start_cluster(prepare=proxies.attach)
+    with cluster.connect() as client, cluster.connect() as rival:
+        rival.rename_table(rival.table("archive", 1).name, "live")
+        rival.table("next", 1)
+
+        def swap_first(request: bytes) -> None:
+            if b"archive" in request:
+                proxies.on_request = lambda _: None
+                with suppress(embedps.TableNotFound):
+                    rival.rename_table("next", "live", swap=True)
+
+        proxies.on_request = swap_first
+        with suppress(embedps.ShardUnavailable):
+            client.rename_table("next", "archive")
+            assert "archive" in client.tables()

@@ -10,3 +10,5 @@ If an answer is lost, or the cluster is at level 1, the map must do: a change th
 **Not chosen.** A key for each change, kept by the catalog, would also cover lost answers, but changes the stored map. Without it, two identical swaps at once can still count as one if an answer is lost too.
 
 **Tests.** `tests/test_changes_made_once.py`, and a story in the client's `core/tests/catalog.rs`.
+
+The same guess made a rename pass for done when a swap had handed its table the new name as a reserved one.

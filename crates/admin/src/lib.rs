@@ -63,7 +63,7 @@ pub use remains::Remains;
 pub use restart::Restart;
 pub use restore::{Purpose, RENEWAL_PERIOD, Staged};
 pub use review::Review;
-pub use room::flight_bytes;
+pub use room::{Import, flight_bytes};
 pub use scan::{CutLease, Scan};
 pub use shards::{Owner, ask_every_shard};
 pub use split::{ChildStatus, SplitStatus};

@@ -1,10 +1,10 @@
-//! Whether the rows of an import or a restore can fit on the nodes. It refuses only what cannot.
+//! Whether the rows of an import or a restore can fit on the nodes.
 
 use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, load_limit_bytes};
+use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, export_limit_bytes};
 use embedps_table::{Table, TableId, TableSpec};
 use tokio::time::sleep;
 
@@ -12,6 +12,17 @@ use crate::{Admin, Error, Purpose};
 
 /// Within this, the rows of a dropped table are usually freed.
 const DROP_TIME: Duration = Duration::from_secs(3);
+
+/// What an import loads.
+#[derive(Clone, Copy)]
+pub struct Import<'a> {
+    /// Unless it is yet to be created.
+    pub table: Option<&'a Table>,
+    /// The table's.
+    pub spec: &'a TableSpec,
+    /// An export may be of a full cluster, and must fit back in. Other files must leave room for training.
+    pub is_export: bool,
+}
 
 pub(crate) struct Shortage {
     node: Address,
@@ -39,31 +50,44 @@ pub fn flight_bytes(map: &WorkerMap) -> u64 {
 }
 
 impl Admin {
-    /// Fails if the nodes cannot hold so many rows of a table. Those that it has, if it exists, may be among them.
+    /// Fails if the nodes cannot hold what the table adds, as it grows from so many `rows` to so many.
     pub async fn check_room_for_import(
         &self,
         map: &WorkerMap,
-        existing: Option<TableId>,
-        spec: &TableSpec,
-        rows: u64,
+        import: Import<'_>,
+        rows: (u64, u64),
     ) -> Result<(), Error> {
-        if spec.capacity.is_some() {
-            // The catalog has found room for all of that, or will be asked to.
+        if self.has_room_for_import(map, import, rows).await {
             return Ok(());
         }
-        let Ok(whole) = self.map_behind(map, Duration::ZERO).await else { return Ok(()) };
+        sleep(DROP_TIME).await;
+        self.shortage_of_import(map, import, rows).await.map_or(Ok(()), |shortage| {
+            let fact = shortage.describe("import");
+            Err(Error::Invalid(format!("{fact}; drop a table, add nodes or raise --memory-limit")))
+        })
+    }
+
+    /// As [`Self::check_room_for_import`], but it waits for no drop.
+    pub async fn has_room_for_import(&self, map: &WorkerMap, import: Import<'_>, rows: (u64, u64)) -> bool {
+        self.shortage_of_import(map, import, rows).await.is_none()
+    }
+
+    async fn shortage_of_import(
+        &self,
+        map: &WorkerMap,
+        import: Import<'_>,
+        (held_rows, rows): (u64, u64),
+    ) -> Option<Shortage> {
+        (rows > held_rows).then_some(())?;
+        let whole = self.map_behind(map, Duration::ZERO).await.ok()?;
         let needed_bytes = |replica: &ReplicaReport| {
-            let held = existing.map_or(0, |table| replica.rows_of(table));
-            let new_rows = whole.portion(replica.shard).of(rows).saturating_sub(held);
-            (new_rows.saturating_mul(spec.least_row_memory_bytes()), 0)
+            let held = import.table.map_or(0, |table| replica.rows_of(table.id));
+            let [before, after] = [held, whole.portion(replica.shard).of(rows)]
+                .map(|rows| import.spec.likely_memory_bytes(rows));
+            (after.saturating_sub(before), 0)
         };
-        match self.find_shortage(&whole, load_limit_bytes, needed_bytes).await {
-            None => Ok(()),
-            Some(shortage) => Err(Error::Invalid(format!(
-                "{}; drop a table, add nodes or raise --memory-limit",
-                shortage.describe("import")
-            ))),
-        }
+        let limit = if import.is_export { export_limit_bytes } else { identity };
+        self.find_shortage_now(&whole, limit, &needed_bytes).await
     }
 
     /// Creates an exported table, as a restore of no rows would, if its capacity fits only into the room that is kept for backups.
@@ -80,7 +104,7 @@ impl Admin {
             |it: &ReplicaReport| (spec.count_bytes() + spec.reserved_bytes(whole.portion(it.shard)), 0);
         let tables = vec![(name.into(), spec, Table::new(TableId(0), name.into(), spec).rate)];
         if self.find_shortage(&whole, identity, bytes).await.is_some()
-            && self.find_shortage(&whole, load_limit_bytes, bytes).await.is_none()
+            && self.find_shortage(&whole, export_limit_bytes, bytes).await.is_none()
             && let Ok(mut staged) = self.stage(map, Purpose::Clone, tables, None, patience).await
         {
             let bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, 0, true)).sum();

@@ -3,15 +3,13 @@
 //! A table evicts pool by pool, so it goes by the very IDs and not by their number. Rows that workers add meanwhile may still
 //! evict some, as they would just after the load.
 
-use std::slice;
-
 use anyhow::{Result, bail};
-use embedps_admin::Owner;
 use embedps_client::Error;
 use embedps_protocol::{Routing, ShardId, WorkerMap};
 use embedps_table::{Occupancy, Portion, Table, TableSpec};
 
 use crate::job::Job;
+use crate::new_rows::read_held_ids;
 use crate::repeats::Search;
 
 /// Which rows a load must not evict.
@@ -87,13 +85,7 @@ impl Demand {
         if fit_beside(&own, others) {
             return Ok(());
         }
-        for owner in Owner::all(&job.client.map()) {
-            let mut pages = job.admin.pages(owner, None, slice::from_ref(table), job.patience);
-            while let Some(run) = pages.next().await? {
-                let ids = run.pages().into_iter().flat_map(|(_, page)| page.rows.ids);
-                all.search.add(&Vec::from_iter(ids.map(|id| u64::from_le_bytes(*id))), 0)?;
-            }
-        }
+        read_held_ids(job, table, &mut all.search).await?;
         let (all_rows, all) = all.finish(&routing)?;
         if all_rows > others && !fit_beside(&all, 0) {
             bail!(refusal(&format!(" beside its {} other rows", all_rows - rows)));

@@ -1,10 +1,10 @@
 //! A finished snapshot, as its parts' manifests describe it together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use embedps_protocol::{ClusterId, HashRange, ShardId};
+use embedps_protocol::{ClusterId, HashRange, ShardId, WorkerMap};
 
 use crate::folder::Folder;
 use crate::load::Source;
@@ -38,6 +38,14 @@ impl Finished {
     /// Another cluster has divided the IDs in another way.
     pub(crate) fn is_of(&self, cluster: ClusterId) -> bool {
         self.parts[0].source.starts_with(&format!("{cluster}/"))
+    }
+
+    /// Whether its rows have been in this cluster, beside all the tables that might now lack room for them.
+    pub(crate) fn had_room_in(&self, map: &WorkerMap) -> bool {
+        let own = self.tables().iter().map(|it| &it.table);
+        let known = self.parts[0].about.beside.as_ref().map(|others| BTreeSet::from_iter(own.chain(others)));
+        let mut growing = map.tables.visible().filter(|table| !table.has_reserved_room());
+        self.is_of(map.cluster) && known.is_none_or(|known| growing.all(|table| known.contains(&table.name)))
     }
 
     fn files(&self) -> impl Iterator<Item = &Listed> {
@@ -113,6 +121,7 @@ mod tests {
                 ranges: Vec::new(),
                 cut_indexes: Vec::new(),
                 shared_rows: Vec::new(),
+                beside: None,
             };
             let part = Part { index, count: 2 };
             let manifest = Manifest::new("source".into(), about, part, Vec::new());

@@ -7,6 +7,7 @@ use std::mem::discriminant;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
+use embedps_admin::Import;
 use embedps_client::Error;
 use embedps_protocol::MAX_STALENESS;
 use embedps_table::{Table, TableSpec};
@@ -20,6 +21,7 @@ use crate::folder::Folder;
 use crate::job::{Job, PARALLEL_LOADS, Part, progress_bar};
 use crate::load::{Source, Targets, open, open_column};
 use crate::manifest::{Manifest, ROWS_PREFIX};
+use crate::new_rows;
 use crate::plain;
 use crate::reader::{ColumnNames, Layout};
 use crate::repeats::{Repeats, Search};
@@ -65,24 +67,25 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let layout = Layout { names, widths: Widths { vector: spec.dim as usize, state: state as usize } };
     let own: Vec<_> =
         (0..).zip(&sources).filter(|(nth, _)| job.part.takes(*nth)).map(|(_, it)| it.clone()).collect();
-    let (rows, superseded) = match manifest {
-        Some(_) => (check_listed(&folder, &own).await?, 0),
+    let listed_rows = sources.iter().filter_map(|source| source.rows).fold(0, u64::saturating_add);
+    let (rows, superseded, all_ids) = match manifest {
+        Some(_) => (check_listed(&folder, &own).await?, 0, listed_rows),
         None => check_plain(&folder, &sources, job.part, &layout).await?,
     };
-    // Of plain files, only this part's rows have been counted.
-    let listed_rows = sources.iter().try_fold(0, |sum, source| Some(source.rows?.saturating_add(sum)));
-    let (map, least_rows) = (job.client.map(), listed_rows.unwrap_or(rows.saturating_sub(superseded)));
-    if let Some(demand) = Demand::new(&map, &spec) {
-        let checking = async {
-            read_ids(&folder, &sources, &layout.names, demand)
-                .await?
-                .check(job, existing.as_ref(), Keep::All)
-                .await
+    let map = job.client.map();
+    let checking = async {
+        if let Some(demand) = Demand::new(&map, &spec) {
+            // The catalog has found memory for all of that, or will be asked to.
+            let demand = read_ids(&folder, &sources, &layout.names, demand, Demand::add).await?;
+            return demand.check(job, existing.as_ref(), Keep::All).await;
+        }
+        let import = Import { table: existing.as_ref(), spec: &spec, is_export: manifest.is_some() };
+        let read = async || {
+            read_ids(&folder, &sources, &layout.names, Search::default(), |it, ids| it.add(ids, 0)).await
         };
-        checking.await.context("nothing was imported")?;
-    }
-    let room = job.admin.check_room_for_import(&map, existing.as_ref().map(|it| it.id), &spec, least_rows);
-    room.await.context("nothing was imported")?;
+        new_rows::check(job, import, all_ids, read).await
+    };
+    checking.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
     let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
     if is_new && spec.capacity.is_some() {
@@ -133,20 +136,21 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
 }
 
 /// Those of all parts.
-async fn read_ids(
+async fn read_ids<T: Send + 'static>(
     folder: &Folder,
     sources: &[Source],
     names: &ColumnNames,
-    mut demand: Demand,
-) -> Result<Demand> {
+    mut ids: T,
+    add: fn(&mut T, &[u64]) -> Result<()>,
+) -> Result<T> {
     let readers = stream::iter(sources).map(|source| open_column(folder, source, &names.id));
     let mut readers = readers.buffer_unordered(PARALLEL_LOADS);
     while let Some(reader) = readers.try_next().await? {
         let layout = Layout { names: names.clone(), widths: Widths::NONE };
-        let read = move || reader.read(&layout, usize::MAX, |chunk| demand.add(&chunk.ids)).map(|()| demand);
-        demand = spawn_blocking(read).await??;
+        let read = move || reader.read(&layout, usize::MAX, |chunk| add(&mut ids, &chunk.ids)).map(|()| ids);
+        ids = spawn_blocking(read).await??;
     }
-    Ok(demand)
+    Ok(ids)
 }
 
 async fn count_evictions(job: &Job<'_>, table: &Table) -> Result<u64> {
@@ -207,8 +211,13 @@ pub(crate) async fn check_listed(folder: &Folder, sources: &[Source]) -> Result<
 }
 
 /// Plain files have no checksums, so this part's values are looked at instead, and the IDs of all parts. Returns the number of
-/// this part's rows, and of all rows that a later one of their file supersedes.
-async fn check_plain(folder: &Folder, sources: &[Source], part: Part, layout: &Layout) -> Result<(u64, u64)> {
+/// this part's rows, of all rows that a later one of their file supersedes, and of all others.
+async fn check_plain(
+    folder: &Folder,
+    sources: &[Source],
+    part: Part,
+    layout: &Layout,
+) -> Result<(u64, u64, u64)> {
     let bar = progress_bar("Checking", sources.iter().map(|source| source.bytes).sum());
     let search = Arc::new(Mutex::new(Search::default()));
     let check = async |nth: u32, source: &Source| {
@@ -236,8 +245,13 @@ async fn check_plain(folder: &Folder, sources: &[Source], part: Part, layout: &L
     let rows = checks.buffer_unordered(PARALLEL_LOADS).try_fold(0, async |sum, rows| Ok(sum + rows)).await?;
 
     let search = std::mem::take(&mut *search.lock().expect("nothing panics under it"));
-    match spawn_blocking(|| search.finish(&mut drop)).await?? {
-        Repeats::WithinFiles(superseded) => Ok((rows, superseded)),
+    let finish = || {
+        let mut ids = 0;
+        search.finish(&mut |_| ids += 1).map(|repeats| (repeats, ids))
+    };
+    let (repeats, ids) = spawn_blocking(finish).await??;
+    match repeats {
+        Repeats::WithinFiles(superseded) => Ok((rows, superseded, ids)),
         Repeats::AcrossFiles { id, files } => {
             let [one, other] = files.map(|nth| &sources[nth as usize].name);
             bail!(

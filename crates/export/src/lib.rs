@@ -22,6 +22,7 @@ mod leases;
 mod ledger;
 mod load;
 mod manifest;
+mod new_rows;
 mod notes;
 mod plain;
 mod positions;

@@ -64,7 +64,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     let staging = Staging {
         job,
         purpose: Purpose::Restore,
-        is_own: snapshot.is_of(before.cluster),
+        is_own: snapshot.had_room_in(&before),
         positions: &snapshot.dealer(before.cluster, names.clone()),
         rows: &rows,
         lowers_capacity: false,

@@ -27,7 +27,7 @@ const MEASURING_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct Staging<'a> {
     pub(crate) job: &'a Job<'a>,
     pub(crate) purpose: Purpose,
-    /// Whether the rows were in this cluster before.
+    /// Whether the rows were in this cluster before, beside its other tables.
     pub(crate) is_own: bool,
     pub(crate) positions: &'a Dealer,
     /// How many a table will get.
@@ -254,7 +254,12 @@ impl Staging<'_> {
     pub(crate) async fn place(&self, mut staged: Staged<'_>) -> Result<Vec<Table>> {
         let (purpose, done) = (self.purpose, self.purpose.done());
         let in_doubt = || format!("the tables may or may not be {done}; run it again");
-        let Some(tables) = staged.finish().await.with_context(in_doubt)? else {
+        let finished = staged.finish().await;
+        if let Err(AdminError::Refused(Refusal::Invalid(why))) = finished {
+            staged.abandon().await;
+            return Err(AdminError::Invalid(why)).context(self.failed());
+        }
+        let Some(tables) = finished.with_context(in_doubt)? else {
             bail!("{}: {}", self.failed(), given_up(purpose));
         };
         let waiting = staged.await_shards(&tables).await;

@@ -95,6 +95,9 @@ pub(crate) struct Snapshot {
     /// How many rows each table has in those of this part's files that several share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) shared_rows: Vec<u64>,
+    /// The names of the cluster's other tables. Format 1 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) beside: Option<Vec<String>>,
 }
 
 /// The routing hashes whose rows were read from one shard.

@@ -28,6 +28,8 @@ use crate::{Error, audit, machine};
 
 /// From each queue in one batch, so that none starves another.
 const BATCH_INPUTS: usize = 256;
+/// Nor does it take more frames after so many notes. Each may be answered, and after a pause hundreds wait for every shard.
+const BATCH_NOTES: usize = 1024;
 /// A batch takes no more bulk after this long, so that the node is polled on time.
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// How often a stop that takes long says what it waits for.
@@ -111,8 +113,13 @@ impl Driver {
     }
 
     fn take_batch(&mut self, inputs: &mut Inputs) -> Result<(), Error> {
+        let (mut urgent_notes, mut bulk_notes) = (0, 0);
         for input in std::iter::from_fn(|| inputs.urgent.try_recv().ok()).take(BATCH_INPUTS) {
+            urgent_notes += if let Urgent::Frame(frame, _) = &input { frame.notes.len() } else { 0 };
             self.handle_urgent(input)?;
+            if urgent_notes >= BATCH_NOTES {
+                break;
+            }
         }
         let began = now();
         while let Ok((shard, ticket)) = inputs.applied.try_recv() {
@@ -120,9 +127,12 @@ impl Driver {
         }
         let enough = began + BATCH_TIME;
         for _ in 0..BATCH_INPUTS {
-            let frame = inputs.bulk.try_recv().map(|bulk| self.handle_frame(bulk));
+            let frame = inputs.bulk.try_recv().map(|bulk| {
+                bulk_notes += bulk.0.notes.len();
+                self.handle_frame(bulk);
+            });
             let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
-            if (frame.is_err() && request.is_err()) || now() >= enough {
+            if (frame.is_err() && request.is_err()) || bulk_notes >= BATCH_NOTES || now() >= enough {
                 break;
             }
         }

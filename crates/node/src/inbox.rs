@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Frame, Lane};
+use embedps_protocol::peer::{Frame, Lane, Note};
 use embedps_protocol::{Address, ClusterMap, Identity, Request, ShardId, Time};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ConnectionId, RowResult, Screened};
@@ -123,6 +123,8 @@ impl Inbox {
     }
 
     pub(crate) async fn frame(&self, lane: Lane, frame: Frame, bytes: usize) {
+        // Decoded, a status takes ten times its encoding.
+        let bytes = bytes + frame.notes.capacity() * size_of::<Note>();
         if lane == Lane::Control {
             self.post(Urgent::Frame(frame, self.room(&self.urgent_room, bytes).await));
         } else {

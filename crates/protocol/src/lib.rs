@@ -50,7 +50,7 @@ pub use quota::{MAX_TABLES, Reserved};
 pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};
 pub use report::{Counters, DiskSize, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
-pub use room::{Shortfall, load_limit_bytes, max_push_bytes, row_limit_bytes};
+pub use room::{Shortfall, export_limit_bytes, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use routing::{Routing, routing_hash};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};

@@ -16,18 +16,26 @@ pub fn row_limit_bytes(memory_limit_bytes: u64) -> u64 {
     memory_limit_bytes - (memory_limit_bytes / 2).min(GIB + memory_limit_bytes / 10)
 }
 
-/// What rows may take through an import or a restore. The pushes that fill a node can take it a quarter of its slack past the
-/// rows' limit. This is a third, so that a backup of a full cluster fits back in.
+/// What rows may take through the import of an export. The pushes that fill a node can take it a quarter of its slack past the
+/// rows' limit. This is a little more, so that the export of a full cluster fits back in.
+pub fn export_limit_bytes(row_limit_bytes: u64) -> u64 {
+    row_limit_bytes.saturating_add(slack_bytes(row_limit_bytes) / 32 * 9)
+}
+
+/// What they may take through a restore. It is more again, since the cluster may have been filled by such an import.
 pub fn load_limit_bytes(row_limit_bytes: u64) -> u64 {
+    row_limit_bytes.saturating_add(slack_bytes(row_limit_bytes) / 8 * 3)
+}
+
+fn slack_bytes(row_limit_bytes: u64) -> u64 {
     let row_bytes = row_limit_bytes.min(u64::MAX / 32);
-    row_limit_bytes.saturating_add((memory_limit_for(row_bytes) - row_bytes) / 3)
+    memory_limit_for(row_bytes) - row_bytes
 }
 
 /// The largest part of a push that a node takes, whose rows may take this much. It is an eighth of the slack, and
 /// on a small node a MiB more. So every node takes the 4 MiB that `load`, `import` and `follow` send at once.
 pub fn max_push_bytes(row_limit_bytes: u64) -> u64 {
-    let row_bytes = row_limit_bytes.min(u64::MAX / 32);
-    let share_bytes = (memory_limit_for(row_bytes) - row_bytes) / 8;
+    let share_bytes = slack_bytes(row_limit_bytes) / 8;
     share_bytes.max((share_bytes + MIB).clamp(5 * MIB, 17 * MIB))
 }
 

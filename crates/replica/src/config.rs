@@ -170,6 +170,11 @@ impl Limits {
         self
     }
 
+    /// What rows may take at the very most: in a restore, or for entries that can no longer be refused.
+    pub(crate) fn most_row_bytes(&self) -> u64 {
+        self.row_bytes.saturating_add(self.overdraft_bytes).saturating_add(self.overdraft_bytes / 2)
+    }
+
     pub(crate) fn election_timeout(&self) -> Duration {
         self.tick * self.election_ticks as u32
     }

@@ -8,10 +8,11 @@
 //! A node at its limit is **full**. Its shards then weigh every push, and take those that add no row.
 //! An import, or a restore that replaces no table, may go on a little further than any pushes could have.
 //!
-//! A table with a capacity counts as full from its creation. So its rows need no room, and no others can take theirs.
+//! A table with a capacity counts as full from its creation. So no leader asks for room for its rows, and no others can take theirs.
 //!
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
-//! as every replica does, and stays behind if there is none.
+//! as every replica does, and stays behind if there is none. That holds for reserved rows too: a node may have returned with
+//! less memory than was reserved.
 //!
 //! Caches, cuts and restores [give way](crate::ledger) to pushes. What a restore
 //! has staged makes no node full. It makes it **crowded**: the restore's rows are refused, the catalog drops its tables, and
@@ -36,6 +37,8 @@ const MAX_WAITED_TICKS: u32 = 200;
 pub(crate) struct Memory {
     /// Rows, tables and sessions, at the last tick.
     counted_bytes: u64,
+    /// The part of that which is only reserved.
+    pub(crate) reserved_bytes: u64,
     /// The most that has been handed to the rows since they were measured.
     unmeasured_bytes: u64,
     pub(crate) ledger: Ledger,
@@ -70,8 +73,10 @@ impl Memory {
     /// What pushes may still add. Buffers and all else may have left less than the count says.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
         // Only a backup gets rows into a full node. See [`embedps_protocol::load_limit_bytes`].
-        let load_bytes = if self.counted_bytes >= limits.row_bytes { limits.overdraft_bytes / 3 } else { 0 };
-        let most_bytes = limits.row_bytes.saturating_add(limits.overdraft_bytes).saturating_add(load_bytes);
+        let most_bytes = match self.counted_bytes >= limits.row_bytes {
+            true => limits.most_row_bytes(),
+            false => limits.row_bytes.saturating_add(limits.overdraft_bytes),
+        };
         most_bytes.saturating_sub(self.counted_bytes).min(self.ledger.for_rows())
     }
 
@@ -80,12 +85,9 @@ impl Memory {
     /// This is more generous than any promise, so that what was promised never waits for long. The count rounds up to huge
     /// pages and the process holds buffers too, so it is enough that one of the two has room.
     pub(crate) fn has_room(&self, limits: &Limits, bytes: u64) -> bool {
-        let most_bytes = limits
-            .row_bytes
-            .saturating_add(limits.overdraft_bytes)
-            .saturating_add(limits.overdraft_bytes / 2);
+        let held_bytes = self.counted_bytes.saturating_sub(self.reserved_bytes);
         let room_bytes =
-            most_bytes.saturating_sub(self.counted_bytes).max(self.ledger.free_bytes().unwrap_or(0));
+            limits.most_row_bytes().saturating_sub(held_bytes).max(self.ledger.free_bytes().unwrap_or(0));
         bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)
     }
 

@@ -17,11 +17,12 @@
 
 pub use crate::division::divide;
 use crate::hash::Order;
+use crate::index::{LEAST_ROW_BYTES, MOST_ROW_BYTES, SPLITTING_ROW_BYTES};
 pub use crate::keeper::{Keeper, keeping_only, unread_tables};
 use crate::links;
 pub use crate::links::Linker;
 pub use crate::page::Page;
-use crate::{Optimizer, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire};
+use crate::{Growth, Optimizer, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
@@ -217,14 +218,21 @@ pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Ma
     })
 }
 
-/// What the batch adds to the rows' memory if every ID gets a new row, beyond what is reserved.
-pub fn most_growth_bytes(batch: &[u8], tables: &TableSet) -> u64 {
-    let mut find = tables.finder();
-    let bytes = |section: Section| {
-        let table = find(section.table).filter(|table| !table.has_reserved_room())?;
-        Some(section.ids.len() as u64 * table.spec.row_memory_bytes())
-    };
-    sections(batch).flatten().filter(|section| section.action.creates_rows()).filter_map(bytes).sum()
+/// What the batch adds to the memory of a shard that has so many rows, if every ID gets a new one.
+pub fn most_growth(batch: &[u8], tables: &TableSet, held_rows: u64) -> Growth {
+    let (mut find, mut growth, mut ids) = (tables.finder(), Growth::default(), 0);
+    for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
+        let Some(table) = find(section.table) else { continue };
+        let bytes = section.ids.len() as u64 * table.spec.row_memory_bytes();
+        if table.has_reserved_room() {
+            growth.reserved_bytes += bytes;
+        } else {
+            (growth.bytes, ids) = (growth.bytes + bytes, ids + section.ids.len() as u64);
+        }
+    }
+    // They may make the index of the other rows double.
+    growth.bytes += (ids * SPLITTING_ROW_BYTES).min(held_rows * (MOST_ROW_BYTES - LEAST_ROW_BYTES));
+    growth
 }
 
 /// A batch that only [keeps](Action::Keep) the rows that this one names, in the tables whose rows expire.

@@ -76,12 +76,21 @@ pub struct Rows {
 /// What a batch would add to the rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Growth {
-    /// By [`TableSpec::row_memory_bytes`].
+    /// To the tables that have no room reserved.
     pub bytes: u64,
+    /// To the others.
+    pub reserved_bytes: u64,
     /// Whether it would take rows that no piece can part past [`crate::FULL_CROWD`].
     pub overcrowds: bool,
     /// Whether any of its IDs has no row. Those that await admission add no bytes.
     pub lacks_rows: bool,
+}
+
+impl Growth {
+    /// What the process takes for it.
+    pub fn all_bytes(&self) -> u64 {
+        self.bytes.saturating_add(self.reserved_bytes)
+    }
 }
 
 /// Some rows of one table, and where the rest of the shard starts.
@@ -239,9 +248,7 @@ impl Rows {
     pub fn weigh(&self, batch: &[u8], node_bytes: u64) -> Growth {
         let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
         for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
-            let table =
-                self.tables.get(&section.table).filter(|it| self.reserved_bytes(section.table, it) == 0);
-            let Some(table) = table else { continue };
+            let Some(table) = self.tables.get(&section.table) else { continue };
             let (updated, assigned) = absent.entry(section.table).or_default();
             let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
             // Rows whose piece is still to come are passed over.
@@ -254,10 +261,17 @@ impl Rows {
         }
         let mut growth = Growth::default();
         for (id, (updated, assigned)) in absent {
-            let whole = self.tables[&id].whole();
+            let table = &self.tables[&id];
+            if self.reserved_bytes(id, table) > 0 {
+                // Beyond that, new rows take the places of old ones.
+                let unused_bytes = self.census_of(id, table, 0).0.reserved_bytes;
+                growth.reserved_bytes += table.whole().growth_bytes(updated, assigned).min(unused_bytes);
+                continue;
+            }
+            let whole = table.whole();
             growth.lacks_rows |= !(updated.is_empty() && assigned.is_empty());
             growth.overcrowds |= whole.would_overcrowd(updated.iter().chain(&assigned).copied(), node_bytes);
-            growth.bytes += whole.new_rows(updated, assigned) as u64 * whole.spec().row_memory_bytes();
+            growth.bytes += whole.growth_bytes(updated, assigned);
         }
         growth
     }

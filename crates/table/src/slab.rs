@@ -3,6 +3,8 @@
 //! A small slab lies on the heap, in chunks of a few pages, where it shares mappings and huge pages with all others:
 //! Linux allows a process 65,530 mappings, and may back the first byte of each with 2 MiB. A large one lies in
 //! mapped chunks of huge pages, which never move and are resident only as far as they are used.
+//!
+//! A slab with a [bound](Slab::bound) takes no huge page that it could not fill, so it stays within what was reserved for it.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::marker::PhantomData;
@@ -52,11 +54,21 @@ impl Chunk {
         let mut map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| {
             handle_alloc_error(Layout::array::<u8>(bytes).expect("a chunk is under 64 MB"))
         });
+        let start = map.as_mut_ptr().expose_provenance().wrapping_neg() % HUGE_PAGE_BYTES;
+        let chunk = Self::Mapped(map, start);
+        chunk.advise(true);
+        chunk
+    }
+
+    /// Chooses the size of the pages that are yet to be touched.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    fn advise(&self, are_huge: bool) {
         // Advice for a part would split the mapping. A kernel that has no huge pages refuses, which only costs speed.
         #[cfg(target_os = "linux")]
-        let _ = map.advise(memmap2::Advice::HugePage);
-        let start = map.as_mut_ptr().expose_provenance().wrapping_neg() % HUGE_PAGE_BYTES;
-        Self::Mapped(map, start)
+        if let Self::Mapped(map, _) = self {
+            use memmap2::Advice::{HugePage, NoHugePage};
+            let _ = map.advise(if are_huge { HugePage } else { NoHugePage });
+        }
     }
 
     #[inline(always)]
@@ -85,10 +97,10 @@ impl Chunk {
     }
 
     /// What it takes when so many of its bytes are used.
-    fn memory_bytes(&self, used_bytes: usize) -> usize {
+    fn memory_bytes(&self, used_bytes: usize, page_bytes: usize) -> usize {
         match self {
             Self::Heap(lines) => size_of_val(&**lines),
-            Self::Mapped(..) => used_bytes.next_multiple_of(PAGE_BYTES.load(Relaxed)),
+            Self::Mapped(..) => used_bytes.next_multiple_of(page_bytes),
         }
     }
 }
@@ -108,6 +120,8 @@ pub(crate) struct Slab<T> {
     width: usize,
     len: usize,
     is_mapped: bool,
+    /// What lies beyond so many huge pages gets small ones.
+    huge_pages: u16,
     /// A chunk holds `1 << chunk_bits` records.
     chunk_bits: u32,
     chunks: Vec<Chunk>,
@@ -141,6 +155,7 @@ impl<T: Pod> Slab<T> {
             width,
             len: 0,
             is_mapped,
+            huge_pages: u16::MAX,
             chunk_bits,
             chunks: Vec::new(),
             memory_bytes: 0,
@@ -156,14 +171,41 @@ impl<T: Pod> Slab<T> {
         self.width
     }
 
+    /// Says that it will have about so many records at most.
+    pub(crate) fn bound(&mut self, records: u64) {
+        let had_huge_pages = self.ends_in_huge_page();
+        let bytes = records.saturating_mul(self.record_bytes() as u64);
+        self.huge_pages = (bytes / HUGE_PAGE_BYTES as u64).try_into().unwrap_or(u16::MAX);
+        if self.is_mapped && had_huge_pages != self.ends_in_huge_page() {
+            let (last, page_bytes) = (self.chunks.len() - 1, self.page_bytes());
+            let boundary = self.used_bytes(last).next_multiple_of(page_bytes);
+            self.chunks[last].advise(!had_huge_pages);
+            if let Chunk::Mapped(map, start) = &mut self.chunks[last] {
+                release(map, (*start + boundary).min(map.len()));
+            }
+            self.count_memory();
+        }
+    }
+
+    fn ends_in_huge_page(&self) -> bool {
+        self.len * self.record_bytes() <= usize::from(self.huge_pages) * HUGE_PAGE_BYTES
+    }
+
+    /// Of the last page of a mapping.
+    fn page_bytes(&self) -> usize {
+        if self.ends_in_huge_page() { PAGE_BYTES.load(Relaxed) } else { SMALL_PAGE_BYTES }
+    }
+
     /// Adds a record of zeros, and returns its number.
     pub(crate) fn push(&mut self) -> usize {
         if !self.is_mapped && self.len * self.record_bytes() >= MAX_HEAP_BYTES {
             self.relocate(true);
         }
         let (record, chunk_bytes) = (self.len, self.record_bytes() << self.chunk_bits);
+        let (had_huge_pages, needs_chunk) =
+            (self.ends_in_huge_page(), record >> self.chunk_bits == self.chunks.len());
         self.len += 1;
-        if record >> self.chunk_bits == self.chunks.len() {
+        if needs_chunk {
             self.chunks.reserve_exact(self.chunks.is_empty().into());
             self.chunks.push(if self.is_mapped {
                 Chunk::mapped(chunk_bytes)
@@ -172,6 +214,9 @@ impl<T: Pod> Slab<T> {
             });
         }
         let last = self.chunks.len() - 1;
+        if (had_huge_pages || needs_chunk) && !self.ends_in_huge_page() {
+            self.chunks[last].advise(false);
+        }
         let bytes = if last < STEPWISE_CHUNKS { self.used_bytes(last) } else { chunk_bytes };
         if let Some(Chunk::Heap(lines)) = self.chunks.last_mut()
             && size_of_val(&**lines) < bytes
@@ -189,10 +234,10 @@ impl<T: Pod> Slab<T> {
         let last = self.chunks.len().saturating_sub(1);
         let used = self.used_bytes(last);
         self.len = len;
-        let kept = self.used_bytes(last);
+        let (kept, page_bytes) = (self.used_bytes(last), self.page_bytes());
         match self.chunks.last_mut() {
             Some(Chunk::Mapped(map, start)) => {
-                let boundary = kept.next_multiple_of(PAGE_BYTES.load(Relaxed));
+                let boundary = kept.next_multiple_of(page_bytes);
                 map[*start..][kept..boundary.min(used)].fill(0);
                 if boundary < used {
                     release(map, *start + boundary);
@@ -209,7 +254,7 @@ impl<T: Pod> Slab<T> {
 
     /// Moves the records into a mapping, or out of it.
     fn relocate(&mut self, is_mapped: bool) {
-        let mut moved = Self::empty(self.width, is_mapped);
+        let mut moved = Self { huge_pages: self.huge_pages, ..Self::empty(self.width, is_mapped) };
         for record in 0..self.len {
             moved.push();
             moved.get_mut(record).copy_from_slice(self.get(record));
@@ -260,7 +305,7 @@ impl<T: Pod> Slab<T> {
     }
 
     fn count_memory(&mut self) {
-        let of_chunk = |at: usize| self.chunks[at].memory_bytes(self.used_bytes(at));
+        let of_chunk = |at: usize| self.chunks[at].memory_bytes(self.used_bytes(at), self.page_bytes());
         // All but the last are full, and alike.
         let of_chunks =
             self.chunks.len().checked_sub(1).map_or(0, |last| last * of_chunk(0) + of_chunk(last));
@@ -294,6 +339,22 @@ mod tests {
             slab.push();
             assert!(slab.memory_bytes() <= records * 3072 * 13 / 10, "with {records} records");
         }
+    }
+
+    #[test]
+    fn a_slab_takes_no_huge_page_that_its_bound_would_leave_half_empty() {
+        let mut slab = Slab::<f32>::new(256);
+        for records in [4200, 6300, 33_000] {
+            slab.bound(records as u64);
+            while slab.len() < records {
+                let record = slab.push();
+                slab.get_mut(record).fill(1.0);
+                assert!(slab.memory_bytes() <= records * 1024 + 2 * SMALL_PAGE_BYTES);
+            }
+        }
+        slab.bound(u64::MAX);
+        slab.bound(100);
+        assert!((0..slab.len()).all(|record| slab.get(record) == [1.0; 256]));
     }
 
     #[test]

@@ -214,12 +214,17 @@ impl TableSpec {
 
     /// About the most memory that a row of a large table takes, with its share of the index.
     pub fn row_memory_bytes(&self) -> u64 {
-        self.record_bytes() + 40
+        self.record_bytes() + crate::index::MOST_ROW_BYTES
     }
 
     /// The least, when the index is as full as it gets.
     pub fn least_row_memory_bytes(&self) -> u64 {
-        self.record_bytes() + 19
+        self.record_bytes() + crate::index::LEAST_ROW_BYTES
+    }
+
+    /// What so many rows take in one shard, give or take a percent and the rounding to pages.
+    pub fn likely_memory_bytes(&self, rows: u64) -> u64 {
+        rows.saturating_mul(self.record_bytes()).saturating_add(crate::index::likely_bytes(rows))
     }
 
     /// What the counts for admission take in each replica.
@@ -227,7 +232,7 @@ impl TableSpec {
         self.admission.map_or(0, |rule| 8 * u64::from(rule.candidates))
     }
 
-    fn record_bytes(&self) -> u64 {
+    pub(crate) fn record_bytes(&self) -> u64 {
         (4 * self.record_floats() + Mark::encoded_bytes(self)) as u64
     }
 

@@ -6,6 +6,7 @@ mod former_nodes;
 pub(crate) mod placement;
 mod records;
 mod requests;
+mod reservations;
 mod roster;
 mod silences;
 mod splits;

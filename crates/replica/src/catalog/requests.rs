@@ -10,6 +10,8 @@ use embedps_protocol::{
 use embedps_table::{TableEdit, TableId, TableSpec};
 
 use super::Steward;
+use super::reservations::{Case, Reservations, Verdict};
+use crate::ConnectionId;
 use crate::context::Env;
 use crate::memory::Memory;
 
@@ -24,7 +26,8 @@ pub(crate) struct Requests<'a> {
     pub(crate) map: &'a ClusterMap,
     pub(crate) memory: &'a mut Memory,
     pub(crate) steward: Option<&'a mut Steward>,
-    /// About what one replica of each shard holds of a table, in all, by each of this node's replicas.
+    pub(crate) connection: ConnectionId,
+    /// See [`Case::table_bytes`].
     pub(crate) table_bytes: &'a dyn Fn(TableId) -> Vec<u64>,
     pub(crate) team: Team,
     pub(crate) leads: bool,
@@ -50,7 +53,7 @@ impl Requests<'_> {
         let change = Change::CreateTable(name.clone(), spec);
         if is_new {
             self.check_bounds(&change)?;
-            self.admit("create", &name, &spec, 0)?;
+            self.reserve(&format!("create table {name:?}"), |all, case| all.define(case, &name, &spec))?;
         }
         add(change)
     }
@@ -70,12 +73,25 @@ impl Requests<'_> {
         add(change)
     }
 
-    fn admit(self, verb: &str, name: &str, spec: &TableSpec, held_bytes: u64) -> Checked<()> {
-        match self.steward.map(|steward| steward.admit_table(self.env, self.map, (name, spec, held_bytes))) {
-            Some(Err(decline)) => Break(Err(decline)),
-            Some(Ok(Err(why))) => Break(Ok(invalid(format!("cannot {verb} table {name:?}: {why}")))),
-            _ => Continue(()),
+    /// `what` says what cannot be done if there is no room.
+    fn reserve(self, what: &str, ask: impl FnOnce(&mut Reservations, Case) -> Verdict) -> Checked<()> {
+        let Self { env, map, connection, table_bytes, .. } = self;
+        let Some((reservations, roster)) = self.steward.map(Steward::reservations) else {
+            return if self.leads { Break(Err(Decline::Busy)) } else { Continue(()) };
+        };
+        match ask(reservations, Case { env, map, roster, connection, table_bytes }) {
+            Ok(verdict) => require(verdict.map_err(|why| format!("cannot {what}: {why}"))),
+            Err(decline) => Break(Err(decline)),
         }
+    }
+
+    fn reserve_for_staged(self, key: u64) -> Checked<()> {
+        if self.map.tables.staged_by(key).all(|table| table.spec.capacity.is_none()) {
+            return Continue(());
+        }
+        // A change that is under way may be a rival's, or this very one.
+        let Some(map) = self.settled_map else { return Break(Err(Decline::Busy)) };
+        Self { map, ..self }.reserve("put the tables in place", |all, case| all.place(case, key))
     }
 
     pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
@@ -91,13 +107,11 @@ impl Requests<'_> {
             && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
             && let Ok(spec) = alteration.apply(&table.spec)
         {
-            let mut estimates = (self.table_bytes)(id);
-            if let (true, Some(steward)) = (estimates.is_empty(), &self.steward) {
-                estimates = steward.table_bytes(self.map, id);
+            if !spec.has_layout_of(&table.spec) {
+                self.memory.relieved_at = self.env.now;
             }
-            estimates.sort_unstable();
-            let held_bytes = estimates.get(estimates.len() / 2).copied().unwrap_or(0);
-            self.admit("alter", &table.name, &spec, held_bytes)?;
+            let name = &table.name;
+            self.reserve(&format!("alter table {name:?}"), |all, case| all.define(case, name, &spec))?;
         }
         add(Change::EditTable { id, version, edit })
     }
@@ -109,6 +123,10 @@ impl Requests<'_> {
             return Break(Ok(Answer::Done));
         }
         require(check_restore(&step))?;
+        if let RestoreStep::Finish { key } | RestoreStep::FinishAsNew { key } = step {
+            self.reserve_for_staged(key)?;
+            return edit(Change::Restore(step));
+        }
         let RestoreStep::Begin { tables_version, ref tables, .. } = step else {
             return edit(Change::Restore(step));
         };
@@ -161,7 +179,8 @@ impl Requests<'_> {
 
     fn expect_drop(self, id: TableId) {
         self.memory.relieved_at = self.env.now;
-        self.steward.into_iter().for_each(|steward| steward.hear_drop(self.env, self.map, id));
+        let name = self.map.tables.get(id).map(|table| &*table.name);
+        self.steward.into_iter().for_each(|steward| steward.reservations().0.free(self.env, self.map, name));
     }
 
     pub(crate) fn drop_table(self, id: TableId) -> Checked {

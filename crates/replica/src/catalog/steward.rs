@@ -10,11 +10,10 @@ use embedps_protocol::{
     Address, Change, ClusterMap, Decline, Membership, NodeState, Progress, RestoreStep, ShardId, Shortfall,
     Time,
 };
-use embedps_table::{TableId, TableSpec};
 
 use super::placement::{Facts, Heat, Planner, Relief};
+use super::reservations::Reservations;
 use super::roster::Roster;
-use super::table_room::NewTables;
 use super::{FormerNodes, Records, Splits, splits};
 use crate::context::{Env, Outbox};
 
@@ -36,7 +35,7 @@ pub(crate) struct Steward {
     /// A version of the map, the facts and the absences, for which there was nothing to do.
     settled: (u64, Facts, Vec<Change>),
     shortfall: Option<Shortfall>,
-    new_tables: NewTables,
+    reservations: Reservations,
     splits: Splits,
 }
 
@@ -55,7 +54,7 @@ impl Steward {
             next_call: now,
             settled: Default::default(),
             shortfall: None,
-            new_tables: NewTables::default(),
+            reservations: Reservations::default(),
             splits: Splits::default(),
         }
     }
@@ -93,34 +92,8 @@ impl Steward {
         self.restores_heard.entry(key).and_modify(|heard| *heard = now);
     }
 
-    pub(super) fn hear_drop(&mut self, env: &Env, map: &ClusterMap, id: TableId) {
-        let name = map.tables.get(id).map(|table| &*table.name);
-        self.new_tables.note_drop(env.now, env.down_after(map.nodes.len()), name);
-    }
-
-    /// See [`NewTables::admit`]. A node that is down will be as full as it was.
-    pub(super) fn admit_table(
-        &mut self,
-        env: &Env,
-        map: &ClusterMap,
-        table: (&str, &TableSpec, u64),
-    ) -> Result<Result<(), String>, Decline> {
-        let said = |node: &Address| self.roster.said(node);
-        // A new leader would take a node that it has yet to hear for an empty one, and a reservation cannot be refused later.
-        let is_unknown = |node| said(node).is_none_or(|it| it.disk_free_bytes.is_none());
-        if table.1.capacity.is_some()
-            && !self.roster.knows_who_is_up(env, map)
-            && map.nodes.keys().any(is_unknown)
-        {
-            return Err(Decline::Busy);
-        }
-        self.new_tables.admit((env.now, env.down_after(map.nodes.len())), map, table, said)
-    }
-
-    /// The nodes' [estimates](Announcement::table_bytes) of a table's size.
-    pub(super) fn table_bytes(&self, map: &ClusterMap, id: TableId) -> Vec<u64> {
-        let all = map.nodes.keys().filter_map(|node| self.roster.said(node)).flat_map(|it| &it.table_bytes);
-        all.filter(|(table, _)| *table == id).map(|(_, bytes)| *bytes).collect()
+    pub(super) fn reservations(&mut self) -> (&mut Reservations, &Roster) {
+        (&mut self.reservations, &self.roster)
     }
 
     pub(crate) fn shortfall(&self) -> Option<Shortfall> {

@@ -4,13 +4,12 @@
 //! it applies the entry, and with all earlier ones counted. The verdict depends on the map alone, and a log is replayed
 //! by later programs too: these rules can change only with a new kind of entry.
 //!
-//! The map does not know how many rows there are. So its leader first asks [`NewTables`] whether a table fits beside them.
+//! The map does not know how many rows there are. So its leader first asks its [reservations](super::reservations) whether a table fits beside them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use embedps_protocol::peer::Announcement;
-use embedps_protocol::{Address, Change, ClusterMap, Decline, RestoreStep, Time};
+use embedps_protocol::{Address, Change, ClusterMap, RestoreStep, ShardId};
 use embedps_table::{Portion, Rate, Table, TableSpec};
 
 use super::splits::narrowest_width;
@@ -22,9 +21,9 @@ const EMPTY_TABLE_BYTES: u64 = 2 << 10;
 /// A new table leaves rows this much of their limit, and a restore room to put a second set of counts beside the first.
 const LIMIT_BYTES_PER_COUNT_BYTE: u64 = 2;
 /// So much fits into the slack of any node, however little its rows may take.
-const MIN_ROOM_BYTES: u64 = 1 << 20;
+pub(super) const MIN_ROOM_BYTES: u64 = 1 << 20;
 
-const REMEDY: &str =
+pub(super) const REMEDY: &str =
     "use fewer candidates or a lower max_rows, drop a table, add nodes or raise --memory-limit";
 
 /// Says why the change may not be made, if it adds tables that do not fit.
@@ -104,7 +103,7 @@ pub(super) fn empty_shard_bytes(map: &ClusterMap) -> u64 {
 }
 
 /// Says why the table of this name, new or not, may not have this definition.
-fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
+pub(super) fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     let others = map.tables.tables.iter().filter(|table| table.staged.is_some() || table.name != name);
     let visible =
         others.clone().filter(|table| table.staged.is_none()).map(|table| &table.spec).chain([spec]);
@@ -133,21 +132,24 @@ fn check_restore(map: &ClusterMap, tables: &[(String, TableSpec, Rate)]) -> Resu
     check_empty_tables(map, old().map(|table| &table.spec).chain(new))
 }
 
-/// What counts took when these verdicts were first logged. [`NewTables`] goes by what they take now.
+/// What counts took when these verdicts were first logged. The leader goes by what they take now.
 fn judged_count_bytes(spec: &TableSpec) -> u64 {
     spec.admission.map_or(0, |rule| 4 * u64::from(rule.candidates))
 }
 
-fn check_counts(map: &ClusterMap, bytes: u64) -> Result<(), String> {
+pub(super) fn check_counts(map: &ClusterMap, bytes: u64) -> Result<(), String> {
     check_nodes(map, "the counts of all tables' `candidates`", |_| bytes, LIMIT_BYTES_PER_COUNT_BYTE)
 }
 
 /// What a table counts for in a replica before it has a row.
-fn set_aside_bytes(spec: &TableSpec, portion: Portion) -> u64 {
+pub(super) fn set_aside_bytes(spec: &TableSpec, portion: Portion) -> u64 {
     spec.count_bytes() + spec.reserved_bytes(portion)
 }
 
-fn check_capacities<'a>(map: &ClusterMap, specs: impl Iterator<Item = &'a TableSpec>) -> Result<(), String> {
+pub(super) fn check_capacities<'a>(
+    map: &ClusterMap,
+    specs: impl Iterator<Item = &'a TableSpec>,
+) -> Result<(), String> {
     let specs = Vec::from_iter(specs.filter(|spec| set_aside_bytes(spec, Portion::ALL) > 0));
     let bytes = |portion| specs.iter().map(|spec| set_aside_bytes(spec, portion)).sum();
     check_nodes(map, "all tables' `max_rows` and `candidates`", bytes, 1)
@@ -161,16 +163,23 @@ fn check_empty_tables<'a>(
     check_nodes(map, "the tables, with their `candidates` but without a row,", |_| bytes, 1)
 }
 
+/// The nodes that have a replica of the shard, or are to get one.
+pub(super) fn homes(map: &ClusterMap, shard: ShardId) -> impl Iterator<Item = &Address> {
+    let placement = &map.shards[shard.0 as usize];
+    let members = placement.members.members().map(|it| &it.node);
+    members.filter(|node| !placement.target.contains(node)).chain(&placement.target)
+}
+
 /// The nodes that are not dead, each with its limit, its number of replicas, and the sum of `bytes` over those.
 /// That is with the moves that are under way.
-fn nodes(
+pub(super) fn nodes(
     map: &ClusterMap,
     bytes: impl Fn(Portion) -> u64,
 ) -> impl Iterator<Item = (&Address, u64, (u64, u64))> {
     let mut sums = BTreeMap::<&Address, (u64, u64)>::new();
-    for (shard, placement) in map.shard_ids().map(|shard| (shard, &map.shards[shard.0 as usize])) {
-        let (members, bytes) = (placement.members.members().map(|it| &it.node), bytes(map.portion(shard)));
-        for node in members.filter(|node| !placement.target.contains(node)).chain(&placement.target) {
+    for shard in map.shard_ids() {
+        let bytes = bytes(map.portion(shard));
+        for node in homes(map, shard) {
             let (count, sum) = sums.entry(node).or_default();
             (*count, *sum) = (*count + 1, sum.saturating_add(bytes));
         }
@@ -200,7 +209,7 @@ fn check_nodes(
 }
 
 /// No push to a table with a capacity is refused, so it must fit the disks whole. As with pushes, a minority's disks refuse nothing.
-fn check_disks<'a>(
+pub(super) fn check_disks<'a>(
     map: &ClusterMap,
     bytes: impl Fn(Portion) -> u64,
     said: impl Fn(&Address) -> Option<&'a Announcement>,
@@ -219,82 +228,4 @@ fn check_disks<'a>(
         }
     }
     Ok(())
-}
-
-/// The counts and capacities that the catalog's leader has let in, and that the nodes' announcements may not show yet.
-#[derive(Default)]
-pub(crate) struct NewTables {
-    /// By name, since all workers of a job ask for the same table at once. Each has what it was, and its new definition.
-    pending: BTreeMap<String, (Option<Former>, TableSpec)>,
-    /// From then on the announcements show all that has been created and dropped.
-    shown_at: Time,
-}
-
-/// What a table is before it is altered.
-#[derive(Clone, Copy)]
-struct Former {
-    spec: TableSpec,
-    /// Of its rows and counts, in one replica of each shard. A capacity need not find room for those again.
-    held_bytes: u64,
-}
-
-impl NewTables {
-    /// A table is dropped, which the announcements show within `lag`.
-    pub(crate) fn note_drop(&mut self, now: Time, lag: Duration, name: Option<&str>) {
-        self.pending.retain(|other, _| now < self.shown_at && Some(&**other) != name);
-        self.shown_at = now + lag;
-    }
-
-    /// Lets the table of this name have this definition, or says why that does not fit beside what the nodes use.
-    /// Declines until it can tell.
-    pub(crate) fn admit<'a>(
-        &mut self,
-        (now, lag): (Time, Duration),
-        map: &ClusterMap,
-        (name, spec, held_bytes): (&str, &TableSpec, u64),
-        said: impl Fn(&Address) -> Option<&'a Announcement>,
-    ) -> Result<Result<(), String>, Decline> {
-        let (own, is_shown) = (
-            (map.tables.named(name).map(|table| Former { spec: table.spec, held_bytes }), *spec),
-            now >= self.shown_at,
-        );
-        let added_bytes = |(old, new): &(Option<Former>, TableSpec), portion: Portion| {
-            let had_bytes = |old: Former| set_aside_bytes(&old.spec, portion).max(portion.of(old.held_bytes));
-            set_aside_bytes(new, portion).saturating_sub(old.map_or(0, had_bytes))
-        };
-        if added_bytes(&own, Portion::ALL) == 0 {
-            return Ok(Ok(()));
-        }
-        self.pending.retain(|_, _| !is_shown);
-        let mut all = BTreeMap::from_iter(map.tables.visible().map(|table| (&*table.name, &table.spec)));
-        all.extend(self.pending.iter().map(|(name, (_, spec))| (&**name, spec)).chain([(name, spec)]));
-        let count_bytes = spec.admission.map_or(0, |_| all.into_values().map(TableSpec::count_bytes).sum());
-        if let Err(why) = check_counts(map, count_bytes).and_then(|()| check_definition(map, name, spec)) {
-            return Ok(Err(why));
-        }
-        let others = || self.pending.iter().filter(|(other, _)| *other != name).map(|(_, change)| change);
-        let bytes = |portion| others().chain([&own]).map(|change| added_bytes(change, portion)).sum();
-        for (node, limit_bytes, (count, needed_bytes)) in nodes(map, bytes) {
-            let free_bytes = limit_bytes.saturating_sub(said(node).map_or(0, |it| it.used_bytes));
-            if needed_bytes > free_bytes.max(MIN_ROOM_BYTES) {
-                if !is_shown {
-                    return Err(Decline::Busy);
-                }
-                return Ok(Err(format!(
-                    "its `{}` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
-                    if spec.capacity.is_some() { "max_rows" } else { "candidates" },
-                    needed_bytes.div_ceil(1 << 20),
-                    free_bytes >> 20
-                )));
-            }
-        }
-        if spec.capacity.is_some()
-            && let Err(why) = check_disks(map, bytes, said)
-        {
-            return if is_shown { Ok(Err(why)) } else { Err(Decline::Busy) };
-        }
-        self.pending.insert(name.into(), own);
-        self.shown_at = now + lag;
-        Ok(Ok(()))
-    }
 }

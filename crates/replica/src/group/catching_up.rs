@@ -347,6 +347,10 @@ impl Replica {
         self.stage.is_ready() && self.reads.idle_time(cx.now) < cx.election_timeout()
     }
 
+    pub(crate) fn is_replaying(&self) -> bool {
+        matches!(self.stage, Stage::Replaying)
+    }
+
     pub(crate) fn takes_pieces(&self) -> bool {
         matches!(self.stage, Stage::Loading(_) | Stage::Copying(_))
     }

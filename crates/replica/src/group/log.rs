@@ -232,6 +232,11 @@ impl Replica {
         self.checkpoints.covered_bytes().unwrap_or(self.row_bytes())
     }
 
+    /// How much more than now its rows would take on the way through its log, after a restart.
+    pub(crate) fn shrunken_bytes(&self) -> u64 {
+        if self.is_durable() { self.checkpoints.replay_bytes().saturating_sub(self.row_bytes()) } else { 0 }
+    }
+
     /// If a checkpoint is due, the log it would free and how long ago the last was begun.
     pub(crate) fn checkpoint_due(
         &self,
@@ -240,8 +245,11 @@ impl Replica {
     ) -> Option<(u64, std::time::Duration)> {
         let (covered, age) = (self.checkpoints.covered(), self.checkpoints.age(cx.now));
         let log_bytes = self.uncovered_log_bytes(cx);
-        let due = self.machine.applied() > covered
-            && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
+        // Other shards may get the room that its log leads through. This much, in each replica, fits beside them.
+        let has_shrunk = self.shrunken_bytes() > cx.limits.overdraft_bytes / cx.replicas.max(1) as u64;
+        let due = has_shrunk
+            || (self.machine.applied() > covered
+                && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8));
         ((due || self.owes_checkpoint(cx))
             && self.is_established()
             && !self.checkpoints.is_backing_off(cx.now))

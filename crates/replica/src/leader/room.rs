@@ -107,7 +107,7 @@ impl Account {
         if unreserved().next().is_none() {
             return Some(Fit::Fits(0));
         }
-        let most_bytes = batch::most_growth_bytes(batch, tables);
+        let most_bytes = batch::most_growth(batch, tables, view.machine.rows().count()).bytes;
         if most_bytes > 0
             && memory.unfit_restore.is_some_and(|key| restores(tables, batch).any(|it| it == key))
         {

@@ -41,7 +41,7 @@ impl Machine {
         memory: &mut Memory,
         batch: Bytes,
     ) -> bool {
-        let growth_bytes = batch::most_growth_bytes(&batch, &self.state.tables);
+        let growth_bytes = batch::most_growth(&batch, &self.state.tables, 0).all_bytes();
         if self.rows.applying_bytes() >= env.limits.apply_bytes || !memory.has_room(&env.limits, growth_bytes)
         {
             return false;

@@ -54,8 +54,10 @@ impl Machine {
     ) -> bool {
         let is_push = matches!(entry.command, Command::Push(_) | Command::Write(..));
         let bytes = match self.next_weight {
-            Weight::Known(growth) => growth.bytes,
-            _ if is_push => batch::most_growth_bytes(&entry.payload, &self.state.tables),
+            Weight::Known(growth) => growth.all_bytes(),
+            _ if is_push => {
+                batch::most_growth(&entry.payload, &self.state.tables, self.rows.count()).all_bytes()
+            }
             _ => inherited_bytes(&entry.command),
         };
         if !memory.has_room(&env.limits, bytes) {

@@ -33,7 +33,8 @@ pub(crate) struct RowWork {
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
     usage: Vec<(TableId, Usage)>,
-    /// The sum of those.
+    /// The sums of those.
+    count: u64,
     reserved_bytes: u64,
 }
 
@@ -118,9 +119,14 @@ impl RowWork {
             (self.measured_index, self.staged_bytes) = (measuring.index, staged_bytes);
             // A cut may still have a crowd that has been deleted.
             self.largest_crowd = largest_crowd.max(if is_frozen { self.largest_crowd } else { 0 });
+            self.count = usage.iter().map(|(_, it)| it.rows).sum();
             self.reserved_bytes = usage.iter().map(|(_, it)| it.reserved_bytes).sum();
             (self.bytes, self.change_bytes, self.usage) = (bytes, change_bytes, usage);
         }
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
     }
 
     pub(crate) fn bytes(&self) -> u64 {

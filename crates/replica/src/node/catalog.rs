@@ -10,6 +10,9 @@ use crate::asker::Asker;
 use crate::catalog::{Checked, Requests, Steward};
 use crate::push::Proposal;
 
+/// So many replicas tell how large a table is. A restore may ask that of thousands of tables.
+const MAX_ESTIMATES: usize = 5;
+
 impl Node {
     /// At each tick.
     pub(super) fn tend_cluster(&mut self) {
@@ -58,9 +61,10 @@ impl Node {
         let leader = self.replicas.get(&ShardId::CATALOG).filter(|it| it.is_leader());
         let table_bytes = |id| {
             let own = self.replicas.iter().flat_map(|(shard, it)| it.table_bytes(map.portion(*shard)));
-            own.filter(|(table, _)| *table == id).map(|(_, bytes)| bytes).collect()
+            own.filter(|(table, _)| *table == id).map(|(_, bytes)| bytes).take(MAX_ESTIMATES).collect()
         };
         let checked = check(Requests {
+            connection: asker.connection,
             table_bytes: &table_bytes,
             env: &self.cx.env,
             map,

@@ -223,7 +223,7 @@ impl Node {
             self.replicas.iter().map(|(shard, it)| Vec::from_iter(it.table_bytes(map.portion(*shard))));
         let mut sizes = sizes.into_iter().find(|it| !it.is_empty()).unwrap_or_default();
         // One with a capacity counts as its reservation, and leaves its place to the next.
-        sizes.retain(|(id, _)| map.tables.get(*id).is_some_and(|it| it.spec.capacity.is_none()));
+        sizes.retain(|(id, _)| map.tables.get(*id).is_some_and(|it| !it.has_reserved_room()));
         sizes.sort_unstable_by_key(|(id, bytes)| (Reverse(*bytes), *id));
         sizes.truncate(MAX_TABLES);
         sizes
@@ -248,7 +248,7 @@ impl Node {
         };
         for (shard, replica) in &self.replicas {
             let bytes = replica.machine().counted_bytes();
-            if replica.has_all_rows() {
+            if replica.has_all_rows() && !replica.is_replaying() {
                 // A copy ends with a checkpoint, whose head holds the state once more.
                 it.sizes.push((*shard, bytes + replica.machine().state_bytes()));
             } else {

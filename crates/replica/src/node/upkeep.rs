@@ -86,6 +86,7 @@ impl Node {
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
         cx.memory
             .tick(memory_bytes, replicas.values().map(|it| it.machine().rows().unmeasured_bytes()).sum());
+        cx.memory.reserved_bytes = replicas.values().map(|it| it.machine().rows().reserved_bytes()).sum();
         let shards = replicas.len() - usize::from(replicas.contains_key(&ShardId::CATALOG));
         // Half of it would go to the pool, and a little to the share.
         let freed_bytes = staged_bytes / 2 + staged_bytes / 2 / shards.max(1) as u64;
@@ -248,7 +249,10 @@ impl Node {
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
         let staged_bytes = self.replicas.values().map(|it| it.machine().rows().staged_bytes()).sum();
+        // A node must be able to start again, whatever its logs lead through.
+        let start_bytes = row_bytes + self.replicas.values().map(Replica::shrunken_bytes).sum::<u64>();
         let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
+            || start_bytes.saturating_sub(staged_bytes) > limits.most_row_bytes()
             || self.cx.memory.ledger.is_full()
             || self.replicas.values().any(|replica| replica.machine().lacks_room(&self.cx));
         if out_of_memory != self.cx.memory.out_of_memory {

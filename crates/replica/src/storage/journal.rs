@@ -11,6 +11,8 @@ use crate::disk::Ticket;
 
 /// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
 const MAX_HELD_MESSAGES: usize = 1024;
+/// Room for more is given back, since a node may have hundreds of replicas.
+const USUAL_HELD_MESSAGES: usize = 4;
 /// The least log that calls for a checkpoint is tracked in this many steps.
 const OFFSET_STEPS: u64 = 64;
 
@@ -114,14 +116,18 @@ impl Journal {
         !self.held.is_empty()
     }
 
-    /// Keeps the message until all that has been written so far is synced.
+    /// Keeps the message until all that has been written so far is synced. A backlog of statuses asks for the same one many times.
     pub(super) fn hold(&mut self, to: ReplicaId, body: Body) {
-        if self.held.len() < MAX_HELD_MESSAGES {
+        let last = self.held.iter().rfind(|(_, other, _)| *other == to);
+        if self.held.len() < MAX_HELD_MESSAGES && last.is_none_or(|(.., last)| *last != body) {
             self.held.push_back((self.last_write, to, body));
         }
     }
 
     pub(super) fn pop_released(&mut self, is_synced: impl Fn(Ticket) -> bool) -> Option<(ReplicaId, Body)> {
+        if self.held.is_empty() {
+            self.held.shrink_to(USUAL_HELD_MESSAGES);
+        }
         self.held.pop_front_if(|(ticket, ..)| is_synced(*ticket)).map(|(_, to, body)| (to, body))
     }
 

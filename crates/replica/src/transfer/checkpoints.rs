@@ -26,6 +26,8 @@ pub(crate) struct Checkpoints {
     covered: u64,
     /// Of the rows in that one, if this process has written it.
     covered_bytes: Option<u64>,
+    /// The most that the rows have taken since that one began. A start leads through as much.
+    replay_bytes: u64,
     last_begun: Time,
     /// When the one that is being written was begun, or the first of those that were given up before it.
     owed_since: Option<Time>,
@@ -44,6 +46,8 @@ struct Draft {
     /// The most that each table has taken since it began, and the most that all have at one time.
     table_peaks: BTreeMap<TableId, u64>,
     peak_bytes: u64,
+    /// Takes the place of [`Checkpoints::replay_bytes`] once it is finished.
+    replay_bytes: u64,
     /// Where the last piece that went to the disk ended.
     written_to: Cursor,
     /// If it has only the rows that there were when it began: those, or the job that lists them.
@@ -73,6 +77,7 @@ impl Checkpoints {
             draft: None,
             covered,
             covered_bytes: None,
+            replay_bytes: 0,
             last_begun: now,
             owed_since: None,
             retry_at: None,
@@ -97,6 +102,15 @@ impl Checkpoints {
     /// Of the one that is being written: whether it waits for anything but credit.
     pub(crate) fn is_working(&self) -> Option<bool> {
         self.draft.as_ref().map(|it| it.cutting.is_some() || !it.writing.is_empty() || it.next == Cursor::END)
+    }
+
+    pub(crate) fn replay_bytes(&self) -> u64 {
+        self.replay_bytes
+    }
+
+    pub(super) fn note_rows(&mut self, bytes: u64) {
+        self.replay_bytes = self.replay_bytes.max(bytes);
+        self.draft.iter_mut().for_each(|draft| draft.replay_bytes = draft.replay_bytes.max(bytes));
     }
 
     pub(crate) fn count(&self) -> u64 {
@@ -149,6 +163,7 @@ impl Checkpoints {
             cut_bytes: 0,
             table_peaks: BTreeMap::new(),
             peak_bytes: 0,
+            replay_bytes: 0,
             written_to: Cursor::START,
             manifest: None,
             listing: None,
@@ -281,10 +296,12 @@ impl Checkpoints {
     /// Returns whether that has finished the checkpoint.
     pub(super) fn handle_written(&mut self, write: Ticket) -> bool {
         self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
-        let Some(Draft { head, cut_bytes, .. }) = self.draft.take_if(|draft| draft.finishing) else {
+        let Some(Draft { head, replay_bytes, cut_bytes, .. }) = self.draft.take_if(|draft| draft.finishing)
+        else {
             return false;
         };
         self.count += 1;
+        self.replay_bytes = replay_bytes;
         (self.owed_since, self.retry_at) = (None, None);
         (self.covered, self.covered_bytes) = (head.position.index, Some(cut_bytes));
         self.finished = Some(head);

@@ -161,6 +161,7 @@ impl Checkpoints {
 
     /// Call it when the rows have been measured. Where one table replaces another, a draft could come to hold both.
     pub(crate) fn abandon_if_bloated(&mut self, view: &View, out: &mut Outbox) {
+        self.note_rows(view.machine.rows().bytes());
         let tables = view.machine.rows().usage().iter().filter_map(|&(id, usage)| {
             Some((id, usage.rows * view.machine.state().tables.get(id)?.spec.row_memory_bytes()))
         });

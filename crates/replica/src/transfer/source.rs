@@ -28,7 +28,8 @@ const STALE_TIMEOUTS: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct Source {
-    chains: BTreeMap<ReplicaId, Chain>,
+    /// A tree keeps room for eleven, even when it is empty again.
+    chains: BTreeMap<ReplicaId, Box<Chain>>,
 }
 
 /// What the replica and its node can do for copiers now.
@@ -85,7 +86,9 @@ impl Source {
                 pace.close_window();
             }
         }
-        let mut max_entry_bytes = env.limits.replication_bytes;
+        // All of a node's replicas may be copied at once, and the first parcel of each needs no room.
+        let mut max_entry_bytes =
+            env.limits.replication_bytes.min(env.limits.queue_bytes / env.replicas.max(1));
         if progressed.is_none_or(|at| env.now - at > env.election_timeout()) {
             max_entry_bytes =
                 (max_entry_bytes / SMALL_PARCELS_PER_PARCEL).max(env.limits.piece_bytes).min(max_entry_bytes);
@@ -94,7 +97,16 @@ impl Source {
         let is_behind = self.chains.get(&copier).is_some_and(|old| old.is_behind);
         self.chains.insert(
             copier,
-            Chain { fetch, asked_at, is_owed, max_entry_bytes, under_way, is_behind, cutting, pace },
+            Box::new(Chain {
+                fetch,
+                asked_at,
+                is_owed,
+                max_entry_bytes,
+                under_way,
+                is_behind,
+                cutting,
+                pace,
+            }),
         );
     }
 

@@ -29,8 +29,29 @@ const MIN_SEGMENT_SLOTS: usize = 8;
 const MAX_SEGMENT_SLOTS: usize = 4096;
 /// Segments all split at about the same time, and are then half this full. Slots take 40 bytes a row at worst.
 const MAX_LOAD_SIXTEENTHS: usize = 13;
+const MAX_SEGMENT_ROWS: usize = MAX_SEGMENT_SLOTS * MAX_LOAD_SIXTEENTHS / 16;
+const SEGMENT_BYTES: usize = MAX_SEGMENT_SLOTS * size_of::<Slot>();
 /// Ordinary IDs leave at least 1,664 rows to a segment, give or take a few dozen.
 const MIN_MEAN_ROWS: usize = 1500;
+
+/// The index of ordinary IDs takes between so many bytes a row...
+pub(crate) const LEAST_ROW_BYTES: u64 = 19;
+/// ...and so many.
+pub(crate) const MOST_ROW_BYTES: u64 = 40;
+/// It goes from the one to the other within a few percent more rows. Meanwhile a new row adds up to this much, on average.
+pub(crate) const SPLITTING_ROW_BYTES: u64 = 512;
+
+/// About what the index of so many ordinary IDs takes.
+pub(crate) fn likely_bytes(rows: u64) -> u64 {
+    // By chance, segments split from when they have the first of these rows on average, until they have the second.
+    let (first, last) = ((MAX_SEGMENT_ROWS - 100) as f64, (MAX_SEGMENT_ROWS + 100) as f64);
+    let (rows, mut segments) = (rows as f64, MIN_SEGMENT_SLOTS as f64 / MAX_SEGMENT_SLOTS as f64);
+    while rows / segments > last {
+        segments *= 2.0;
+    }
+    let split = ((rows / segments - first) / (last - first)).max(0.0);
+    (segments * (1.0 + split) * SEGMENT_BYTES as f64) as u64
+}
 
 /// What the index knows of a row.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -138,6 +159,17 @@ impl Index {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         self.slots.memory_bytes() + size_of_val(&*self.segments) + size_of_val(&*self.directory)
+    }
+
+    /// What the splits of segments would add, if these IDs got slots. None has one, and none repeats.
+    pub(crate) fn split_bytes(&self, ids: &[u64]) -> usize {
+        let mut segments = Vec::from_iter(ids.iter().map(|id| self.segment_of(self.order.hash(*id))));
+        segments.sort_unstable();
+        let splits = segments.chunk_by(u32::eq).map(|new| {
+            let rows = self.segments[new[0] as usize].used_slots as usize + new.len();
+            rows.div_ceil(MAX_SEGMENT_ROWS).next_power_of_two() - 1
+        });
+        splits.sum::<usize>() * SEGMENT_BYTES
     }
 
     /// Where the search for an ID starts.

@@ -86,6 +86,7 @@ impl Store {
             }
         }
         self.marks = marks;
+        self.records.bound(Division::stripe_rows(division, stripe_bits));
         self.forget_forecast();
         let before = self.len();
         self.evict(at, cuts, Trim::Surplus);

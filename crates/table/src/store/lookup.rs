@@ -4,7 +4,7 @@ use super::{AHEAD_ROWS, Whole};
 use crate::Wire;
 use crate::cpu::{Spot, prefetch, vectorized};
 use crate::hash::stripe_of;
-use crate::index::BLOCK_IDS;
+use crate::index::{BLOCK_IDS, MOST_ROW_BYTES};
 
 /// An ID and its record.
 type Row<'a> = (u64, &'a [f32]);
@@ -50,8 +50,8 @@ impl Whole<'_> {
         })
     }
 
-    /// How many rows come of updating and assigning these IDs, which have none. An ID may repeat.
-    pub(crate) fn new_rows(&self, mut updated: Vec<u64>, mut assigned: Vec<u64>) -> usize {
+    /// What it adds to the memory to update and assign these IDs, which have no rows. An ID may repeat.
+    pub(crate) fn growth_bytes(&self, mut updated: Vec<u64>, mut assigned: Vec<u64>) -> u64 {
         let is_admitted = |pushes: &&[u64]| {
             let store = &self.stores[self.stripe_of(pushes[0])];
             store.counts.as_ref().zip(store.spec.admission).is_none_or(|(counts, rule)| {
@@ -59,10 +59,15 @@ impl Whole<'_> {
             })
         };
         updated.sort_unstable();
-        assigned.sort_unstable();
+        assigned.extend(updated.chunk_by(u64::eq).filter(is_admitted).map(|pushes| pushes[0]));
+        drop(updated);
+        assigned.sort_unstable_by_key(|id| self.stores[0].order.hash(*id));
         assigned.dedup();
-        let admitted = updated.chunk_by(u64::eq).filter(is_admitted);
-        assigned.len() + admitted.filter(|pushes| assigned.binary_search(&pushes[0]).is_err()).count()
+        let stripes = assigned.chunk_by(|one, next| self.stripe_of(*one) == self.stripe_of(*next));
+        let split_bytes: usize =
+            stripes.map(|ids| self.stores[self.stripe_of(ids[0])].index.split_bytes(ids)).sum();
+        let rows = assigned.len() as u64;
+        rows * self.spec().record_bytes() + (rows * MOST_ROW_BYTES).max(split_bytes as u64)
     }
 
     /// Stripe after stripe. One pass deals them out by their hashes, and leaves only an ID or two to be sorted at a time.

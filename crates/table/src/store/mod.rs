@@ -107,11 +107,13 @@ impl Store {
         stripe_bits: u32,
         stripe: usize,
     ) -> Self {
+        let mut records = Slab::new(spec.record_floats());
+        records.bound(Division::stripe_rows(division, stripe_bits));
         Self {
             spec,
             order,
             index: Index::new(order, stripe_bits),
-            records: Slab::new(spec.record_floats()),
+            records,
             holes: BTreeSet::new(),
             tidy_hash: 0,
             crowds: Crowds::new(&spec),

@@ -71,6 +71,11 @@ impl Division {
         }
     }
 
+    /// About the most that each stripe has.
+    pub(super) fn stripe_rows(division: Option<Self>, stripe_bits: u32) -> u64 {
+        division.map_or(u64::MAX, |it| it.max_rows >> stripe_bits)
+    }
+
     /// Pools are trimmed after each so many IDs of a section. Until then the new rows take memory beside the old.
     pub(crate) fn stride(self) -> u32 {
         (self.max_rows / 32).clamp(64, 4096) as u32

@@ -1,7 +1,6 @@
 """A healthy cluster must come back from an orderly stop, whatever its log has passed through."""
 
 import numpy as np
-import pytest
 
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
@@ -16,12 +15,8 @@ def fill(table: embedps.Table, rows: int) -> None:
         table.assign(np.arange(start, start + CHUNK), np.ones((CHUNK, DIM), np.float32)).result(PATIENCE_S)
 
 
-@pytest.mark.open_bug("Memory that is free can be refused", always=False)
-@pytest.mark.parametrize(
-    "old_rows", [CHUNK, SHARDS * NODE_ROWS], ids=["control", "a large table was dropped"]
-)
-def test_a_cluster_that_has_shrunk_after_a_drop_restarts(start_cluster: StartCluster, old_rows: int) -> None:
-    """Each node replays its first shard's dropped table beside the shards that it has gained."""
+def test_a_cluster_that_has_shrunk_after_a_drop_restarts(start_cluster: StartCluster) -> None:
+    """No node has room for its first shard's dropped table beside the shards that it has gained."""
 
     def prepare(node: Node) -> None:
         node.threads = 1
@@ -32,7 +27,7 @@ def test_a_cluster_that_has_shrunk_after_a_drop_restarts(start_cluster: StartClu
     staying = cluster.replicas(0)
     leaving = [node for node in cluster.nodes if node not in staying]
     with cluster.connect() as client:
-        fill(client.table("old", DIM), old_rows)
+        fill(client.table("old", DIM), SHARDS * NODE_ROWS)
         client.drop_table("old")
     cluster.verify()
     cluster.wait_settled()

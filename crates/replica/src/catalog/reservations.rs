@@ -1,0 +1,235 @@
+//! The account from which the catalog's leader reserves memory, for tables that are created, altered, restored or cloned.
+//!
+//! No push to a reserved table is refused, so nothing may be reserved twice. A node uses what it has announced, what the
+//! replicas that it is still loading or copying will take, and what has been reserved too lately to show in that.
+//!
+//! A refusal is final, so it never rests on an announcement from before the request, or from before a drop.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Address, ClusterMap, Decline, ShardId, Time};
+use embedps_table::{Portion, TableId, TableSpec};
+
+use super::roster::Roster;
+use super::table_room::{
+    MIN_ROOM_BYTES, REMEDY, check_capacities, check_counts, check_definition, check_disks, homes, nodes,
+    set_aside_bytes,
+};
+use crate::ConnectionId;
+use crate::context::Env;
+
+/// So many requests at once may wait for newer announcements.
+const MAX_WAITING: usize = 1 << 16;
+
+/// Declines until it can tell, and then says why something does not fit, if it does not.
+pub(super) type Verdict = Result<Result<(), String>, Decline>;
+
+/// What the leader knows as it decides on one request.
+#[derive(Clone, Copy)]
+pub(super) struct Case<'a> {
+    pub(super) env: &'a Env,
+    pub(super) map: &'a ClusterMap,
+    pub(super) roster: &'a Roster,
+    pub(super) connection: ConnectionId,
+    /// About what one replica of each shard holds of a table, in all, by each of this node's replicas.
+    pub(super) table_bytes: &'a dyn Fn(TableId) -> Vec<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Reservations {
+    /// Those that the announcements may not show yet. They go by name, since all workers of a job ask for the same table at once.
+    pending: BTreeMap<String, Reservation>,
+    /// From then on the announcements show all that has been reserved and freed.
+    shown_at: Time,
+    /// The tables' version at the last reservation, and the key of its restore.
+    last: Option<(u64, Option<u64>)>,
+    /// When each request was first found not to fit.
+    waiting: BTreeMap<(ConnectionId, String), Time>,
+}
+
+/// The sizes are of one replica of each shard.
+#[derive(Clone, Copy)]
+struct Reservation {
+    spec: TableSpec,
+    /// The table that has its name so far, and what that holds. Its room passes to this one.
+    former: Option<(TableSpec, u64)>,
+    /// What a restore has loaded.
+    staged_bytes: u64,
+}
+
+impl Reservation {
+    fn new(case: Case, name: &str, spec: TableSpec) -> Self {
+        let former = case.map.tables.named(name).map(|table| (table.spec, case.held_bytes(table.id)));
+        Self { spec, former, staged_bytes: 0 }
+    }
+
+    fn had_bytes(&self, portion: Portion) -> u64 {
+        let former = self.former.map(|(spec, bytes)| set_aside_bytes(&spec, portion).max(portion.of(bytes)));
+        former.unwrap_or(0).saturating_add(portion.of(self.staged_bytes))
+    }
+
+    fn added_bytes(&self, portion: Portion) -> u64 {
+        set_aside_bytes(&self.spec, portion).saturating_sub(self.had_bytes(portion))
+    }
+}
+
+impl Reservations {
+    /// The table of this name is dropped or made smaller.
+    pub(super) fn free(&mut self, env: &Env, map: &ClusterMap, name: Option<&str>) {
+        self.pending.retain(|other, _| env.now < self.shown_at && Some(&**other) != name);
+        self.shown_at = env.now + env.down_after(map.nodes.len());
+    }
+
+    /// Lets the table of this name, new or not, have this definition.
+    pub(super) fn define(&mut self, case: Case, name: &str, spec: &TableSpec) -> Verdict {
+        let (Case { env, map, .. }, own) = (case, Reservation::new(case, name, *spec));
+        if own.added_bytes(Portion::ALL) == 0 {
+            if own.former.is_some_and(|(old, _)| !old.has_layout_of(spec)) {
+                self.free(env, map, None);
+                self.pending.entry(name.into()).and_modify(|earlier| earlier.spec = *spec);
+            }
+            return Ok(Ok(()));
+        }
+        self.pending.retain(|_, _| env.now < self.shown_at);
+        let mut all = BTreeMap::from_iter(map.tables.visible().map(|table| (&*table.name, &table.spec)));
+        all.extend(self.pending.iter().map(|(name, it)| (&**name, &it.spec)).chain([(name, spec)]));
+        let count_bytes = spec.admission.map_or(0, |_| all.into_values().map(TableSpec::count_bytes).sum());
+        match check_counts(map, count_bytes).and_then(|()| check_definition(map, name, spec)) {
+            Ok(()) => self.reserve(case, [(name.into(), own)].into(), None),
+            refusal => Ok(refusal),
+        }
+    }
+
+    /// Lets a restore or a clone put its tables in place. Until then they reserve nothing, since they give way to pushes.
+    /// The map must have all earlier changes.
+    pub(super) fn place(&mut self, case: Case, key: u64) -> Verdict {
+        let (Case { env, map, .. }, staged) = (case, || case.map.tables.staged_by(key));
+        let own = BTreeMap::from_iter(staged().map(|table| {
+            let staged_bytes = table.spec.capacity.map_or(u64::MAX, |_| case.held_bytes(table.id));
+            (
+                table.name.clone(),
+                Reservation { staged_bytes, ..Reservation::new(case, &table.name, table.spec) },
+            )
+        }));
+        let is_overtaken = self.last.is_some_and(|(version, last_key)| {
+            last_key != Some(key) && staged().any(|table| table.id.0 <= version)
+        });
+        if own.values().all(|it| it.added_bytes(Portion::ALL) == 0) {
+            self.free(env, map, None);
+            return Ok(Ok(()));
+        }
+        let kept = map.tables.visible().filter(|table| !own.contains_key(&table.name));
+        if let Err(why) = check_capacities(map, kept.chain(staged()).map(|table| &table.spec)) {
+            return Ok(Err(why));
+        }
+        self.pending.retain(|_, _| env.now < self.shown_at);
+        if is_overtaken {
+            return self.reserve(case, own, Some(key));
+        }
+        // It has just asked the nodes itself, and only it knows whether it may use the room that is kept for backups.
+        self.book(case, own, Some(key));
+        Ok(Ok(()))
+    }
+
+    fn reserve(&mut self, case: Case, own: BTreeMap<String, Reservation>, key: Option<u64>) -> Verdict {
+        let Case { env, map, connection, .. } = case;
+        let others = || self.pending.iter().filter(|(name, _)| !own.contains_key(*name));
+        let bytes = |portion| others().chain(&own).map(|(_, it)| it.added_bytes(portion)).sum();
+        let verdict = case.check(bytes, own.values().any(|it| it.spec.capacity.is_some()))?;
+
+        let request = (connection, own.keys().next().cloned().unwrap_or_default());
+        self.waiting.retain(|_, since| env.now - *since < 4 * env.down_after(map.nodes.len()));
+        let since = self.waiting.remove(&request).unwrap_or(env.now);
+        let is_early = env.now - since < 2 * env.announce_period(map.nodes.len());
+        if verdict.is_ok() {
+            self.book(case, own, key);
+        } else if (env.now < self.shown_at || is_early) && self.waiting.len() < MAX_WAITING {
+            self.waiting.insert(request, since);
+            return Err(Decline::Busy);
+        }
+        Ok(verdict)
+    }
+
+    fn book(&mut self, Case { env, map, .. }: Case, own: BTreeMap<String, Reservation>, key: Option<u64>) {
+        for (name, new) in own {
+            // The announcements may be from before an earlier change too.
+            self.pending
+                .entry(name)
+                .and_modify(|it| *it = Reservation { former: it.former, ..new })
+                .or_insert(new);
+        }
+        self.shown_at = env.now + env.down_after(map.nodes.len());
+        self.last = Some((map.tables.version, key));
+    }
+}
+
+impl Case<'_> {
+    /// The leader may have no rows of its own to judge by.
+    fn held_bytes(&self, id: TableId) -> u64 {
+        let mut estimates = (self.table_bytes)(id);
+        if estimates.is_empty() {
+            let all = self
+                .map
+                .nodes
+                .keys()
+                .filter_map(|node| self.roster.said(node))
+                .flat_map(|it| &it.table_bytes);
+            estimates.extend(all.filter(|(table, _)| *table == id).map(|(_, bytes)| bytes));
+        }
+        estimates.sort_unstable();
+        estimates.get(estimates.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Whether so many more `bytes` fit into each replica, which are for rows or only for counts.
+    fn check(&self, bytes: impl Fn(Portion) -> u64, has_rows: bool) -> Verdict {
+        let Self { env, map, roster, .. } = *self;
+        // A new leader would take a node that it has yet to hear for an empty one.
+        let is_unheard = |node| roster.said(node).is_none_or(|it| it.disk_free_bytes.is_none());
+        if has_rows && !roster.knows_who_is_up(env, map) && map.nodes.keys().any(is_unheard) {
+            return Err(Decline::Busy);
+        }
+        let used = self.used_bytes();
+        for (node, limit_bytes, (count, needed_bytes)) in nodes(map, &bytes) {
+            if needed_bytes <= MIN_ROOM_BYTES {
+                continue;
+            }
+            let used_bytes = used.get(node).copied().unwrap_or(Some(0)).ok_or(Decline::Busy)?;
+            let free_bytes = limit_bytes.saturating_sub(used_bytes);
+            if needed_bytes > free_bytes {
+                return Ok(Err(format!(
+                    "its `{}` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
+                    if has_rows { "max_rows" } else { "candidates" },
+                    needed_bytes.div_ceil(1 << 20),
+                    free_bytes >> 20
+                )));
+            }
+        }
+        Ok(if has_rows { check_disks(map, bytes, |node| roster.said(node)) } else { Ok(()) })
+    }
+
+    /// What each node uses once it is up and has all its rows. It is `None` while it loads a shard whose size nobody knows.
+    fn used_bytes(&self) -> BTreeMap<&Address, Option<u64>> {
+        let Self { env, map, roster, .. } = *self;
+        let up = BTreeMap::from_iter(roster.up(env, map));
+        // A node that is down may have missed a drop.
+        let mut sizes = BTreeMap::<ShardId, (bool, u64)>::new();
+        for node in map.nodes.keys() {
+            for (shard, bytes) in roster.said(node).into_iter().flat_map(|it| &it.sizes) {
+                let best = sizes.entry(*shard).or_default();
+                *best = (up.contains_key(node), *bytes).max(*best);
+            }
+        }
+        let mut used = BTreeMap::from_iter(up.iter().map(|(node, said)| (*node, Some(said.used_bytes))));
+        for (shard, node) in
+            map.shard_ids().flat_map(|shard| homes(map, shard).map(move |node| (shard, node)))
+        {
+            let own = up.get(node).map(|said| &said.sizes);
+            if own.is_none_or(|own| own.binary_search_by_key(&shard, |(shard, _)| *shard).is_err()) {
+                let size = sizes.get(&shard).map(|(_, bytes)| *bytes).or(own.is_none().then_some(0));
+                let sum = used.entry(node).or_insert(Some(0));
+                *sum = sum.zip(size).map(|(sum, bytes)| sum.saturating_add(bytes));
+            }
+        }
+        used
+    }
+}

@@ -9,7 +9,7 @@ use std::ops::ControlFlow::Break;
 use std::time::Duration;
 
 use embedps_net::{Error, Reader, Writer, keep_pulsing, now};
-use embedps_protocol::{Access, Decline, Op, Request, Response, Role, codec};
+use embedps_protocol::{Access, Decline, Op, Request, Response, Role, Time, codec};
 use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
@@ -21,6 +21,9 @@ use crate::outlets::Outlet;
 use crate::quota::{Arrival, Guest, Read};
 use crate::rows::Shards;
 use crate::strangers::complain;
+
+/// How often the driver hears that large requests are arriving.
+const ARRIVAL_PERIOD: Duration = Duration::from_secs(2);
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
 struct Open<'a> {
@@ -63,13 +66,13 @@ pub(crate) async fn serve(
 
 impl Open<'_> {
     async fn read_requests(&self, reader: &mut Reader) -> Result<(), Error> {
-        let mut pace = Allowance::pace();
+        let (mut pace, mut tell_at) = (Allowance::pace(), now());
         loop {
             self.outlet.outbox.drained_until(|| self.outlet.may_ask()).await;
             self.guest.check_length(reader.announced_bytes().await?)?;
             let reading = async {
                 if self.guest.role > Role::Read {
-                    return self.read_from_trainer(reader).await;
+                    return self.read_from_trainer(reader, &mut tell_at).await;
                 }
                 if let Some(time) = self.read_from_reader(reader).await? {
                     let now = now();
@@ -89,7 +92,7 @@ impl Open<'_> {
         }
     }
 
-    async fn read_from_trainer(&self, reader: &mut Reader) -> Result<(), Error> {
+    async fn read_from_trainer(&self, reader: &mut Reader, tell_at: &mut Time) -> Result<(), Error> {
         reader.peek().await?;
         let (mut count, mut sum) = (0, 0);
         for price in reader.buffered_messages().map(|message| price(message.len(), message)) {
@@ -105,10 +108,28 @@ impl Open<'_> {
                 requests.push(codec::decode(message)?);
             }
             self.hand_on(requests, permit);
-        } else if let Some((arrival, permit)) = self.read_in_turns(reader).await? {
+            return Ok(());
+        }
+        let read = tokio::select! {
+            biased;
+            read = self.read_in_turns(reader) => read?,
+            never = self.keep_telling(tell_at) => match never {},
+        };
+        if let Some((arrival, permit)) = read {
             self.hand_on(vec![arrival.decode()?], permit);
         }
         Ok(())
+    }
+
+    async fn keep_telling(&self, tell_at: &mut Time) -> std::convert::Infallible {
+        loop {
+            let now = now();
+            if now >= *tell_at {
+                self.inbox.arriving(self.id);
+                *tell_at = now + ARRIVAL_PERIOD;
+            }
+            tokio::time::sleep(*tell_at - now).await;
+        }
     }
 
     /// Reads one request. Returns what it counts for, if it is one that is [paced](crate::allowance).

@@ -198,7 +198,11 @@ impl Driver {
                     }
                 }
             }
-            FromClient::Closed(id) => self.clients.close(id),
+            FromClient::Arriving(id) => self.node.note_arrival(embedps_net::now(), id),
+            FromClient::Closed(id) => {
+                self.node.note_closed(embedps_net::now());
+                self.clients.close(id);
+            }
         }
     }
 

@@ -38,6 +38,7 @@ pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     /// With the time at which they were queued.
     Requests(ConnectionId, Vec<(Request, Option<Screened>)>, Time, Permit),
+    Arriving(ConnectionId),
     Closed(ConnectionId),
 }
 
@@ -113,6 +114,10 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
 impl Inbox {
     pub(crate) fn post(&self, input: Urgent) {
         let _ = self.urgent.send(input);
+    }
+
+    pub(crate) fn arriving(&self, id: ConnectionId) {
+        let _ = self.clients.send(FromClient::Arriving(id));
     }
 
     pub(crate) fn rows(&self, shard: ShardId, ticket: Ticket, result: RowResult) {

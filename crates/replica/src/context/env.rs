@@ -43,6 +43,7 @@ pub(crate) struct Env {
     pub(crate) all_change_bytes: usize,
     /// How many replicas share those.
     pub(crate) replicas: usize,
+    pub(crate) arrivals: crate::push::Arrivals,
 }
 
 impl Env {
@@ -64,6 +65,7 @@ impl Env {
             stopping: false,
             saving: false,
             replicas: 0,
+            arrivals: Default::default(),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::grants::{Offer, group_rate};
 use crate::link::Links;
 use crate::machine::Machine;
 use crate::memory::Memory;
-use crate::push::{Aging, Attempt, Pending, Proposal, Standing};
+use crate::push::{Aging, Attempt, Grant, Pending, Proposal, Standing};
 use crate::reserve::Reserve;
 use crate::view::View;
 
@@ -46,6 +46,7 @@ impl Leader {
         if let (None, Some(opening)) = (proposal.tag(), proposal.attempt()) {
             self.note_waiting(view, asker, opening);
         }
+        proposal.tag().into_iter().for_each(|tag| self.aging.arrived(tag));
         let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal));
         if fits_in_log && self.inbox.take_in(view.env.now, request, inbox_bounds(view.env), reserve) {
             return Ok(());
@@ -108,7 +109,11 @@ impl Leader {
             return None;
         }
         let offer = self.inbox.grant(view.env.now, inbox_bounds(view.env), reserve)?;
-        self.aging.answered(view.env.now, offer.tag.session);
+        self.aging.granted(
+            view.env.now,
+            offer.tag.session,
+            Grant::new(view.env.now, offer.asker, offer.bytes),
+        );
         Some((offer.asker, Answer::Granted { credit_bytes: self.standing_grant(view, offer.bytes) }))
     }
 
@@ -287,6 +292,7 @@ impl Leader {
             return None;
         }
         let state = view.machine.state();
+        let is_child = view.env.map.as_ref().is_some_and(|map| map.first_range(view.shard()).is_none());
         let shard = Standing {
             age_s: state.age_s,
             may_lag: state.level() >= Level::SECOND,
@@ -295,7 +301,9 @@ impl Leader {
                 self.inbox.is_waiting(session)
                     || self.next.as_ref().is_some_and(|it| it.proposal.pusher() == Some(session))
             },
-            has_unseen_session: &|| state.sessions.has_one_unused_since(self.first_index),
+            arrivals: &view.env.arrivals,
+            // A child has its parent's, whose indexes are of another log.
+            has_older_session: &|| is_child || state.sessions.has_one_opened_before(self.first_index),
             tables_of: &|team| expiring_tables(view, self.tables.at_end(state), team),
             rows: &|| rows_to_sweep_each_second(view.machine),
         };

@@ -183,9 +183,14 @@ impl Vetting {
                 out.cover("push declined for a gap");
                 return Err(Decline::Gap);
             }
-            _ => {
+            next => {
                 out.counters.repeated_pushes += 1;
-                return Ok(Command::Repeat(tag).into());
+                // Its answer is that the session has ended, but its rows must stay alive as if it were refused.
+                let (level, why) =
+                    (view.machine.state().level(), Refusal::Invalid("the session has ended".into()));
+                let keeping = next.is_none().then(|| refuse(level, tables, tag, why, &batch));
+                let keeping = keeping.filter(|it| it.before.is_some() || !it.payload.is_empty());
+                return Ok(keeping.unwrap_or(Command::Repeat(tag).into()));
             }
         }
         if tables_version > tables.version {

@@ -214,6 +214,7 @@ impl Machine {
 
     fn apply_push(&mut self, step: &mut Step, entry: &Entry, tag: &PushTag, intent: Intent) -> Outcome {
         let index = entry.position.index;
+        let has_rows = matches!(intent, Intent::Apply);
         match self.state.sessions.judge(index, tag, intent) {
             Verdict::Apply => {
                 step.out.counters.pushes += 1;
@@ -236,6 +237,11 @@ impl Machine {
             Verdict::OutOfOrder => Outcome::OutOfOrder,
             Verdict::SessionEnded => {
                 step.out.cover("push after its session ended");
+                if has_rows && self.state.level() >= Level::SECOND {
+                    let kept = batch::keeping(&entry.payload, &self.state.tables).into();
+                    let ticket = self.begin_applying(step, entry);
+                    step.out.rows(self.shard, RowJob::Apply { ticket, index, batch: kept });
+                }
                 // No split outlives its parent's history, so a child is younger than any `recover` of its ancestors.
                 let is_recovered = tag.session.index < step.host.history.first_index
                     || History::has_begun_between(tag.session.index, self.applied);

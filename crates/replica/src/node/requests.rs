@@ -38,6 +38,16 @@ impl Node {
         self.handle_routed_request(now, (from, Team::UNCONFINED), Route::Reader, request, None);
     }
 
+    /// A large request is arriving on the connection. Say so every few seconds, so that the rows of granted pushes do not expire.
+    pub fn note_arrival(&mut self, now: Time, on: ConnectionId) {
+        self.cx.env.arrivals.insert(on, now);
+    }
+
+    /// A client's connection has ended. It is forgotten only later, since its client has a while to come back.
+    pub fn note_closed(&mut self, now: Time) {
+        self.cx.env.arrivals.retain(|_, at| now < *at + crate::push::RETRY_PATIENCE);
+    }
+
     /// The driver has answered these under the shard's [`Output::Permit`]. Tell the node once a tick, and before a report.
     pub fn note_permitted_pulls(&mut self, now: Time, shard: ShardId, pulls: u64, rows: u64) {
         self.set_time(now);

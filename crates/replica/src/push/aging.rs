@@ -16,7 +16,7 @@ use std::time::Duration;
 use embedps_protocol::{Command, PushTag, SessionId, Team, Time};
 use embedps_table::{Sweep, TableId};
 
-use super::awaited::{Attempt, Awaited, RETRY_PATIENCE};
+use super::awaited::{Arrivals, Attempt, Awaited, Grant, RETRY_PATIENCE};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The rows that one entry should look at, which takes about a millisecond.
@@ -33,8 +33,9 @@ pub(crate) struct Standing<'a> {
     /// Since when the oldest request has waited for the log.
     pub(crate) in_line: Option<Time>,
     pub(crate) is_in_line: &'a dyn Fn(SessionId) -> bool,
-    /// Whether some session has had no push since the election.
-    pub(crate) has_unseen_session: &'a dyn Fn() -> bool,
+    pub(crate) arrivals: &'a Arrivals,
+    /// Whether some session is older than the election. One push of its client does not show that it has sent all again.
+    pub(crate) has_older_session: &'a dyn Fn() -> bool,
     /// Those whose rows expire, and that the team may push to.
     pub(crate) tables_of: &'a dyn Fn(Team) -> Vec<TableId>,
     /// How many a second must look at, unless no table's rows expire.
@@ -85,6 +86,16 @@ impl Aging {
         self.awaited.values_mut().for_each(|it| it.renew(now, session));
     }
 
+    pub(crate) fn granted(&mut self, now: Time, session: SessionId, grant: Grant) {
+        self.answered(now, session);
+        self.awaited.values_mut().for_each(|it| it.granted(session, grant));
+    }
+
+    /// See [`Awaited::arrived`].
+    pub(crate) fn arrived(&mut self, tag: PushTag) {
+        self.awaited.values_mut().for_each(|it| it.arrived(tag));
+    }
+
     /// A push has entered the log, to be saved or refused. Either keeps its rows.
     pub(crate) fn logged(&mut self, now: Time, tag: PushTag) {
         (self.has_taken_push, self.has_ever_taken_push) = (true, true);
@@ -111,10 +122,12 @@ impl Aging {
         if now < self.second_ends || !is_next {
             return None;
         }
-        if now < self.all_back && self.has_ever_taken_push && !(shard.has_unseen_session)() {
+        if now < self.all_back && self.has_ever_taken_push && !(shard.has_older_session)() {
             self.all_back = now;
         }
-        let review = |(team, it): (&Team, &mut Awaited)| Some((*team, it.review(now, shard.is_in_line)?));
+        let review = |(team, it): (&Team, &mut Awaited)| {
+            Some((*team, it.review(now, shard.arrivals, shard.is_in_line)?))
+        };
         let waits = BTreeMap::from_iter(self.awaited.iter_mut().filter_map(review));
         self.awaited.retain(|team, _| waits.contains_key(team));
         let (confined, others): (BTreeMap<_, _>, _) =
@@ -154,8 +167,9 @@ mod tests {
         age_s: 0,
         may_lag: true,
         in_line: None,
+        arrivals: &Arrivals::new(),
         is_in_line: &|_| false,
-        has_unseen_session: &|| false,
+        has_older_session: &|| false,
         tables_of: &|_| vec![TableId(1)],
         rows: &|| Some(0),
     };
@@ -190,7 +204,7 @@ mod tests {
     fn a_new_leader_deletes_nothing_until_all_clients_could_be_back() {
         let [idle, busy] = &mut [(); 2].map(|()| Aging::after_election(at(0)));
         assert_eq!([11_999, 12_000].map(|ms| lag_s(idle, ms, &IDLE)), [None, Some(0)]);
-        let shard = Standing { has_unseen_session: &|| true, ..IDLE };
+        let shard = Standing { has_older_session: &|| true, ..IDLE };
         assert_eq!(
             [11_000, 12_000].map(|ms| lag_beside_pushes_s(busy, ms, &shard)),
             [Some(u32::MAX), Some(0)]

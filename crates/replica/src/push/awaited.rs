@@ -8,14 +8,45 @@ use std::time::Duration;
 
 use embedps_protocol::{PushTag, SessionId, Time};
 
+use crate::ConnectionId;
+use crate::asker::{Asker, Route};
+
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
-pub(super) const RETRY_PATIENCE: Duration = Duration::from_secs(12);
+pub(crate) const RETRY_PATIENCE: Duration = Duration::from_secs(12);
 /// A client that had to wait has as long again, up to this, to tell of the pushes that it has queued meanwhile.
 const MAX_FOLLOW_UP: Duration = Duration::from_secs(4);
 /// Those count as having reached the shard so long after its last word, if its next comes later.
 const TRAVEL_TIME: Duration = Duration::from_secs(2);
 /// Places for clients without a session.
 const SPARE_PLACES: usize = 64;
+
+/// A granted push is awaited while its connection brings rows, but no longer than it would take at this rate.
+const MIN_BYTES_PER_S: usize = 4 << 10;
+/// The leader does not see the connection of one that is relayed, so that is awaited for as long as it would take at this rate.
+const MIN_RELAYED_BYTES_PER_S: usize = 128 << 10;
+
+/// Pushes that a client has been told to send. It says nothing more until they have arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Grant {
+    connection: Option<ConnectionId>,
+    until: Time,
+}
+
+impl Grant {
+    pub(crate) fn new(now: Time, asker: Asker, bytes: usize) -> Self {
+        let connection = (!matches!(asker.route, Route::Relay { .. })).then_some(asker.connection);
+        let travel_s = bytes / connection.map_or(MIN_RELAYED_BYTES_PER_S, |_| MIN_BYTES_PER_S);
+        Self { connection, until: now + RETRY_PATIENCE + Duration::from_secs(travel_s as u64) }
+    }
+
+    fn is_on_its_way(&self, now: Time, arrivals: &Arrivals) -> bool {
+        let is_busy = |id| arrivals.get(&id).is_some_and(|at| now < *at + RETRY_PATIENCE);
+        now < self.until && self.connection.is_none_or(is_busy)
+    }
+}
+
+/// When each connection was last seen to bring a large request.
+pub(crate) type Arrivals = BTreeMap<ConnectionId, Time>;
 
 /// A client's push, or the opening of the session for its first. That session has no index yet.
 #[derive(Clone, Copy)]
@@ -43,6 +74,7 @@ struct Client {
     untold_since: Time,
     until: Time,
     unserved_since: Option<Time>,
+    grant: Option<Grant>,
     /// Only the later one grows, so the wait of a client that always has a backlog moves on too.
     oldest: Option<Run>,
     later: Option<Run>,
@@ -68,6 +100,7 @@ impl Awaited {
             untold_since: now,
             until: now,
             unserved_since: None,
+            grant: None,
             oldest: None,
             later: None,
         };
@@ -97,6 +130,22 @@ impl Awaited {
         self.clients.entry(session.key).and_modify(|client| client.until = now + RETRY_PATIENCE);
     }
 
+    pub(super) fn granted(&mut self, session: SessionId, grant: Grant) {
+        if let Some(client) = self.clients.get_mut(&session.key) {
+            let until = client.grant.map_or(grant.until, |earlier| earlier.until.max(grant.until));
+            client.grant = Some(Grant { until, ..grant });
+        }
+    }
+
+    /// A push has arrived, whatever becomes of it. If it is the last that its client has told of, no other is on its way.
+    pub(super) fn arrived(&mut self, tag: PushTag) {
+        if let Some(client) = self.clients.get_mut(&tag.session.key)
+            && client.later.or(client.oldest).is_none_or(|run| run.last <= tag.sequence)
+        {
+            client.grant = None;
+        }
+    }
+
     pub(super) fn logged(&mut self, now: Time, tag: PushTag) {
         let Some(client) = self.clients.get_mut(&tag.session.key).filter(|it| it.oldest.is_some()) else {
             return;
@@ -114,8 +163,16 @@ impl Awaited {
     }
 
     /// Gives up those who have stayed away, and says since when any of the rest has waited.
-    pub(super) fn review(&mut self, now: Time, is_in_line: impl Fn(SessionId) -> bool) -> Option<Time> {
-        self.clients.retain(|_, it| now < it.until || (it.oldest.is_some() && is_in_line(it.session)));
+    pub(super) fn review(
+        &mut self,
+        now: Time,
+        arrivals: &Arrivals,
+        is_in_line: impl Fn(SessionId) -> bool,
+    ) -> Option<Time> {
+        let is_coming = |it: &Client| {
+            is_in_line(it.session) || it.grant.is_some_and(|it| it.is_on_its_way(now, arrivals))
+        };
+        self.clients.retain(|_, it| now < it.until || (it.oldest.is_some() && is_coming(it)));
         self.others.take_if(|others| now >= others.end);
         let times = self.clients.values().map(|it| it.oldest.map_or(it.untold_since, |run| run.since));
         times.chain(self.others.as_ref().map(|others| others.start)).min()
@@ -139,21 +196,24 @@ mod tests {
         let mut awaited = Awaited::default();
         (1..4).for_each(|s| awaited.add(at(s), push(1, 10 * s).into(), 0));
         [push(2, 99), push(1, 9)].into_iter().for_each(|other| awaited.logged(at(4), other));
-        assert_eq!(awaited.review(at(4), |_| false), Some(at(1)));
+        assert_eq!(awaited.review(at(4), &Arrivals::new(), |_| false), Some(at(1)));
         awaited.logged(at(5), push(1, 10));
         awaited.add(at(6), push(1, 40).into(), 0);
         awaited.logged(at(7), push(1, 30));
-        assert_eq!(awaited.review(at(7), |_| false), Some(at(5)));
+        assert_eq!(awaited.review(at(7), &Arrivals::new(), |_| false), Some(at(5)));
         awaited.logged(at(10), push(1, 40));
-        assert_eq!([11, 12].map(|s| awaited.review(at(s), |_| false)), [Some(at(8)), None]);
+        assert_eq!([11, 12].map(|s| awaited.review(at(s), &Arrivals::new(), |_| false)), [Some(at(8)), None]);
     }
 
     #[test]
     fn a_client_is_given_up_only_when_it_is_silent_and_not_in_line() {
         let mut awaited = Awaited::default();
         awaited.add(at(1), push(1, 0).into(), 0);
-        assert!(awaited.review(at(12), |_| false).is_some() && awaited.review(at(60), |_| true).is_some());
-        assert_eq!(awaited.review(at(60), |_| false), None);
+        assert!(
+            awaited.review(at(12), &Arrivals::new(), |_| false).is_some()
+                && awaited.review(at(60), &Arrivals::new(), |_| true).is_some()
+        );
+        assert_eq!(awaited.review(at(60), &Arrivals::new(), |_| false), None);
     }
 
     #[test]
@@ -162,6 +222,6 @@ mod tests {
         (0..=others.end).for_each(|key| awaited.add(at(1), push(key, 0).into(), 0));
         assert_eq!(awaited.clients.len(), SPARE_PLACES);
         others.for_each(|key| awaited.logged(at(1), push(key, 0)));
-        assert_eq!([12, 13].map(|s| awaited.review(at(s), |_| false)), [Some(at(1)), None]);
+        assert_eq!([12, 13].map(|s| awaited.review(at(s), &Arrivals::new(), |_| false)), [Some(at(1)), None]);
     }
 }

@@ -15,7 +15,7 @@ mod unanswered;
 pub(crate) mod writers;
 
 pub(crate) use self::aging::{Aging, Standing};
-pub(crate) use self::awaited::Attempt;
+pub(crate) use self::awaited::{Arrivals, Attempt, Grant, RETRY_PATIENCE};
 pub(crate) use self::bundles::Bundles;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

@@ -165,8 +165,8 @@ impl Sessions {
         (self.open[at].id.key == id.key).then_some(at)
     }
 
-    pub(crate) fn has_one_unused_since(&self, index: u64) -> bool {
-        self.open.iter().any(|session| session.used < index)
+    pub(crate) fn has_one_opened_before(&self, index: u64) -> bool {
+        self.open.iter().any(|session| session.id.index < index)
     }
 
     /// `None` if the session is not open.

@@ -514,3 +514,42 @@ fn a_row_expires_on_time_though_its_shard_changes_leaders() {
         },
     );
 }
+
+#[test]
+fn a_row_outlives_the_pushes_of_a_session_that_has_ended() {
+    tell(
+        |_| (),
+        |world| {
+            let mut pusher = Pusher::new(world);
+            pusher.push_for(world, 2 * TROUBLE);
+            insist(world, SHARD, &Op::CloseSession { shard: SHARD, session: pusher.session });
+            for _ in 0..10 {
+                assert!(matches!(
+                    insist(world, SHARD, &pusher.push(pusher.sequence)),
+                    Answer::SessionEnded { .. }
+                ));
+                world.run_for(Duration::from_secs(1));
+            }
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
+/// The first push that the client sends again is to another row, and the second takes 8 s to arrive.
+#[test]
+fn a_row_outlives_the_backlog_of_a_client_that_has_found_the_new_leader() {
+    tell(
+        |_| (),
+        |world| {
+            let mut pusher = Pusher::new(world);
+            elect(world);
+            let id = (pusher.id + 1..).find(|id| world.map().unwrap().shard_of(*id) == SHARD).unwrap();
+            let first = Pusher { id, claims: Claims::default(), ..pusher }.push(pusher.sequence);
+            assert!(matches!(insist(world, SHARD, &first), Answer::Saved { .. }));
+            pusher.sequence += 1;
+            world.run_for(Duration::from_secs(8));
+            pusher.push_for(world, PAUSE);
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}

@@ -61,12 +61,30 @@ def test_a_table_without_a_module_goes_back_with_the_whole_model(
     client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
 ) -> None:
     extra, head = sums(client, f"{name}-extra"), nn.Linear(1, 1)
-    save({"rows": counter, "head": head}, tmp_path, client, tables=[name, extra]).result(PATIENCE_S)
+    whole = {"rows": counter, "head": head}
+    step(optimizer := SGD(counter.parameters(), 1.0, momentum=0.9), counter)
+    save({**whole, "optimizer": optimizer}, tmp_path, client, tables=[name, extra]).result(PATIENCE_S)
     extra.push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
-    with pytest.raises(embedps.SnapshotError, match="-extra"):
-        load({"head": head}, tmp_path, client)
-    load({"rows": counter, "head": head}, tmp_path, client)
+    for key, part in whole.items():
+        with pytest.raises(embedps.SnapshotError, match="-extra"):
+            load({key: part}, tmp_path, client)
+    assert extra.pull([7], PATIENCE_S).item() == -1
+    load(whole, tmp_path, client)
     assert extra.pull([7], PATIENCE_S).item() == 0
+
+
+def test_a_feature_that_has_had_no_ids_is_not_only_read(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    tables = {"a": sums(client, name), "rare": sums(client, f"{name}-rare")}
+    tables["rare"].load(np.ones((8, 1)))
+    model = EmbeddingBagCollection(tables)
+    no_ids = IDS[:0], torch.tensor([0])
+    step(SGD(model.parameters(), 1.0), lambda ids: model({"a": ids[None], "rare": no_ids}).values())
+    save({"model": model}, tmp_path, client).result(PATIENCE_S)
+    tables["rare"].push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
+    load({"model": EmbeddingBagCollection(tables)}, tmp_path, client)
+    assert tables["rare"].pull([7], PATIENCE_S).item() == 1
 
 
 @pytest.mark.parametrize("kind", [EmbeddingCollection, EmbeddingBagCollection])

@@ -1,23 +1,27 @@
 """A call that raises keeps its batch, and a loop that repeats it trains on each batch once."""
 
 from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from itertools import count
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 import embedps
+from cluster import PATIENCE_S, Cluster, eventually
 
 pytest.importorskip("torch")
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor, distributed, nn
 from torch.optim import SGD
 
 from embedps.torch import Embedding, TrainPipeline
+from embedps.torch._link import Link
 from embedps.torch._pushing import _Push
-from torch_loops import IDS, saved, sums
+from torch_loops import IDS, on_two_ranks, saved, sums
 
 
 @dataclass
@@ -39,12 +43,24 @@ def failing(call: Callable[..., Any], *turns: int) -> Callable[..., Any]:
     return fail_or_call
 
 
-@pytest.mark.parametrize("place", ["loader", "ids", "forward", "step", "step and zero_grad", "backward"])
+@pytest.mark.parametrize(
+    "place",
+    [
+        "loader",
+        "ids",
+        "forward",
+        "step",
+        "step and zero_grad",
+        "backward",
+        "backward and zero_grad",
+        "backward and zero_grad in place",
+    ],
+)
 def test_progress_keeps_its_batch(
     client: embedps.Client, name: str, monkeypatch: pytest.MonkeyPatch, place: str
 ) -> None:
     rows, dense = (
-        Embedding(sums(client, name), push_on_backward=place == "backward"),
+        Embedding(sums(client, name), push_on_backward="backward" in place),
         nn.Parameter(torch.zeros(())),
     )
     calls: dict[str, Callable[..., Any]] = {
@@ -65,7 +81,7 @@ def test_progress_keeps_its_batch(
                 outputs.append(pipeline.progress(batches))
             except embedps.ShardUnavailable:
                 if "zero_grad" in place:
-                    optimizer.zero_grad()
+                    optimizer.zero_grad(set_to_none="in place" not in place)
     assert outputs == [it for it in range(8) if place != "loader" or it not in (2, 3)]
     assert [-saved(client, rows, it) for it in range(8)] == [it in outputs for it in range(8)]
     assert dense.item() == -len(outputs)
@@ -92,3 +108,115 @@ def test_a_combined_step_can_be_repeated(
     for steps in 1, 2:
         optimizer.step()
         assert [dense(IDS).item(), *(saved(client, it) for it in towers)] == [-steps] * 3
+
+
+@pytest.mark.parametrize("turn", [0, 1])
+@pytest.mark.parametrize("is_combined", [False, True])
+def test_a_batch_is_not_repeated_after_half_of_its_step(
+    cluster: Cluster,
+    client: embedps.Client,
+    name: str,
+    monkeypatch: pytest.MonkeyPatch,
+    is_combined: bool,
+    turn: int,
+) -> None:
+    keyed = pytest.importorskip("torchrec.optim.keyed")
+
+    def part(tower: nn.Module) -> Any:
+        return keyed.KeyedOptimizerWrapper(dict(tower.named_parameters()), lambda own: SGD(own, 1.0))
+
+    def batch() -> None:
+        optimizer.zero_grad()
+        torch.cat([it(IDS) for it in towers]).sum().backward()
+        optimizer.step()
+
+    with cluster.connect() as other:
+        towers = nn.ModuleList([Embedding(sums(client, name)), Embedding(sums(other, f"{name}-other"))])
+        if is_combined:
+            optimizer = keyed.CombinedOptimizer([(str(nth), part(it)) for nth, it in enumerate(towers)])
+        else:
+            optimizer = SGD(towers.parameters(), 1.0)
+        monkeypatch.setattr(_Push, "start", failing(_Push.start, turn))
+        with pytest.raises(embedps.ShardUnavailable):
+            batch()
+        with pytest.raises(RuntimeError, match=r"only step\(\) again") if turn else nullcontext():
+            batch()
+        assert [saved(client, towers[0]), saved(other, towers[1])] == [-1, 0 if turn else -1]
+
+
+def failing_pipeline(rows: Embedding) -> TrainPipeline:
+    forward = failing(lambda it: (rows(it.ids).sum(), it.ids.item()), 0)
+    optimizer = SGD(rows.parameters(), 1.0)
+    return TrainPipeline(rows, optimizer, "cpu", ids=lambda it: {rows: it.ids}, custom_model_fwd=forward)
+
+
+@pytest.mark.parametrize("is_same_iterator", [False, True])
+def test_a_failed_evaluation_is_not_trained_on(
+    client: embedps.Client, name: str, is_same_iterator: bool
+) -> None:
+    pipeline = failing_pipeline(rows := Embedding(sums(client, name)).eval())
+    batches = iter([Batch(IDS), Batch(IDS + is_same_iterator)])
+    with pytest.raises(embedps.ShardUnavailable):
+        pipeline.progress(batches)
+    rows.train()
+    assert pipeline.progress(batches if is_same_iterator else iter([Batch(IDS + 1)])) == 8
+    assert [saved(client, rows, it) for it in (7, 8)] == [0, -1]
+
+
+def test_a_failed_step_is_not_evaluated(client: embedps.Client, name: str) -> None:
+    pipeline, batches = failing_pipeline(rows := Embedding(sums(client, name))), iter([Batch(IDS)])
+    with pytest.raises(embedps.ShardUnavailable):
+        pipeline.progress(batches)
+    rows.eval()
+    with pytest.raises(RuntimeError, match="reset"):
+        pipeline.progress(iter([Batch(IDS + 1)]))
+    rows.train()
+    assert (pipeline.progress(batches), saved(client, rows)) == (7, -1)
+
+
+class Normalized(nn.Module):
+    def __init__(self, table: embedps.Table) -> None:
+        super().__init__()
+        self.rows, self.dense = Embedding(table), nn.Parameter(torch.zeros(()))
+        self.norm = nn.BatchNorm1d(1, affine=False)
+
+    def forward(self, batch: Batch) -> Any:
+        rows = self.rows(batch.ids)
+        return 3 * rows.mean() + 4 * self.dense + 0 * self.norm(rows).sum(), None
+
+
+def _retry_alone(rank: int, address: str, name: str) -> None:
+    from torchrec.optim.clipping import GradientClipping, GradientClippingOptimizer
+    from torchrec.optim.keyed import KeyedOptimizerWrapper
+
+    with embedps.connect(address, PATIENCE_S) as client, pytest.MonkeyPatch.context() as patch:
+        if rank == 1:
+            patch.setattr(Link, "_find", failing(Link._find, 1, 2, 5))
+            patch.setattr(_Push, "start", failing(_Push.start, 2, 3))
+        model = Normalized(client.table(name))
+        optimizer = KeyedOptimizerWrapper(dict(model.named_parameters()), lambda it: SGD(it, 1.0))
+        optimizer = GradientClippingOptimizer(optimizer, GradientClipping.NORM, 1.0)
+        parallel = nn.parallel.DistributedDataParallel(model)
+        pipeline = TrainPipeline(parallel, optimizer, "cpu", ids=lambda it: {model.rows: it.ids})
+        batches, failures = (Batch(torch.tensor([7, 7])) for _ in range(5)), 0
+        with suppress(StopIteration):
+            while True:
+                try:
+                    pipeline.progress(batches)
+                except embedps.ShardUnavailable:
+                    failures += 1
+                    optimizer.zero_grad()
+        client.flush(PATIENCE_S)
+        distributed.barrier()
+        assert failures == 5 * rank
+        assert model.dense.item() == pytest.approx(-4, rel=1e-4)
+
+
+def test_one_rank_can_repeat_progress(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    """Neither the broadcast of the buffers nor the exchange for clipping may run again."""
+    pytest.importorskip("torchrec")
+    rows = Embedding(sums(client, name))
+    on_two_ranks(_retry_alone, tmp_path, cluster.address, name)
+    eventually(lambda: saved(client, rows) == pytest.approx(-3, rel=1e-4), "the workers' pushes")

@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 import embedps
+from cluster import PATIENCE_S
 
 pytest.importorskip("torchrec")
 
@@ -321,6 +322,30 @@ def test_one_model_does_not_train_a_table_as_two(
     step(nn.ModuleList(experts))
     client.flush()
     torch.testing.assert_close(table.pull([1]), before - 2 * LR)
+
+
+@pytest.mark.parametrize("way_out", ["the first is gone", "a checkpoint"])
+def test_two_models_do_not_train_one_table_in_turns(
+    client: embedps.Client, name: str, tmp_path: Path, way_out: str
+) -> None:
+    first, second = (tower(client, name, "user", push_on_backward=True) for _ in range(2))
+    before, losses = second.tables["user"].pull([1]), []
+
+    def train(model: nn.Module) -> None:
+        losses.append(model({"user": torch.tensor([[1]])}).values().sum())
+        losses[-1].backward()
+
+    train(first)
+    with pytest.raises(ValueError, match="prefix="):
+        train(second)
+    if way_out == "a checkpoint":
+        embedps.torch.save({"model": first}, tmp_path, client).result(PATIENCE_S)
+        embedps.torch.load({"model": second}, tmp_path, client)
+    else:
+        del first
+    train(second)
+    client.flush()
+    torch.testing.assert_close(second.tables["user"].pull([1]), before - 2 * LR)
 
 
 def test_a_name_is_free_once_its_collection_is_gone(client: embedps.Client, name: str) -> None:

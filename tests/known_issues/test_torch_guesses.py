@@ -2,7 +2,6 @@
 
 from typing import Any
 
-import numpy as np
 import pytest
 
 import embedps
@@ -56,37 +55,3 @@ def test_a_step_that_a_custom_optimizer_skips_pushes_nothing(
     client.flush()
     got, expected = table.pull([0]).tolist(), plain.weight.tolist()
     assert got == expected, f"the skipped step was pushed: {got}, where PyTorch has {expected}"
-
-
-@pytest.mark.open_bug("Two TorchRec models in one process share their rows", always=False)
-@pytest.mark.parametrize("prefixes", [("a.", "b."), ("", "")], ids=["control", "no-prefix"])
-def test_two_models_of_the_same_configs_have_rows_of_their_own_or_raise(
-    client: embedps.Client, name: str, prefixes: tuple[str, str]
-) -> None:
-    """One process trains two models in turn, each with its own optimizer."""
-    torchrec = pytest.importorskip("torchrec")
-    configs = [torchrec.EmbeddingBagConfig(10, embedding_dim=4, name=name, feature_names=["f"])]
-    features = torchrec.KeyedJaggedTensor(keys=["f"], values=torch.tensor([3]), lengths=torch.tensor([1]))
-
-    def train(models: list[Any]) -> list[float]:
-        optimizers = [torch.optim.SGD(model.parameters(), lr=1.0) for model in models]
-        for _ in range(3):
-            for model, optimizer, scale in zip(models, optimizers, (1, -10), strict=True):
-                optimizer.zero_grad()
-                (model(features).values().sum() * scale).backward()
-                optimizer.step()
-        client.flush()
-        with torch.no_grad():
-            return [model(features).values()[0, 0].item() for model in models]
-
-    plain = [torchrec.EmbeddingBagCollection(configs) for _ in prefixes]
-    for model in plain:
-        torch.nn.init.zeros_(model.embedding_bags[name].weight)
-    expected, definition = train(plain), {"optimizer": embedps.SGD(lr=1.0), "init": embedps.Zeros()}
-    build = embedps.torch.EmbeddingBagCollection.from_configs
-    try:
-        got = train([build(client, configs, prefix=prefix, **definition) for prefix in prefixes])
-    except (RuntimeError, ValueError) as error:
-        assert "prefix" in str(error) and not any(prefixes)
-        return
-    assert np.allclose(got, expected), f"the models' rows are {got}, where TorchRec has {expected}"

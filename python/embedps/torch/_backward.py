@@ -22,7 +22,7 @@ from embedps.torch._devices import adopt, has_streams, stream_of
 from embedps.torch._gradient import Gradient, overflow_of
 from embedps.torch._pulling import Found, Lookup
 from embedps.torch._pushing import push
-from embedps.torch._torchrec import Configured, refuse_namesakes
+from embedps.torch._torchrec import refuse_namesakes
 
 if TYPE_CHECKING:
     from embedps.torch._link import Link
@@ -88,7 +88,7 @@ class _Rows(torch.autograd.Function):
     @torch.compiler.disable
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
         link, backward_pass = context.link, BackwardPass.current()
-        refuse_namesakes(link.configured, backward_pass.configured)
+        refuse_namesakes(link.configured)
         backward_pass.callers.append(context.callers)
         arrival, link.held.were_diverted = backward_pass.arrivals[link], True
         for (layout, rows), grad in zip(context.matrices, grads, strict=True):
@@ -199,7 +199,6 @@ class BackwardPass:
         self.arrivals: dict[Link, _Arrival] = defaultdict(_Arrival)
         # From each lookup, which threads may have called `backward()`.
         self.callers: list[Callable[[], set[Thread]]] = []
-        self.configured: dict[tuple[str, int], Configured] = {}
         self._due: list[Gradient] = []
         self._accumulated: list[tuple[list[Gradient], Iterable[Gradient]]] = []
 

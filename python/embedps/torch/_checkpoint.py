@@ -134,7 +134,7 @@ def load(
         dense = Dense(os.path.join(folder, name))
         dense.check(ranks)
         if not keeps_rows():
-            model.note(dense.frozen(), dense.stand_ins())
+            model.note(dense.frozen(), dense.model_keys())
             if lacking := model.lacking(held):
                 raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
         return metadata, name, dense, held

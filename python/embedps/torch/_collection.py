@@ -3,6 +3,7 @@
 The tables of one dim and wire lie in one matrix, and one kernel serves all its features of one mode.
 """
 
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from itertools import accumulate, pairwise
@@ -71,6 +72,8 @@ class Collection(RemoteModule):
         self._features = {key: feature for key, (feature, _) in outputs.items()}
         self._link.configured = list(dict.fromkeys(it for _, it in outputs.values()))
         self._configs = [it.config for it in self._link.configured]
+        for it in self._link.configured:
+            it.collection = weakref.ref(self)
 
     @property
     def tables(self) -> dict[str, Table]:

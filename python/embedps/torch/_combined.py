@@ -7,9 +7,10 @@ from functools import cache, wraps
 from typing import Any
 
 from embedps.torch._held import Held
+from embedps.torch._retries import HalfStep
 
 # For a step that has raised, its modules' counts of backward passes, and the parts that had stepped.
-_unfinished: MutableMapping[Any, tuple[list[int], list[Any]]] = weakref.WeakKeyDictionary()
+_unfinished: MutableMapping[Any, tuple[list[int], list[Any], HalfStep]] = weakref.WeakKeyDictionary()
 
 
 def watch(helds_of: Callable[[Any], list[Held]]) -> None:
@@ -27,7 +28,8 @@ def _wrap(kind: Any, helds_of: Callable[[Any], list[Held]]) -> None:
         if not (helds := helds_of(self)):
             plain(self, closure)
             return
-        passes, done = _unfinished.pop(self, ([], []))
+        passes, done, half = _unfinished.pop(self, ([], [], HalfStep([])))
+        half.refuse_new_pass()
         if passes != [it.passes for it in helds]:
             done = []
         # Those that push come first, so that an outage leaves the others' dense layers as they were.
@@ -37,7 +39,8 @@ def _wrap(kind: Any, helds_of: Callable[[Any], list[Held]]) -> None:
                 part.step(closure=closure)
                 done.append(part)
         except BaseException:
-            _unfinished[self] = [it.passes for it in helds], done
+            half = HalfStep(it for part in done for it in helds_of(part))
+            _unfinished[self] = [it.passes for it in helds], done, half
             raise
 
     kind.step = step

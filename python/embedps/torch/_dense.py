@@ -95,12 +95,15 @@ class Dense:
         with contextlib.suppress(OSError):
             self._files.rm(self._folder, recursive=True)
 
-    def stand_ins(self) -> set[str]:
-        """The keys of the saved model's modules."""
+    def model_keys(self) -> set[str]:
+        """Those of the saved tensors, apart from the optimizers', without which a model is still whole."""
         try:
-            return set(filter(is_stand_in, self._reader().read_metadata().state_dict_metadata))
+            saved = self._reader().read_metadata().state_dict_metadata
         except Exception as error:
             raise SnapshotError(f"{_UNFIT}: {error}") from error
+        optimizers = {key.partition("param_groups.")[0] for key in saved if "param_groups." in key}
+        theirs = tuple(it + part for it in optimizers for part in ("state.", "param_groups."))
+        return {key for key, it in saved.items() if hasattr(it, "size") and not key.startswith(theirs)}
 
     @contextlib.contextmanager
     def loaded(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool) -> Iterator[None]:

@@ -7,7 +7,7 @@ tensor in here is ever changed in place, since another thread may be sending it.
 
 import math
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
@@ -69,6 +69,9 @@ class Held:
         self.is_value_read = False
         # By the optimizer's class, the full rate of the last one that has pushed.
         self.full_rates: dict[type, float] = {}
+        # By its order, the last norm over all workers. One whose step has raised clips again, and alone.
+        self.norms_of_all: dict[float, Tensor] = {}
+        self.has_step_raised = False
         self.clearings = 0
         self._factors: list[_Factor] = []
         self._refusal: str | None = None
@@ -102,6 +105,7 @@ class Held:
             self.refuse(f"were taken after the step had moved the parameters, as in SAM; {PLAIN_STEP}")
         self.gradients = merge([*self.gradients, *gradients])
         self.passes += 1
+        self.norms_of_all, self.has_step_raised = {}, False
         self.stepping, self.misread, self.is_pushed, self.is_value_read = None, None, False, False
         for sharer in self.sharers():
             sharer._factors = []
@@ -111,11 +115,19 @@ class Held:
 
     def end_step(self) -> None:
         self.stepping, self.watch, self.misread, self.is_value_read = None, None, None, False
+        self.has_step_raised = False
+
+    def keep(self) -> Callable[[], None]:
+        """Returns a function that takes back any `clear` since."""
+        names = "gradients", "_factors", "norms_of_all", "has_step_raised", "stepping", "misread", "_refusal"
+        kept = {name: getattr(self, name) for name in names}
+        return lambda: vars(self).update(kept)
 
     def clear(self) -> None:
         if self.watch is not None:
             self.watch.note_clearing(self.gradients)
         self.gradients, self._factors = [], []
+        self.norms_of_all, self.has_step_raised = {}, False
         self.stepping, self.misread, self._refusal = None, None, None
 
     def unscale(self, factor: Tensor) -> None:
@@ -133,6 +145,7 @@ class Held:
         own = factor.detach().to(torch.float32, copy=True).view(()) if isinstance(factor, Tensor) else factor
         own = 1 / own if divides else own
         self.gradients = [gradient.times(own) for gradient in self.gradients]
+        self.norms_of_all = {order: abs(it * own) for order, it in self.norms_of_all.items()}
         self._factors.append(_Factor(factor, divides, own))
 
     def clamp(self, least: float | None, most: float | None) -> None:
@@ -171,6 +184,10 @@ class Held:
 
 def own_grad(parameter: Tensor) -> Tensor | None:
     return torch._C.TensorBase.grad.__get__(parameter)
+
+
+def set_own_grad(parameter: Tensor, new: Tensor | None) -> None:
+    torch._C.TensorBase.grad.__set__(parameter, new)
 
 
 def members_of(some: weakref.WeakSet[Any]) -> list[Any]:

@@ -44,7 +44,7 @@ class Link:
         self.timeout = as_seconds(timeout)
         self.held = Held(self.tables, push_on_backward, gradient_scale)
         self.zero_start = ZeroStart(self.tables)
-        self.is_read, self.trained = False, Trained()
+        self.trained = Trained()
         # Set by `from_configs`, by `prefetch` and by `accumulate`.
         self.configured: list[Configured] = []
         self.prefetched: Prefetched | None = None
@@ -77,7 +77,7 @@ class Link:
                 "it the module's output as an argument"
             )
         self.connection.raise_late()
-        self.is_read = True
+        self.trained.note_lookups(lookups)
         if trains:
             self.tie(stand_in)
         self.held.refuse_overwritten()

@@ -69,7 +69,10 @@ def measure(helds: Iterable[Held], order: float) -> dict[Held, Tensor]:
         else:
             shared[group].append(held)
     for group, some in shared.items():
-        norms.update(zip(some, _norms_of_all(some, order, group), strict=True))
+        if not (any(it.has_step_raised for it in some) and all(order in it.norms_of_all for it in some)):
+            for held, total in zip(some, _norms_of_all(some, order, group), strict=True):
+                held.norms_of_all[order] = total
+        norms.update({it: it.norms_of_all[order] for it in some})
     return norms
 
 

@@ -21,6 +21,7 @@ from embedps._table import Table, renew
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
 from embedps.torch._state_dict import is_stand_in
+from embedps.torch._torchrec import hand_over
 
 # In a checkpoint's note of the frozen tables, in place of the cluster.
 _ONLY_READ = "only read"
@@ -34,14 +35,16 @@ class ModelTables:
     def __init__(self, state: dict[str, Any], client: Client, ranks: Ranks) -> None:
         self._client, living = client, living_modules()
         # A module is known by the memory of its stand-in. A copy of that could be any module's.
-        stand_ins = dict(_stand_ins(state))
+        tensors = dict(_tensors(state))
+        stand_ins = {key: it for key, it in tensors.items() if is_stand_in(key)}
         places = {it.data_ptr() for it in stand_ins.values()}
         self._certain = [it for it in living if it.stand_in.data_ptr() in places]
         has_copies = places != {it.stand_in.data_ptr() for it in self._certain}
         of_client = [it for it in living if it._link.connection is client._connection]
         self._possible = of_client if has_copies else []
-        self._keys = set[str]().union(*ranks.gather(set(stand_ins)))
-        self._modules = modules = self._certain + (self._possible if self._keys else of_client)
+        self._keys = set[str]().union(*ranks.gather(set(tensors)))
+        self._is_part, has_modules = False, any(map(is_stand_in, self._keys))
+        self._modules = modules = self._certain + (self._possible if has_modules else of_client)
 
         # After another client's rename, a name may be another table's.
         ranks.together(
@@ -54,7 +57,7 @@ class ModelTables:
         self.trained = on_any_rank(_trained_by(modules))
         self.frozen = on_any_rank(table for it in modules for table in it._link.tables) - self.trained
         links = [it._link for it in modules]
-        read = on_any_rank(table for it in links if it.is_read for table in it.tables)
+        read = on_any_rank(table for it in links for table in it.trained.read)
         reached = on_any_rank(table for it in links for table in it.trained.tables)
         is_training = any(ranks.gather(any(it.trained.reached or it.held.steps for it in links)))
         self._only_read = (self.trained & read) - reached if is_training else set()
@@ -65,8 +68,9 @@ class ModelTables:
         self._only_read |= {name for name, it in (were_frozen or {}).items() if it == _ONLY_READ}
         self.frozen |= self._only_read
         self.trained -= self._only_read
-        # The caller has left modules out, so the client's other ones are not meant.
-        if saved_keys - self._keys:
+        self._is_part = not saved_keys <= self._keys
+        # The caller has left layers out, so the client's other modules are not meant.
+        if self._is_part:
             self._modules, self._possible = self._certain, []
             self.trained &= self._of_certain
             self.frozen &= self._of_certain
@@ -127,7 +131,7 @@ class ModelTables:
             )
         unasked = held - self.trained - (self.frozen & noted.keys())
         # Tables without a module go with the whole model, and not with a part of it.
-        if all(notes.get(it) == _NO_MODULE for it in unasked):
+        if not self._is_part and all(notes.get(it) == _NO_MODULE for it in unasked):
             unasked &= self.frozen
         spared = with_rows(unasked & self.frozen if holds_all_jobs else unasked)
         # Only the older checkpoints of a model in training hold such tables without anyone having meant it.
@@ -161,6 +165,8 @@ class ModelTables:
 
     def follow(self, restored: Collection[str], timeout: float) -> None:
         """Has the modules go on with the restored tables."""
+        for module in self._modules:
+            hand_over(module._link.configured)
         for client in self.clients():
             for table in (existing := client.tables(timeout)).values():
                 renew(client._connection, table._native)
@@ -177,11 +183,11 @@ def _has_rows(table: Table, timeout: float) -> bool:
     return table.stats(timeout)["rows"] > 0
 
 
-def _stand_ins(state: Any, prefix: str = "") -> Iterator[tuple[str, Tensor]]:
+def _tensors(state: Any, prefix: str = "") -> Iterator[tuple[str, Tensor]]:
     """Each with its key in a checkpoint."""
     if isinstance(state, Mapping | list | tuple):
         for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
-            if is_stand_in(key) and isinstance(value, Tensor):
+            if isinstance(value, Tensor):
                 yield f"{prefix}{key}", value
             else:
-                yield from _stand_ins(value, f"{prefix}{key}.")
+                yield from _tensors(value, f"{prefix}{key}.")

@@ -15,10 +15,10 @@ from embedps.torch._buffers import OverwrittenError, leaves
 from embedps.torch._collection import Collection
 from embedps.torch._devices import note_copy
 from embedps.torch._gradient import Gradient
-from embedps.torch._held import Held
 from embedps.torch._loop import holding_back, prefetch
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pushing import push
+from embedps.torch._retries import keep_gradients, skip_next_broadcast
 
 
 @dataclass
@@ -26,15 +26,13 @@ class _Pass:
     """A batch's forward and backward pass, whose step is yet to come."""
 
     output: Any
-    # Those that it has left gradients in.
-    helds: list[Held]
     # What `backward()` would have pushed by itself.
     unpushed: list[Gradient]
-    has_pushed: bool = False
+    # The loop may clear the gradients after the step has raised. A second pass would need the other ranks.
+    put_back: Callable[[], None] = lambda: None
 
     def note_push(self, connection: Connection) -> None:
         self.unpushed = [it for it in self.unpushed if it.tables.connection is not connection]
-        self.has_pushed = True
 
 
 class TrainPipeline:
@@ -68,30 +66,61 @@ class TrainPipeline:
         self._unfinished: deque[Any] = deque()
         self._has_begun = False
         self._pass: _Pass | None = None
+        self._source: Iterator[Any] = iter(())
+        # The model's `training` in the last call, if that has raised.
+        self._failed_mode: bool | None = None
 
     def progress(self, dataloader_iter: Iterator[Any]) -> Any:
         """Returns the output for the next batch, and trains on it unless the model is in `eval()` mode.
 
         If it raises, the next call goes on with the same batch, and pushes nothing twice. `reset` drops it.
+        An evaluation that has raised is given up if the next call trains.
 
         Raises:
             StopIteration: Every batch has had its step. The pipeline can then take another iterator.
         """
+        trains = self._model.training
+        if self._failed_mode not in (None, trains):
+            self._leave_failed_call(dataloader_iter)
         self._source = dataloader_iter
-        if not self._has_begun:
-            self._begin()
-        if self._pass is not None or self._model.training:
-            output = self._train()
-        else:
-            _, output = self._forward(_move(self._unfinished[0], self._device))
-        self._unfinished.popleft()
-        self._has_begun, self._pass = False, None
+        try:
+            if not self._has_begun:
+                self._begin()
+            output = self._train() if trains else self._call_model()[1]
+        except BaseException:
+            self._failed_mode = trains if self._unfinished else None
+            raise
+        self._finish()
         return output
 
     def reset(self) -> None:
         """Drops the batches that it has read. Otherwise they come before those of a new iterator."""
         self._batches, self._has_begun, self._pass = None, False, None
+        self._failed_mode = None
         self._unfinished.clear()
+
+    def _leave_failed_call(self, source: Iterator[Any]) -> None:
+        """A batch is for the mode in which it was first tried."""
+        if self._failed_mode:
+            raise RuntimeError(
+                "a training step has raised, and its batch would now be evaluated; call progress in train() "
+                "mode until it returns, or call reset() to drop the batches that were read"
+            )
+        if source is not self._source:
+            self.reset()
+        elif self._has_begun:
+            self._finish()
+
+    def _finish(self) -> None:
+        self._unfinished.popleft()
+        self._has_begun, self._pass, self._failed_mode = False, None, None
+
+    def _call_model(self) -> tuple[Any, Any]:
+        try:
+            return self._forward(_move(self._unfinished[0], self._device))
+        except BaseException as error:
+            skip_next_broadcast(error)
+            raise
 
     def _begin(self) -> None:
         if self._batches is None:
@@ -108,23 +137,19 @@ class TrainPipeline:
 
     def _train(self) -> Any:
         links = [it._link for it in self._modules]
-        # The loop may have called `zero_grad()` since the step raised.
-        if self._pass is not None and not all(it.gradients for it in self._pass.helds):
-            if self._pass.has_pushed or any(it.is_pushed for it in self._pass.helds):
-                raise RuntimeError(
-                    "the gradients were cleared in the middle of a step; call reset() to do without its "
-                    "rest, and next time call progress again without zero_grad()"
-                )
-            self._pass = None
         if self._pass is None:
-            moved = _move(self._unfinished[0], self._device)
             self._optimizer.zero_grad()
-            losses, output = self._forward(moved)
+            losses, output = self._call_model()
             with holding_back([it for it in links if it.accumulated is None]) as unpushed:
                 torch.sum(losses, dim=0).backward()
-            self._pass = _Pass(output, [it.held for it in links if it.held.gradients], unpushed)
-        push(self._pass.unpushed, self._pass.note_push)
-        self._optimizer.step()
+            self._pass = _Pass(output, unpushed)
+        self._pass.put_back()
+        try:
+            push(self._pass.unpushed, self._pass.note_push)
+            self._optimizer.step()
+        except BaseException:
+            self._pass.put_back = keep_gradients(self._optimizer, (it.held for it in links))
+            raise
         return self._pass.output
 
     def _prefetch(self) -> Iterator[Any]:

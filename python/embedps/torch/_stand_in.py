@@ -19,7 +19,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embedps.torch import _norms
 from embedps.torch._gradient import overflow_of
-from embedps.torch._held import Held, own_grad
+from embedps.torch._held import Held, own_grad, set_own_grad
 
 _WAY_OUT = (
     "they can be clipped with torch.nn.utils, scaled by mul_ and div_, and cleared; for anything else leave "
@@ -135,7 +135,7 @@ def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
                 held.refuse(f"were replaced; {_WAY_OUT}")
             held.clear()
             held.clearings += 1
-    torch._C.TensorBase.grad.__set__(stand_in, new)
+    set_own_grad(stand_in, new)
 
 
 class RowsGrad(Tensor):

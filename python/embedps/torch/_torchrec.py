@@ -5,11 +5,11 @@ Where its sharded modules differ from the plain ones, the sharded ones count, si
 
 import gc
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import torch
 from torch import Tensor
@@ -82,6 +82,8 @@ class Configured:
 
     table: Table
     config: Any
+    # A weak reference, since a loss that the program has kept outlives its model.
+    collection: Callable[[], Any] = lambda: None
 
     @property
     def rows(self) -> tuple[str, int]:
@@ -90,6 +92,8 @@ class Configured:
 
 
 _configured: WeakSet[Configured] = WeakSet()
+# By their `rows`.
+_trainers: WeakValueDictionary[tuple[str, int], Configured] = WeakValueDictionary()
 
 
 def open_tables(
@@ -136,11 +140,27 @@ def _claim(new: Configured) -> None:
     _configured.add(new)
 
 
-def refuse_namesakes(new: list[Configured], trained: dict[tuple[str, int], Configured]) -> None:
-    """Collections that one backward pass reaches are of one model, whatever their features."""
-    for it in new:
-        if trained.setdefault(it.rows, it) is not it:
+def refuse_namesakes(trained: list[Configured]) -> None:
+    """Of this process's collections with a config for a table, only one trains it while it lives."""
+
+    def is_taken(new: Configured) -> bool:
+        old = _trainers.setdefault(new.rows, new)
+        return old is not new and old.collection() is not None and not old.table._connection._closed
+
+    for it in trained:
+        if _trainers.get(it.rows) is it:
+            continue
+        if is_taken(it):
+            gc.collect()
+        if is_taken(it):
             raise ValueError(_name_clash(it.table))
+        _trainers[it.rows] = it
+
+
+def hand_over(loaded: list[Configured]) -> None:
+    """A collection that has loaded a checkpoint is meant to go on with the rows of an earlier one."""
+    for it in loaded:
+        _trainers.pop(it.rows, None)
 
 
 def _name_clash(table: Table) -> str:

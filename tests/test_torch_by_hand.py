@@ -1,5 +1,7 @@
 """What a loop does by hand to some rows of a parameter is not done to all rows here, nor to none."""
 
+from contextlib import nullcontext
+
 import pytest
 
 pytest.importorskip("torch")
@@ -43,6 +45,34 @@ def test_an_index_may_read_or_name_all_rows(counter: Embedding, change: str, exp
     exec(change, {"grad": counter.stand_in.grad})
     optimizer.step()
     assert row(counter) == expected
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        ("grad.div_(grad.pow(2).sum().sqrt())", -0.1),
+        ("grad.div_(torch.sum(grad.data ** 2) ** 0.5)", -0.1),
+        ("parameter._grad.mul_(0.5)", -1.5),
+        ("parameter._grad = None", 0),
+        ("grad.div_(grad.pow(2).mean().sqrt())", None),
+        ("grad.div_((grad ** 2).max().sqrt())", None),
+        ("grad.div_(torch.square(grad).sum(-1, keepdim=True).sqrt())", None),
+        ("grad.div_(torch._foreach_pow([grad], 2)[0].sqrt())", None),
+        ("grad.div_(grad.norm() / grad.numel() ** 0.5)", None),
+        ("grad.div_(grad.norm() / parameter.numel() ** 0.5)", None),
+        ("grad.numpy().clip(-1, 1, out=grad.numpy())", None),
+    ],
+)
+def test_a_scaling_by_hand_is_right_or_refused(
+    counter: Embedding, change: str, expected: float | None
+) -> None:
+    optimizer = torch.optim.SGD(counter.cpu().parameters(), 1.0)
+    (3 * counter(torch.arange(100, device="cpu"))).sum().backward()
+    refused = pytest.raises((RuntimeError, ValueError), match=r"only their norm|read-only")
+    with refused if expected is None else nullcontext():
+        exec(change, {"torch": torch, "parameter": counter.stand_in, "grad": counter.stand_in.grad})
+        optimizer.step()
+    assert row(counter) == pytest.approx(expected or 0)
 
 
 def test_an_update_by_hand_from_autograd_grad_is_refused(counter: Embedding) -> None:

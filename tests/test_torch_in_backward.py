@@ -81,3 +81,18 @@ def test_under_ddp_both_the_rows_and_the_dense_layers_train(
     on_two_ranks(_train, tmp_path, cluster.address, name)
     table.push([7], np.zeros((1, 1), np.float32))
     assert row(Embedding(table)) == -6
+
+
+def test_a_job_restarts_after_its_tables_rate_was_altered(client: embedps.Client, name: str) -> None:
+    def job(kind: Any) -> None:
+        module = embedps.torch.Embedding(client.table(name, 1, optimizer=embedps.SGD(lr=1.0)))
+        torch.distributed.optim._apply_optimizer_in_backward(kind, module.parameters(), {"lr": 1.0})
+        module(torch.tensor([7])).sum().backward()
+        client.flush()
+
+    job(torch.optim.SGD)
+    client.table(name).alter(optimizer=embedps.SGD(lr=0.5))
+    job(torch.optim.SGD)
+    with pytest.raises(ValueError, match="asks for Adagrad"):
+        job(torch.optim.Adagrad)
+    assert client.table(name).pull([7]).item() == -1.5

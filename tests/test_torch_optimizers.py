@@ -327,6 +327,12 @@ ALGORITHMS: dict[str, tuple[Callable[..., Any], float]] = {
     "clears afterwards": (lambda it, *_: (it.sub_(it.grad), it.grad.zero_()), -15),
     "clears first": (lambda it, *_: it.sub_(it.grad.zero_()), 0),
     "skips spikes": (lambda it, *_: it.grad.norm() > 1 or it.sub_(it.grad), 0),
+    "counts its skips": (lambda it, state, _: state.setdefault("step", torch.zeros(())).add_(1), 0),
+    "follows the norm": (lambda it, state, _: state.update(norm=it.grad.norm(), top=it.grad.abs().max()), 0),
+    "follows the squares": (
+        lambda it, state, _: state.setdefault("v", torch.zeros_like(it)).addcmul_(it.grad, it.grad),
+        0,
+    ),
     "gathers": (gathers_three_steps, -15),
     "its own rate": (sets_its_own_rate, -7.5),
 }
@@ -338,6 +344,24 @@ def test_the_rows_step_when_a_custom_optimizer_does(
 ) -> None:
     train(Custom(counter.parameters(), ALGORITHMS[algorithm][0]), counter)
     assert saved(client, counter) == ALGORITHMS[algorithm][1]
+
+
+UNCLEAR: dict[str, Callable[..., Any]] = {
+    "keeps a copy": lambda it, state, _: state.update(last=it.grad.clone()),
+    "masks its step": lambda it, *_: it.sub_(it.grad * (it.grad.norm() < 1)),
+    "takes it back": lambda it, *_: it.sub_(it.grad).add_(it.grad),
+    "only decays": lambda it, *_: it.mul_(0.9),
+    "coasts": lambda it, *_: it.sub_(0.1),
+}
+
+
+@pytest.mark.parametrize("algorithm", UNCLEAR)
+def test_a_step_that_may_have_been_skipped_is_refused(
+    client: embedps.Client, counter: Embedding, algorithm: str
+) -> None:
+    with pytest.raises(RuntimeError, match="may or may not"):
+        train(Custom(counter.parameters(), UNCLEAR[algorithm]), counter)
+    assert saved(client, counter) == 0
 
 
 def test_noise_that_a_custom_optimizer_adds_is_refused(client: embedps.Client, counter: Embedding) -> None:

@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 
 pytest.importorskip("torch")
 
@@ -21,7 +21,7 @@ from torch.optim import SGD
 from embedps.torch import Embedding, TrainPipeline
 from embedps.torch._link import Link
 from embedps.torch._pushing import _Push
-from torch_loops import IDS, on_two_ranks, saved, sums
+from torch_loops import IDS, new_scaler, on_two_ranks, pushing, saved, sums
 
 
 @dataclass
@@ -220,3 +220,43 @@ def test_one_rank_can_repeat_progress(
     rows = Embedding(sums(client, name))
     on_two_ranks(_retry_alone, tmp_path, cluster.address, name)
     eventually(lambda: saved(client, rows) == pytest.approx(-3, rel=1e-4), "the workers' pushes")
+
+
+def test_a_restarted_writer_gets_past_a_step_that_a_fused_optimizer_skips(
+    start_cluster: StartCluster,
+) -> None:
+    """A writer has died with batch 1 on some shards only. In later lives that step overflows."""
+    cluster, ids = start_cluster(3, shards=6, replicas=1), torch.arange(100)
+    first = embedps.connect(cluster.address, PATIENCE_S, writer="w")
+    module = pushing(sums(first, "t"))
+    with first.batch(0):
+        module(ids).sum().backward()
+    first.flush(PATIENCE_S)
+    loss = module(ids).sum()
+    cluster.nodes[2].kill()
+    with first.batch(1):
+        loss.backward()
+    with pytest.raises(embedps.PushError):
+        first.close(2)
+    cluster.nodes[2].start()
+
+    def life() -> int | str:
+        with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
+            module, scaler = Embedding(client.table("t")), new_scaler()
+            optimizer = torch.optim.AdamW(module.parameters(), fused=True)
+            try:
+                for batch in range(client.resume(module.table, timeout=PATIENCE_S), 5):
+                    optimizer.zero_grad()
+                    with client.batch(batch):
+                        scaler.scale(module(ids).half().sum().float()).backward()
+                        scaler.step(optimizer)
+                    scaler.update()
+                client.flush(PATIENCE_S)
+            except (embedps.PushError, ValueError) as error:
+                client.resume(module.table, timeout=PATIENCE_S)
+                return str(error)
+            finally:
+                scaler._scale = None
+            return client.resume(module.table, timeout=PATIENCE_S)
+
+    assert [life(), life()] == [5, 5], "no life of the writer gets past the step that was skipped"

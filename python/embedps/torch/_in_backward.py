@@ -6,6 +6,7 @@ table's, and each backward pass then pushes, whether or not anything calls its `
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -31,7 +32,7 @@ def rate_factors(tables: Sequence[Table], stand_in: Tensor, timeout: float) -> l
                 "or leave that call out and build the module with push_on_backward=True"
             )
         for table in tables:
-            if not _is_same(table.optimizer, optimizer):
+            if not _fits(table, optimizer):
                 raise ValueError(
                     f"{asks}({optimizer.defaults}), but table {table.name!r} has {table.optimizer}; give the "
                     "table that optimizer"
@@ -71,7 +72,18 @@ def _optimizers(stand_in: Tensor) -> list[Any]:
     return getattr(stand_in, "_in_backward_optimizers", [])
 
 
-def _is_same(ours: object, theirs: Any) -> bool:
+def _fits(table: Table, theirs: Any) -> bool:
+    """As in `Client.table`, the settings are no longer compared once they have been altered."""
+    ours = table.optimizer
+    if type(theirs).__name__.replace("AdamW", "Adam").lower() != type(ours).__name__.lower():
+        return False
+    if _has_settings(ours, theirs):
+        return True
+    other = replace(table._definition(), optimizer=replace(ours, lr=2 * ours.lr + 1))
+    return table._native.is_defined_as(other)
+
+
+def _has_settings(ours: object, theirs: Any) -> bool:
     given = {key: value for key, value in theirs.defaults.items() if key not in _KERNEL_OPTIONS}
     if "betas" in given:
         given["beta1"], given["beta2"] = given.pop("betas")
@@ -79,8 +91,7 @@ def _is_same(ours: object, theirs: Any) -> bool:
     is_decoupled = given.get("decoupled_weight_decay") or isinstance(theirs, torch.optim.AdamW)
     decay = given.get("weight_decay", 0)
     given["weight_decay"], given["decoupled_weight_decay"] = (0, decay) if is_decoupled else (decay, 0)
-    kind = type(theirs).__name__.replace("AdamW", "Adam")
-    return kind.lower() == type(ours).__name__.lower() and all(
+    return all(
         math.isclose(getattr(ours, key, 0), value, rel_tol=1e-6, abs_tol=_EPS if key == "eps" else 0)
         for key, value in given.items()
     )

@@ -27,7 +27,7 @@ from embedps.torch._layout import Layout
 # A push in the background is tried again and again, and planned anew each time.
 LEAST_TRY_S = 1.0
 
-# For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
+# For each writer and table, the batches whose steps were skipped since the last push, each with the
 # client's count of resumes.
 _skipped: MutableMapping[Connection, dict[int, list[tuple[int, int]]]] = weakref.WeakKeyDictionary()
 _counts: MutableMapping[Thread, Counter[tuple[str, int]]] = weakref.WeakKeyDictionary()

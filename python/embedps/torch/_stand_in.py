@@ -7,10 +7,12 @@ below Python, on the parameter's own gradient, so their averaging is never taken
 """
 
 import weakref
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import _foreach_supported_types as _types_for_optimizers
@@ -29,6 +31,9 @@ _NORMS = ("linalg_vector_norm", "norm")
 _UNSCALE = "_amp_foreach_non_finite_check_and_unscale_"
 _HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.isnan, Tensor.isnan)
 _METADATA = ("__get__", "size", "stride")
+_COUNTS = ("numel", "nelement")
+_POWERS = ("pow", "__pow__", "square", "float_power", "_foreach_pow")
+_RAW_MEMORY = ("data_ptr", "untyped_storage", "__dlpack__")
 
 # By the `id` of the stand-in.
 _helds: weakref.WeakValueDictionary[int, Held] = weakref.WeakValueDictionary()
@@ -46,6 +51,8 @@ class StandIn(nn.Parameter):
     @grad.deleter
     def grad(self) -> None:
         _set_grad(self, None)
+
+    _grad = grad
 
     # Unlike PyTorch's, this counts writes in the parameter's version.
     @property
@@ -73,6 +80,8 @@ class _Unstepped(StandIn):
             for each in tree_leaves((args, kwargs)):
                 if isinstance(each, cls) and (held := _held_of(each)) is not None:
                     held.is_value_read = True
+        if func.__name__ in _COUNTS and args and (held := _held_of(args[0])) is not None:
+            _note_misread(held, "numel")
         return result
 
 
@@ -180,13 +189,17 @@ class RowsGrad(Tensor):
                 Tensor.__reduce_ex__,
                 Tensor.__deepcopy__,
             ):
-                return func(args[0].clone(), *args[1:], **kwargs or {})
+                copy = func(args[0].clone(), *args[1:], **kwargs or {})
+                # In PyTorch a write to the array would change the gradient.
+                if isinstance(copy, np.ndarray):
+                    copy.flags.writeable = False
+                return copy
             if func == Tensor.data.__set__:
                 return _replace_data(*args)
             if func in (Tensor.__getitem__, Tensor.__setitem__) and _picks_rows(*args[:2]):
                 part = _like(args[0], args[0].own)
                 part.is_part, args = True, (part, *args[1:])
-            return func(*args, **kwargs or {})
+            return _note_call(func.__name__, (args, kwargs), func(*args, **kwargs or {}))
 
     @classmethod
     @torch.compiler.disable
@@ -213,8 +226,57 @@ class RowsGrad(Tensor):
         def plain(grad: RowsGrad) -> Tensor:
             return grad.own if any(grad is it for it in written) else _read(grad, name, norms.get(grad.held))
 
+        grads = _among((args, kwargs))
         args, kwargs = tree_map_only(RowsGrad, plain, (args, kwargs))
-        return func(*args, **kwargs)
+        result = func(*args, **kwargs)
+        if order is None and not name.endswith("_like") and not name.startswith("new_"):
+            for held, times in Counter(it.held for it in grads).items():
+                is_changed = not name.startswith("_fused") and any(it.held is held for it in written)
+                # One that comes twice is squared.
+                if held.watch is not None and times == 1 and not is_changed:
+                    held.watch.note_read(name, tree_leaves(args[0] if name.endswith("_") else result))
+        return result
+
+
+class _Squares(Tensor):
+    """A `RowsGrad` squared. Only its whole sum is that of the rows."""
+
+    helds: list[Held]
+
+    @classmethod
+    @torch.compiler.disable
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        is_whole_sum = func.__name__ == "sum" and len(args) == 1 and (kwargs or {}).keys() <= {"dtype"}
+        with torch._C.DisableTorchFunctionSubclass():
+            result = func(*args, **kwargs or {})
+        if not is_whole_sum:
+            for each in tree_leaves((args, kwargs)):
+                for held in each.helds if isinstance(each, cls) else ():
+                    _note_misread(held, f"{func.__name__} of a square")
+        return result
+
+
+def _note_call(name: str, arguments: Any, result: Any) -> Any:
+    """For the uses of a `RowsGrad` that the dispatcher does not see whole."""
+    if name not in (*_COUNTS, *_POWERS, *_RAW_MEMORY):
+        return result
+    helds = [it.held for it in _among(arguments) if it.reaches_rows]
+    for held in helds:
+        if name in _COUNTS:
+            _note_misread(held, name)
+        elif name in _RAW_MEMORY and held.watch is not None:
+            held.watch.note_read(name, [])
+
+    def mark(plain: Tensor) -> Tensor:
+        squares = plain.as_subclass(_Squares)
+        squares.helds = helds
+        return squares
+
+    return tree_map_only(Tensor, mark, result) if name in _POWERS else result
+
+
+def _note_misread(held: Held, name: str) -> None:
+    held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
 
 
 # Or one stand-in would keep all of a model's parameters from the kernels that take many tensors at once.
@@ -277,7 +339,7 @@ def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
     if norm is None:
         _norms.refuse_share(grad.held, is_norm=False)
         norm = grad.value()
-        grad.held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
+        _note_misread(grad.held, name)
     return norm.to(grad.dtype).expand(grad.shape)
 
 

@@ -3,9 +3,17 @@
 import weakref
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from embedps.torch._gradient import Gradient
+from embedps.torch._ranks import has_other_workers
+
+_SUMS = ("add", "add_", "sub", "sub_", "lerp", "lerp_")
+# No step can be made of their results.
+_TESTS = ("abs", "isnan", "eq", "ne")
+# The norm of smaller gradients may round to 0.
+_NEGLIGIBLE = 1e-18
 
 
 class Watch:
@@ -26,6 +34,14 @@ class Watch:
         self.has_read_share = False
         # The gradients, if the step has cleared them after it had used them.
         self.cleared: list[Gradient] | None = None
+        # Whether it has read more of the gradient than its size, and the tensors that it has added it to.
+        self._has_read = False
+        self._sums: list[Tensor] = []
+
+    def note_read(self, operation: str, results: list[Tensor]) -> None:
+        self._has_read |= operation not in _TESTS
+        if operation in _SUMS:
+            self._sums += results
 
     def note_use(self) -> None:
         if self._stand_in._version == self._version:
@@ -35,9 +51,23 @@ class Watch:
         if self.cleared is None and self.has_moved():
             self.cleared = gradients
 
-    def is_taken(self) -> bool:
-        """Some optimizers only gather state in some of their steps."""
-        return self._state_now() != self._state or self.has_moved()
+    def is_taken(self, gradients: list[Gradient]) -> bool | None:
+        """Whether the step has used these gradients, or None if that is unclear."""
+        state = {it.data_ptr() for it in self._values() if isinstance(it, Tensor)}
+        # Some optimizers only gather gradients in some of their steps.
+        if any(it.data_ptr() in state for it in self._sums):
+            return True
+        if not self.has_moved():
+            # A state that has changed without the gradient only counts steps, or follows the norm.
+            return None if self._has_read and self._state_now() != self._state else False
+        # A kernel in raw memory reads unseen. In ZeRO another rank takes the step, and sends its result.
+        if self._stand_in._version == self._version or (has_other_workers() and not self._has_read):
+            return True
+        # A step that is multiplied by 0, or taken back, leaves the stand-in where it was.
+        may_not_show = self.group.get("lr") == 0 or self._stand_in.dtype == torch.float16
+        if self._has_read and (may_not_show or self._stand_in.item() != 0):
+            return True
+        return None if any((it.settled().values.abs() > _NEGLIGIBLE).any() for it in gradients) else True
 
     def is_own(self, operand: Any) -> bool:
         """Whether it is the stand-in or the optimizer's state for it, as in weight decay and momentum."""

@@ -42,7 +42,7 @@ def descend(optimizer: Any) -> None:
         parameter.data.sub_(parameter.grad)
 
 
-def train(optimizer: Any, module: Embedding, steps: int = 3) -> None:
+def train(optimizer: Any, module: Any, steps: int = 3) -> None:
     for _ in range(steps):
         optimizer.zero_grad()
         (5 * module(IDS)).backward()
@@ -344,6 +344,17 @@ def test_the_rows_step_when_a_custom_optimizer_does(
 ) -> None:
     train(Custom(counter.parameters(), ALGORITHMS[algorithm][0]), counter)
     assert saved(client, counter) == ALGORITHMS[algorithm][1]
+
+
+def test_a_step_on_many_tensors_pushes_all_modules_of_a_table(
+    client: embedps.Client, counter: Embedding
+) -> None:
+    class Subclass(SGD):
+        pass
+
+    both = nn.ModuleList([counter, Embedding(counter.table)])
+    train(Subclass(both.parameters(), 1.0, foreach=True), lambda ids: both[0](ids) + both[1](ids))
+    assert saved(client, counter) == -30
 
 
 UNCLEAR: dict[str, Callable[..., Any]] = {

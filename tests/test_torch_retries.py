@@ -18,7 +18,7 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.optim import SGD
 
-from embedps.torch import Embedding, TrainPipeline
+from embedps.torch import Embedding, TrainPipeline, load, save
 from embedps.torch._link import Link
 from embedps.torch._pushing import _Push
 from torch_loops import IDS, new_scaler, on_two_ranks, pushing, saved, sums
@@ -260,3 +260,20 @@ def test_a_restarted_writer_gets_past_a_step_that_a_fused_optimizer_skips(
             return client.resume(module.table, timeout=PATIENCE_S)
 
     assert [life(), life()] == [5, 5], "no life of the writer gets past the step that was skipped"
+
+
+def test_a_save_is_refused_until_a_replay_has_caught_up(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    for is_replay in False, True:
+        with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+            state = {"model": (module := pushing(sums(client, name)))}
+            client.resume(module.table, timeout=PATIENCE_S)
+            for number in range(3):
+                with client.batch(number):
+                    module(IDS).backward()
+                if is_replay and number < 2:
+                    with pytest.raises(embedps.SnapshotError, match="batches up to 2"):
+                        save(state, tmp_path, client)
+            if is_replay:
+                save(state, tmp_path, client).result(PATIENCE_S)
+                load(state, tmp_path, client)
+            assert saved(client, module) == -3

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
@@ -18,18 +19,18 @@ pytest.importorskip("torch")
 WRITERS, TABLES = ["clicks-0-of-2", "clicks-1-of-2"], ["users", "videos"]
 
 
-def start(cluster: Cluster, folder: Path, *options: str) -> subprocess.Popen[str]:
+def start(cluster: Cluster, folder: Path, *options: str, workers: int = 2) -> subprocess.Popen[str]:
     torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
     return subprocess.Popen(
-        [*torchrun, "--nproc-per-node=2", ROOT / "examples/torchrun/job.py", folder, *options],
+        [*torchrun, f"--nproc-per-node={workers}", ROOT / "examples/torchrun/job.py", folder, *options],
         env={**cluster.environment, "GLOO_SOCKET_IFNAME": "lo"},
         stdout=subprocess.PIPE,
         text=True,
     )
 
 
-def run(cluster: Cluster, folder: Path, *options: str) -> tuple[int, str]:
-    with start(cluster, folder, *options) as job:
+def run(cluster: Cluster, folder: Path, *options: str, workers: int = 2) -> tuple[int, str]:
+    with start(cluster, folder, *options, workers=workers) as job:
         output, _ = job.communicate()
     return job.returncode, output
 
@@ -69,3 +70,16 @@ def test_the_job_is_killed_resumed_and_moved(
     moved = run(new, tmp_path, f"--steps={steps}", "--roll-back")
     assert moved == (0, f"starting at step {steps}, with {steps} steps in the rows\n")
     assert_array_equal(rows_and_positions(new)[0], rows)
+
+
+def test_another_number_of_workers_is_refused_before_any_roll_back(
+    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    assert run(cluster, tmp_path, "--steps=5")[0] == 0
+    with cluster.connect() as client:
+        client.table("users").load(np.ones((1, 16)))
+    rows, _ = rows_and_positions(cluster)
+    assert run(cluster, tmp_path, "--steps=5", "--roll-back", workers=1)[0] != 0
+    assert "need 2 workers" in capfd.readouterr().err
+    assert_array_equal(rows_and_positions(cluster)[0], rows)

@@ -12,7 +12,6 @@ import argparse
 import os
 import time
 from collections.abc import Iterator
-from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -75,7 +74,8 @@ class Checkpoints:
     def save(self, step: int) -> None:
         # Rank 0's name counts. A run that was killed may have saved this step already.
         path = self._latest.with_name(f"step-{step}-{time.time_ns()}")
-        embedps.torch.save({"job": self}, path, self._client, metadata={"step": step}).result(timeout=3600)
+        metadata = {"step": step, "workers": distributed.get_world_size()}
+        embedps.torch.save({"job": self}, path, self._client, metadata=metadata).result(timeout=3600)
         distributed.barrier()
         if distributed.get_rank() == 0:
             (draft := self._latest.with_suffix(".new")).write_text(path.name)
@@ -86,8 +86,13 @@ class Checkpoints:
         if not self._latest.exists() and not roll_back:
             return 0
         path = self._latest.with_name(self._latest.read_text())
-        with nullcontext() if roll_back else embedps.torch.keep_rows():
-            return int(embedps.torch.load({"job": self}, path, self._client)["step"])
+        with embedps.torch.keep_rows():
+            saved = embedps.torch.load({"job": self}, path, self._client)
+        if saved.get("workers") not in (None, distributed.get_world_size()):
+            raise SystemExit(f"the checkpoint's streams need {saved['workers']} workers; start that many")
+        if roll_back:
+            embedps.torch.load({"job": self}, path, self._client)
+        return int(saved["step"])
 
 
 def train(client: embedps.Client, device: torch.device, options: argparse.Namespace) -> None:
@@ -103,6 +108,11 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
     if rank == 0:
         print(f"starting at step {start}, with {pushed} steps in the rows", flush=True)
 
+    # Until every worker's replay has ended, the rows are ahead of the dense layers, and cannot be saved.
+    furthest = torch.tensor(pushed, device=device)
+    distributed.all_reduce(furthest, distributed.ReduceOp.MAX)
+    caught_up = int(furthest)
+
     batches = stream(rank, range(start, options.steps))
     # The IDs stay on the CPU. The rows arrive on the model's device.
     for batch in embedps.torch.prefetch(batches, lambda it: {model.bags: it.features}):
@@ -113,7 +123,7 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
         with client.batch(batch.step):
             optimizer.step()
         done = batch.step + 1
-        if done % options.save_every == 0 or done == options.steps:
+        if done >= caught_up and (done % options.save_every == 0 or done == options.steps):
             checkpoints.save(done)
             if rank == 0:
                 print(f"saved step {done}, with a loss of {loss.item():.3f}", flush=True)

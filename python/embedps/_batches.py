@@ -58,21 +58,35 @@ class Batches:
     """The blocks of `Client.batch`."""
 
     def __init__(self) -> None:
-        # How often the client has resumed, and which tables.
+        # How often the client has resumed, and by the tables' names, the batch to go on from.
         self.resumes = 0
-        self._resumed: set[str] = set()
+        self._resumed: dict[str, int] = {}
+        # Likewise, the last batch since then.
+        self._last: dict[str, int] = {}
         self._has_had_block = False
         self._open: set[_Block] = set()
         # A forked child is no writer.
         self._process = _native.this_process()
 
-    def note_resume(self, tables: Iterable[str]) -> None:
+    def note_resume(self, tables: Iterable[str], batch: int) -> None:
         self.resumes += 1
-        self._resumed.update(tables)
+        for name in tables:
+            self._resumed[name] = batch
+            self._last.pop(name, None)
+
+    def note_restore(self, tables: Iterable[str]) -> None:
+        for name in tables:
+            self._last.pop(name, None)
+
+    def end_of_replay(self, table: str) -> int | None:
+        """The last batch that the table has, if the loop is still at an earlier one."""
+        end = self._resumed.get(table, 0) - 1
+        return end if self._last.get(table, end) < end else None
 
     def note_rename(self, old: str, new: str) -> None:
-        if old in self._resumed:
-            self._resumed.add(new)
+        for batches in self._resumed, self._last:
+            if old in batches:
+                batches[new] = batches[old]
 
     @contextlib.contextmanager
     def block(self, number: int | None) -> Iterator[None]:
@@ -83,7 +97,7 @@ class Batches:
         finally:
             self._open.remove(block)
 
-    def number(self, threads: Collection[Thread], tables: Iterable[str]) -> int | None:
+    def number(self, threads: Collection[Thread], tables: Collection[str]) -> int | None:
         """For a push to these tables, which one of these threads makes."""
         blocks = [self._innermost(thread) for thread in threads]
         numbers = {number for each in blocks for number in {it.number for it in each} or {None}}
@@ -100,13 +114,15 @@ class Batches:
                 "enter the block in the loop"
             )
         number = numbers.pop()
-        is_due = self._has_had_block or (self._resumed and not self._resumed.isdisjoint(tables))
+        is_due = self._has_had_block or (self._resumed and not self._resumed.keys().isdisjoint(tables))
         if number is None and is_due and self._process == _native.this_process():
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "
                 "put `with client.batch(n):` around what pushes, in the thread and task that call it: "
                 "the optimizer's step(), or with push_on_backward, backward() or all of an accumulate block"
             )
+        if number is not None:
+            self._last.update(dict.fromkeys(tables, number))
         return number
 
     def later_callers(self) -> Callable[[], set[Thread]]:

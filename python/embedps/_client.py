@@ -358,7 +358,7 @@ class Client:
                 renew(self._connection, table._known())
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))
-        self._connection.batches.note_resume(table.name for table in tables)
+        self._connection.batches.note_resume((table.name for table in tables), batch)
         return batch
 
     @contextmanager

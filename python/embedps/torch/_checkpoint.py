@@ -68,6 +68,7 @@ def save(
     def prepare() -> str:
         for each in model.clients():
             each.flush(timeout)
+            _refuse_replay(each, names)
         if lacking := model.lacking(names):
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
         return _folder_to_save_in(os.fspath(path))
@@ -167,6 +168,15 @@ def load(
         ranks.together(restore)
     ranks.together(lambda: model.follow(restored, timeout))
     return json.loads(metadata)
+
+
+def _refuse_replay(client: Client, names: Iterable[str]) -> None:
+    for name in names:
+        if (end := client._connection.batches.end_of_replay(name)) is not None:
+            raise SnapshotError(
+                f"nothing was saved: table {name!r} has this writer's batches up to {end}, so its rows are "
+                "of a later step than the dense layers. Leave out saves until the replay is past that batch"
+            )
 
 
 def _attempts(folder: str) -> Iterator[tuple[str, bool]]:

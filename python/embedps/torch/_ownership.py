@@ -168,6 +168,7 @@ class ModelTables:
         for module in self._modules:
             hand_over(module._link.configured)
         for client in self.clients():
+            client._connection.batches.note_restore(restored)
             for table in (existing := client.tables(timeout)).values():
                 renew(client._connection, table._native)
             for table in self._tables():

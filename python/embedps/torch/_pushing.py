@@ -121,7 +121,7 @@ class _Push:
         present = connection.native.with_present_wires(list(self._natives.values()))
         self._natives = dict(zip(self._natives, present, strict=True))
         # By the time that another thread sends, the training thread may be in its next batch.
-        names = (table.name for it in gradients for table in it.tables.members)
+        names = [table.name for it in gradients for table in it.tables.members]
         self._batch = connection.batches.number(_callers.threads(), names)
 
     def start(self, on_accepted: Callable[[Connection], None]) -> None:

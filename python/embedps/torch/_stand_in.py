@@ -340,6 +340,8 @@ def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
         _norms.refuse_share(grad.held, is_norm=False)
         norm = grad.value()
         _note_misread(grad.held, name)
+    if grad.held.watch is not None:
+        grad.held.watch.shown = norm
     return norm.to(grad.dtype).expand(grad.shape)
 
 

@@ -12,7 +12,7 @@ from embedps.torch._ranks import has_other_workers
 _SUMS = ("add", "add_", "sub", "sub_", "lerp", "lerp_")
 # No step can be made of their results.
 _TESTS = ("abs", "isnan", "eq", "ne")
-# The norm of smaller gradients may round to 0.
+# A step by a smaller gradient may round to 0.
 _NEGLIGIBLE = 1e-18
 
 
@@ -37,11 +37,16 @@ class Watch:
         # Whether it has read more of the gradient than its size, and the tensors that it has added it to.
         self._has_read = False
         self._sums: list[Tensor] = []
+        # What the gradient last read as. That is 0 if an earlier module answers for the table.
+        self.shown: Tensor | None = None
 
     def note_read(self, operation: str, results: list[Tensor]) -> None:
         self._has_read |= operation not in _TESTS
         if operation in _SUMS:
             self._sums += results
+        # An operation on many tensors leaves their versions as they are, if it has a subclass among them.
+        if any(isinstance(it, Tensor) and it.data_ptr() == self._stand_in.data_ptr() for it in results):
+            torch.autograd.graph.increment_version(self._stand_in)
 
     def note_use(self) -> None:
         if self._stand_in._version == self._version:
@@ -59,15 +64,19 @@ class Watch:
             return True
         if not self.has_moved():
             # A state that has changed without the gradient only counts steps, or follows the norm.
-            return None if self._has_read and self._state_now() != self._state else False
-        # A kernel in raw memory reads unseen. In ZeRO another rank takes the step, and sends its result.
-        if self._stand_in._version == self._version or (has_other_workers() and not self._has_read):
-            return True
+            if not self._has_read or self._state_now() == self._state:
+                return False
+        elif not self._has_read:
+            # A kernel in raw memory reads unseen. In ZeRO another rank takes the step, and sends its result.
+            is_unseen = self._stand_in._version == self._version or has_other_workers()
+            return True if is_unseen or not any(it.values.any() for it in gradients) else None
         # A step that is multiplied by 0, or taken back, leaves the stand-in where it was.
-        may_not_show = self.group.get("lr") == 0 or self._stand_in.dtype == torch.float16
-        if self._has_read and (may_not_show or self._stand_in.item() != 0):
-            return True
-        return None if any((it.settled().values.abs() > _NEGLIGIBLE).any() for it in gradients) else True
+        return None if self._stand_in.item() == 0 and self._would_show() else True
+
+    def _would_show(self) -> bool:
+        if self.group.get("lr") == 0 or self._stand_in.dtype == torch.float16:
+            return False
+        return self.shown is not None and bool(self.shown.item() > _NEGLIGIBLE)
 
     def is_own(self, operand: Any) -> bool:
         """Whether it is the stand-in or the optimizer's state for it, as in weight decay and momentum."""

@@ -1,10 +1,31 @@
 """Asks Linux whose port it is. What answers there cannot say, since two jobs may give a node one name."""
 
+import hashlib
 import os
+import socket
 from contextlib import suppress
 from pathlib import Path
 
 _LISTEN = "0A"
+
+
+def claim(address: str) -> socket.socket:
+    """Keeps other jobs off an address until it is closed, also while no node listens there.
+
+    Like a port, a name in Linux's abstract namespace has one holder in a network namespace, and goes with it.
+    """
+    holder = socket.socket(socket.AF_UNIX)
+    try:
+        holder.bind(f"\0embedps-{hashlib.sha256(address.encode()).hexdigest()}")
+        host, _, port = address.rpartition(":")
+        family, *_, place = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0]
+        with socket.socket(family) as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            probe.bind(place)
+    except OSError:
+        holder.close()
+        raise
+    return holder
 
 
 def session_listens(session: int, port: int) -> bool:

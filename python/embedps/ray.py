@@ -5,6 +5,9 @@ again whatever dies, gives a node to every machine that holds data, and to a spa
 Replication does the rest.
 
 Another actor reserves the node's CPUs, so a node with data never waits for those that tasks have taken.
+
+Jobs may share a port and a secret, and a new node joins whatever cluster it is told of. So neither a node nor
+a worker is given an address before its actor has claimed it.
 """
 
 import atexit
@@ -12,13 +15,13 @@ import json
 import logging
 import os
 import re
+import socket
 import subprocess
 import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,7 +32,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from embedps import _ending
 from embedps._errors import Error
-from embedps._ports import session_listens
+from embedps._ports import claim, session_listens
 
 __all__ = ["Cluster", "start"]
 
@@ -64,12 +67,22 @@ class _Server:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
+        self._claim: socket.socket | None = None
+
+    def claim(self, address: str) -> str | None:
+        """Returns why the address is not this job's, if it is not."""
+        try:
+            self._claim = self._claim or claim(address)
+        except OSError as error:
+            return str(error)
+        return None
 
     def keep_running(self, arguments: list[str], environment: dict[str, str]) -> int | None:
         """Returns the exit code of the node, if it had ended and has been started again."""
         code = self._process.poll() if self._process else None
-        if self._process is None or code is not None:
-            self.stop()
+        # Ray may have started this actor again since it made its claim.
+        if self._claim and (self._process is None or code is not None):
+            self._end_node()
             command = [sys.executable, "-m", "embedps", "serve", "--stop-with-stdin", *arguments]
             self._process = subprocess.Popen(
                 ["/bin/sh", "-c", '"$0" "$@"; exit', *command],
@@ -84,6 +97,12 @@ class _Server:
         return self._process is not None and session_listens(self._process.pid, port)
 
     def stop(self) -> None:
+        self._end_node()
+        if self._claim:
+            self._claim.close()
+            self._claim = None
+
+    def _end_node(self) -> None:
         if self._process:
             self._process.communicate()
             self._process = None
@@ -133,6 +152,8 @@ class Cluster:
             raise ValueError(f"cannot start {self._size} nodes on {found} machines that have {cpus} CPUs")
         # By address. It is replaced and never changed, so any thread may read it.
         self._servers: dict[str, tuple[_Machine, Any]] = {}
+        # Those of them that were this job's when their actors last answered.
+        self._claimed: set[str] = set()
         self._reservations: dict[str, Any] = {}
         self._ends_s: dict[str, deque[float]] = {}
         # By Ray's node ID: the call that lists the machine's folders, or None once it has been answered.
@@ -144,7 +165,10 @@ class Cluster:
     @property
     def address(self) -> str:
         """For `embedps.connect`. A worker that is connected follows later changes by itself."""
-        return ",".join(self._servers)
+        return ",".join(self._own_addresses())
+
+    def _own_addresses(self) -> list[str]:
+        return [address for address in self._servers if address in self._claimed]
 
     def stop(self) -> None:
         """Stops the nodes. Their data stays, so another `start` brings the tables back."""
@@ -221,9 +245,11 @@ class Cluster:
         }
         returned = {}
         for address, machine in machines.items():
-            if (call := self._listings[machine.node_id]) and ray.wait([call], timeout=0)[0]:
+            # A machine may be back before Ray has noticed its loss. Its answer is kept until then.
+            call = None if address in self._servers else self._listings[machine.node_id]
+            if call and ray.wait([call], timeout=0)[0]:
                 try:
-                    if self._folder(address) in ray.get(call) and address not in self._servers:
+                    if self._folder(address) in ray.get(call):
                         returned[address] = machine
                     self._listings[machine.node_id] = None
                 except RayError as error:
@@ -263,6 +289,7 @@ class Cluster:
         for address in self._servers.keys() - kept.keys():
             _log.warning("Ray has lost the machine of the embedps node %s", address)
             self._ends_s.pop(address, None)
+            self._claimed.discard(address)
         self._release(self._reservations.keys() - kept.keys())
         self._servers, machines = kept, self._machines()
         self._place(self._returned(machines))
@@ -288,35 +315,53 @@ class Cluster:
         taken = {calls[call] for call in placed}
         self._place({address: machine for address, machine in spares.items() if address in taken})
 
+    def _count_end(self, address: str) -> None:
+        self._ends_s.setdefault(address, deque(maxlen=_FAILING_ENDS)).append(time.monotonic())
+
+    def _claim_addresses(self, timeout_s: float) -> set[str]:
+        """Returns those whose actors have just confirmed their claims."""
+        calls = {actor.claim.remote(address): address for address, (_, actor) in self._servers.items()}
+        confirmed = set()
+        for address, why_not in _answers(calls, timeout_s).items():
+            if why_not is None:
+                confirmed.add(address)
+            else:
+                self._claimed.discard(address)
+                self._count_end(address)
+                _log.warning("the embedps node %s cannot have its port: %s", address, why_not)
+        self._claimed |= confirmed
+        return confirmed
+
     def _tend(self, timeout_s: float = _CALL_TIMEOUT_S) -> None:
-        """Keeps a node running in each actor."""
-        servers = self._servers
-        join = ",".join(list(servers)[:_JOIN_NODES])
+        """Keeps a node running in each actor that has its address."""
+        confirmed = self._claim_addresses(timeout_s)
+        join = ",".join(self._own_addresses()[:_JOIN_NODES])
         calls = {}
-        for address, (machine, actor) in servers.items():
+        for address in confirmed:
+            machine, actor = self._servers[address]
             folder = self._folder(address)
             arguments = ["--listen", address, "--join", join, "--data", folder, "--zone", machine.zone]
             arguments += ["--threads", str(self._cpus), *self._arguments]
             calls[actor.keep_running.remote(arguments, self._environment)] = address
-        for call in ray.wait(list(calls), num_returns=len(calls), timeout=timeout_s)[0]:
-            try:
-                if (code := ray.get(call)) is not None:
-                    self._ends_s.setdefault(calls[call], deque(maxlen=_FAILING_ENDS)).append(time.monotonic())
-                    _log.warning("the embedps node %s ended with %d, and is started again", calls[call], code)
-            except RayError as error:
-                _log.warning("the actor of the embedps node %s has failed: %s", calls[call], error)
+        for address, code in _answers(calls, timeout_s).items():
+            if code is not None:
+                self._count_end(address)
+                _log.warning("the embedps node %s ended with %d, and is started again", address, code)
 
     def _listening(self) -> set[str]:
         """The addresses at which this job's own nodes answer."""
         calls = {
             actor.is_listening.remote(self._port): address for address, (_, actor) in self._servers.items()
         }
-        listening = set()
-        for call in ray.wait(list(calls), num_returns=len(calls), timeout=_CALL_TIMEOUT_S)[0]:
-            with suppress(RayError):
-                if ray.get(call):
-                    listening.add(calls[call])
-        return listening
+        return {address for address, listens in _answers(calls, _CALL_TIMEOUT_S).items() if listens}
+
+    def _refuse_another_jobs(self, status: dict[str, Any]) -> None:
+        up = {node["address"] for node in status["nodes"] if node["up"]}
+        if others := (up & self._machines().keys()) - self._servers.keys():
+            raise Error(
+                f"the nodes in {self._data} belong to a cluster that another job runs, on "
+                f"{', '.join(sorted(others))}. For a cluster of your own, give another `data` and `port`"
+            )
 
     def _await_new_nodes(self) -> None:
         deadline = time.monotonic() + _START_TIMEOUT_S
@@ -377,6 +422,9 @@ class Cluster:
                 raise Error(
                     f"cannot start the cluster; the nodes' own errors are in Ray's logs\n{done.stderr}"
                 )
+            # A cluster takes in a new node at an address that it once had.
+            if (done := _run("status", "--json", "--address", self.address)).returncode == 0:
+                self._refuse_another_jobs(json.loads(done.stdout))
 
     def _resume(self, holders: dict[str, _Machine]) -> bool:
         """Starts the nodes that have data. Returns false if all they have is left from before any `init`."""
@@ -394,6 +442,7 @@ class Cluster:
                     unused.add(address)
                 elif done.returncode == 0:
                     status = json.loads(done.stdout)
+                    self._refuse_another_jobs(status)
                     groups = [*status["shards"], status["catalog"]]
                     if all(2 * len(group["missing"]) < len(group["replicas"]) for group in groups):
                         return True
@@ -411,6 +460,17 @@ class Cluster:
             self._stopping.wait(_WATCH_PERIOD_S)
             self._tend()
         return False
+
+
+def _answers(calls: dict[Any, str], timeout_s: float) -> dict[str, Any]:
+    """By address, without the actors that fail or are late."""
+    answers = {}
+    for call in ray.wait(list(calls), num_returns=len(calls), timeout=timeout_s)[0]:
+        try:
+            answers[calls[call]] = ray.get(call)
+        except RayError as error:
+            _log.warning("the actor of the embedps node %s has failed: %s", calls[call], error)
+    return answers
 
 
 def _did_not_start(addresses: set[str]) -> str:
@@ -452,7 +512,7 @@ def start(
             cannot be asked whether they hold data.
         nodes: How many machines to use; by default all that have `cpus`. The others are spares.
         cpus: Reserved in Ray for each node, which runs as many threads.
-        port: The same on every machine.
+        port: The same on every machine. Jobs that share machines need different ones.
         serve_arguments: Added to `embedps serve`, such as `["--memory-limit", "32GiB"]`.
         init_arguments: Added to `embedps init`, such as `["--shards", "64"]`.
 

@@ -1,4 +1,4 @@
-"""Races in `embedps.ray`. Cases named "control" lack the trigger."""
+"""Machines that are back in Ray before it has noticed their loss."""
 
 import time
 from pathlib import Path
@@ -20,7 +20,7 @@ from test_ray_faults import port as port  # noqa: E402
 
 @pytest.fixture(autouse=True)
 def slow_to_notice(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Ray's default of about 15 s shows the bug too, but a busy machine may need longer for two raylets."""
+    """Ray's default of about 15 s would do, but a busy machine may need longer for two raylets."""
     monkeypatch.setenv("RAY_health_check_failure_threshold", "10")
 
 
@@ -29,15 +29,10 @@ def living() -> set[str]:
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("On Ray, a machine that restarts quickly gets no node back", always=False)
-@pytest.mark.parametrize("is_quick", [False, True], ids=["control", "quick return"])
 def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
-    machines: Any, tmp_path: Path, port: int, is_quick: bool
+    machines: Any, tmp_path: Path, port: int
 ) -> None:
-    """A machine that is back in Ray before Ray has noticed its loss gets no node.
-
-    Two raylets of three crash and are started again, while a job has more tasks than there are CPUs.
-    """
+    """Two raylets of three crash and are started again, while a job has more tasks than there are CPUs."""
 
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
@@ -51,11 +46,9 @@ def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
         former_ids = {machine.node_id for machine in crashed}
         for machine in crashed:
             machines.remove_node(machine, allow_graceful=False)
-        if not is_quick:
-            eventually(lambda: "," not in cluster.address, "the launcher to notice")
         for machine in crashed:
             host = machine.node_ip_address
-            # With as many CPUs as before, the order of `ray.nodes()` decides whether the bug shows.
+            # With as many CPUs as before, the order of `ray.nodes()` decides which of the two is seen.
             machines.add_node(wait=False, num_cpus=3, node_ip_address=host, object_store_memory=80 << 20)
         eventually(lambda: former_ids.isdisjoint(living()), "Ray to notice")
         try:

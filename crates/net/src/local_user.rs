@@ -17,11 +17,24 @@ const REQUEST_BYTES: u32 = 72;
 const KIND_AT: usize = 4;
 const STATE_AT: usize = 17;
 const USER_AT: usize = 80;
+const DEFAULT_OVERFLOW_USER: u32 = 65_534;
 
 /// Whether the other end is open, and belongs to this process's user.
 pub fn is_own_user(theirs: SocketAddr, ours: SocketAddr) -> bool {
+    let own = rustix::process::geteuid().as_raw();
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
     theirs.ip().to_canonical().is_loopback()
-        && user_at(theirs, ours) == Some(rustix::process::geteuid().as_raw())
+        && user_at(theirs, ours) == Some(own)
+        && names_one_user(own, &read("/proc/sys/kernel/overflowuid"), &read("/proc/self/uid_map"))
+}
+
+/// In a user namespace, the kernel shows all users that are not mapped under one number.
+///
+/// Each line of the map ends in the length of a range, and the ranges do not overlap.
+fn names_one_user(user: u32, overflow_user: &str, map: &str) -> bool {
+    let lengths = map.lines().filter_map(|line| line.split_whitespace().nth(2)?.parse::<u64>().ok());
+    user != overflow_user.trim().parse().unwrap_or(DEFAULT_OVERFLOW_USER)
+        || lengths.sum::<u64>() == u64::from(u32::MAX)
 }
 
 /// The kernel answers within the call that asks, so nothing waits.
@@ -70,6 +83,15 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn the_number_of_unmapped_users_names_nobody() {
+        assert!(names_one_user(65_534, "65534\n", "         0          0 4294967295\n"));
+        assert!(names_one_user(1000, "65534\n", "1000 0 1\n"));
+        assert!(!names_one_user(65_534, "65534\n", "65534 0 1\n"));
+        assert!(!names_one_user(99, "99\n", "0 100000 65536\n"));
+        assert!(!names_one_user(65_534, "", ""));
+    }
 
     #[test]
     fn only_the_callers_open_socket_names_its_user() {

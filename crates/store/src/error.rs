@@ -85,8 +85,14 @@ impl FileError {
     }
 
     /// Whether a read failed because the data is gone, at least for now, and not for a reason such as too many open files.
+    ///
+    /// Each device and file system has its own errors for that, and direct reads pass them on. So those that are no loss are listed.
     pub(crate) fn is_loss(&self) -> bool {
-        self.is_missing() || Errno::from_io_error(&self.cause) == Some(Errno::IO)
+        const SHORTAGES: [Errno; 6] =
+            [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::AGAIN, Errno::INTR];
+        const MISTAKES: [Errno; 5] = [Errno::ACCESS, Errno::PERM, Errno::INVAL, Errno::BADF, Errno::FAULT];
+        let is_of_the_disk = |errno| !SHORTAGES.contains(&errno) && !MISTAKES.contains(&errno);
+        self.is_missing() || Errno::from_io_error(&self.cause).is_some_and(is_of_the_disk)
     }
 }
 

@@ -9,7 +9,7 @@ import embedps
 from cluster import Node, StartCluster
 from test_deleting import IDS, add, failing_reads
 
-ERRORS = {"control-EIO": "EIO", "bad-sector": "ENODATA", "failed-integrity-check": "EILSEQ"}
+ERRORS = {"damaged-file-system": "EUCLEAN", "bad-sector": "ENODATA", "failed-integrity-check": "EILSEQ"}
 
 
 def restart_with_a_bad_checkpoint(node: Node, shard: int, error: str) -> None:
@@ -19,7 +19,6 @@ def restart_with_a_bad_checkpoint(node: Node, shard: int, error: str) -> None:
         node.start()
 
 
-@pytest.mark.open_bug("A bad sector can end a whole node", always=False)
 @pytest.mark.parametrize("error", ERRORS.values(), ids=ERRORS)
 def test_a_bad_sector_costs_one_replica_and_not_the_node(start_cluster: StartCluster, error: str) -> None:
     """Two nodes each have one bad sector, in the checkpoints of different shards.

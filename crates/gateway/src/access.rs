@@ -1,8 +1,7 @@
 //! Finds the client under which a call reaches the cluster, before a byte of its message is read.
 
-use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -14,7 +13,9 @@ use embedps_client::Client;
 use embedps_net::Sources;
 use tonic::Status;
 
+use crate::caller::Caller;
 use crate::clients::Clients;
+use crate::deadline::Deadline;
 
 const SEND_A_TOKEN: &str =
     "send a token from `embedps token --role read` as the metadata `authorization: Bearer TOKEN`";
@@ -23,6 +24,7 @@ const SEND_A_TOKEN: &str =
 pub(crate) struct Access {
     pub(crate) guests: Guests,
     pub(crate) clients: Arc<Clients>,
+    pub(crate) timeout: Duration,
 }
 
 /// Who may call without a token, and so under the gateway's own.
@@ -32,14 +34,6 @@ pub(crate) enum Guests {
     /// As at a node that was given no secret. That user could read the default secret anyway.
     OwnUser,
     Anybody,
-}
-
-/// The other end of one connection.
-pub(crate) struct Caller {
-    theirs: SocketAddr,
-    ours: SocketAddr,
-    is_own_user: OnceLock<bool>,
-    was_admitted: AtomicBool,
 }
 
 impl Guests {
@@ -52,16 +46,19 @@ impl Guests {
     }
 }
 
-/// Passes the call on with its [`Client`], or turns it down.
+/// Passes the call on with its [`Client`] and its [`Deadline`], or turns it down.
 pub(crate) async fn admit(
     State(access): State<Access>,
     Extension(caller): Extension<Arc<Caller>>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    match access.client_for(&caller, request.headers_mut().remove(AUTHORIZATION)).await {
+    let deadline = Deadline::new(request.headers(), access.timeout);
+    let finding = access.client_for(&caller, request.headers_mut().remove(AUTHORIZATION));
+    match deadline.limit("no node has accepted the token in time", finding).await {
         Ok(client) => {
-            caller.was_admitted.store(true, Relaxed);
+            caller.admit();
+            request.extensions_mut().insert(deadline);
             request.extensions_mut().insert(client);
             next.run(request).await
         }
@@ -87,19 +84,4 @@ impl Access {
 fn bearer_token(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.trim().split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim())
-}
-
-impl Caller {
-    pub(crate) fn new(theirs: SocketAddr, ours: SocketAddr) -> Self {
-        Self { theirs, ours, is_own_user: OnceLock::new(), was_admitted: false.into() }
-    }
-
-    /// Whether any of its calls was.
-    pub(crate) fn was_admitted(&self) -> bool {
-        self.was_admitted.load(Relaxed)
-    }
-
-    fn is_own_user(&self) -> bool {
-        *self.is_own_user.get_or_init(|| embedps_net::is_own_user(self.theirs, self.ours))
-    }
 }

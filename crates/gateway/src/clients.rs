@@ -27,6 +27,8 @@ const LOOK_PERIOD: Duration = Duration::from_secs(1);
 const MAP_PERIOD: Duration = Duration::from_millis(2);
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
+/// For the next node, once one has refused a token. A paused node would otherwise hold up every refusal.
+const PATIENCE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// So many nodes are asked at once whether they accept a token.
 const ASKED_NODES: usize = 5;
 
@@ -140,10 +142,13 @@ impl Clients {
         let mut failure = Status::unavailable(
             "the gateway reaches no node of the cluster; if that was made anew, restart the gateway",
         );
-        while let Some(answer) = asks.next().await {
+        let mut patience = CONNECT_PATIENCE;
+        while let Ok(Some(answer)) = timeout(patience, asks.next()).await {
             match answer {
                 Ok(node) => return Ok(node),
-                Err(embedps_net::Error::WrongSecret | embedps_net::Error::Expired) => failure = denied(),
+                Err(embedps_net::Error::WrongSecret | embedps_net::Error::Expired) => {
+                    (failure, patience) = (denied(), PATIENCE_AFTER_REFUSAL)
+                }
                 Err(_) => {}
             }
         }

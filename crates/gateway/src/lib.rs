@@ -4,10 +4,13 @@
 //! explicitly as any other. It judges no token either: a call reaches the nodes under its caller's own.
 
 mod access;
+mod caller;
 mod clients;
 mod connections;
+mod deadline;
 mod lookups;
 mod metrics;
+mod requests;
 mod room;
 mod tls;
 
@@ -31,10 +34,12 @@ use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
 use self::access::{Access, Guests};
+use self::caller::{HEALTH_CALL_BYTES, MAX_PUBLIC_MESSAGE_BYTES, REFLECTION_CALL_BYTES, count_public_call};
 use self::clients::Clients;
 use self::lookups::Lookups;
 pub use self::metrics::Metrics;
 use self::proto::embeddings_server::SERVICE_NAME;
+use self::requests::Requests;
 use self::tls::Tls;
 
 /// What to serve, and to whom.
@@ -92,7 +97,8 @@ pub async fn serve(options: Options, metrics: Arc<Metrics>, stop: impl Future) -
     }
     let guests = Guests::new(anonymous, &cluster.credentials);
     let clients = Clients::connect(cluster).await?;
-    let (health, routes) = routes(Access { guests, clients: clients.clone() }, limits, metrics);
+    let (health, routes) =
+        routes(Access { guests, clients: clients.clone(), timeout: limits.timeout }, limits, metrics);
     set_health(&health, true).await;
     tracing::info!("serving lookups on {address}");
     let stopping = async {
@@ -102,8 +108,7 @@ pub async fn serve(options: Options, metrics: Arc<Metrics>, stop: impl Future) -
         }
         set_health(&health, false).await;
     };
-    connections::serve(listener, tls, routes, stopping).await;
-    Ok(())
+    connections::serve(listener, tls, routes, limits.timeout, stopping).await.map_err(cannot_listen)
 }
 
 fn routes(access: Access, limits: Limits, metrics: Arc<Metrics>) -> (HealthReporter, Router) {
@@ -114,16 +119,24 @@ fn routes(access: Access, limits: Limits, metrics: Arc<Metrics>) -> (HealthRepor
             .register_encoded_file_descriptor_set(proto::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let guarded = Routes::new(Lookups::service(limits, metrics.clone()))
+    let (v1, v1alpha) = (reflection().build_v1().expect(SOUND), reflection().build_v1alpha().expect(SOUND));
+    let reflection = Routes::new(v1.max_decoding_message_size(MAX_PUBLIC_MESSAGE_BYTES))
+        .add_service(v1alpha.max_decoding_message_size(MAX_PUBLIC_MESSAGE_BYTES))
+        .into_axum_router()
+        .reset_fallback()
+        .route_layer(from_fn_with_state(REFLECTION_CALL_BYTES, count_public_call));
+    let checks = Routes::new(health_service.max_decoding_message_size(MAX_PUBLIC_MESSAGE_BYTES))
+        .into_axum_router()
+        .reset_fallback()
+        .route_layer(from_fn_with_state(HEALTH_CALL_BYTES, count_public_call));
+    let requests = Requests::new(limits);
+    let guarded = Routes::new(Lookups::service(limits, requests.clone(), metrics.clone()))
         .into_axum_router()
         .route_layer(map_response(room::hold_until_sent))
+        .route_layer(from_fn_with_state(requests, requests::count))
         .route_layer(from_fn_with_state(access, access::admit))
         .route_layer(from_fn_with_state(metrics, metrics::observe));
-    let all = Routes::from(guarded)
-        .add_service(health_service)
-        .add_service(reflection().build_v1().expect(SOUND))
-        .add_service(reflection().build_v1alpha().expect(SOUND));
-    (health, all.prepare().into_axum_router())
+    (health, Routes::from(guarded.merge(checks).merge(reflection)).prepare().into_axum_router())
 }
 
 /// A shard or a catalog that is down does not count, since no other gateway would do better.

@@ -1,7 +1,7 @@
 //! The calls of the service: their limits, their deadlines, and what the client's errors mean in gRPC.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_client::{Client, Error, Keys, Skip};
@@ -9,12 +9,14 @@ use embedps_protocol::Refusal;
 use embedps_table::Table;
 use tonic::{Request, Response, Status};
 
+use crate::deadline::Deadline;
 use crate::proto::embeddings_server::{Embeddings, EmbeddingsServer};
 use crate::proto::{self, ListTablesRequest, ListTablesResponse, LookupRequest, LookupResponse};
-use crate::room::Room;
+use crate::requests::Requests;
+use crate::room::{LARGEST_AT_ONCE, Room};
 use crate::{Limits, Metrics};
 
-const MAX_KEYS: usize = 1024;
+pub(crate) const MAX_KEYS: usize = 1024;
 /// What one of a request's keys takes besides its IDs, with the longest name.
 const KEYS_HEAD_BYTES: usize = 280;
 /// With the tag that it has if it is not packed.
@@ -24,6 +26,8 @@ const MAP_PATIENCE: Duration = Duration::from_millis(30);
 
 pub(crate) struct Lookups {
     limits: Limits,
+    requests: Requests,
+    /// For the answers.
     room: Room,
     metrics: Arc<Metrics>,
 }
@@ -39,13 +43,14 @@ impl AsRef<[u8]> for Floats {
 #[tonic::async_trait]
 impl Embeddings for Lookups {
     async fn lookup(&self, request: Request<LookupRequest>) -> Result<Response<LookupResponse>, Status> {
-        let (client, deadline) = (client_of(&request), Instant::now() + self.patience(&request));
+        let (client, deadline) = terms_of(&request);
         let request = request.get_ref();
         let ids = request.keys.iter().map(|keys| keys.ids.len()).sum();
         within(request.keys.len(), MAX_KEYS, "tables; split it")?;
         within(ids, self.limits.ids, "IDs; split it, or raise --max-ids")?;
+        let definitions = self.requests.take_for_keys(request.keys.len()).await?;
         let (rows, share) = loop {
-            let tables = open(client, request, deadline).await.map_err(status)?;
+            let tables = definitions.wait_for(open(client, request, deadline)).await?.map_err(status)?;
             let floats = tables
                 .iter()
                 .zip(&request.keys)
@@ -56,16 +61,17 @@ impl Embeddings for Lookups {
                 self.limits.row_bytes as usize,
                 "bytes of rows; split it, or raise --max-response",
             )?;
-            let share = self.room.take(bytes as u32)?;
-            match look_up(client, &tables, request, left(deadline)).await {
+            let share = self.room.take(bytes).await?;
+            let looking = share.wait_for(look_up(client, &tables, request, deadline.left()));
+            match definitions.wait_for(looking).await?? {
                 // Another table may have its name by now.
-                Err(Error::TableDropped(_)) if !left(deadline).is_zero() => {
-                    client.tables(left(deadline)).await.map_err(status)?;
+                Err(Error::TableDropped(_)) if !deadline.left().is_zero() => {
+                    client.tables(deadline.left()).await.map_err(status)?;
                 }
                 other => {
                     if let Some(rows) = other.map_err(status)? {
                         break (rows, share);
-                    } else if left(deadline).is_zero() {
+                    } else if deadline.left().is_zero() {
                         return Err(Status::unavailable(
                             "the tables' names may just have changed; try again",
                         ));
@@ -75,7 +81,7 @@ impl Embeddings for Lookups {
         };
         rows.iter().for_each(|rows| self.metrics.count_ids(rows));
         let mut response = Response::new(LookupResponse { rows });
-        response.extensions_mut().insert(share);
+        response.extensions_mut().insert(Arc::new(share));
         Ok(response)
     }
 
@@ -83,31 +89,35 @@ impl Embeddings for Lookups {
         &self,
         request: Request<ListTablesRequest>,
     ) -> Result<Response<ListTablesResponse>, Status> {
-        let tables = client_of(&request).tables(self.patience(&request)).await.map_err(status)?;
+        let (client, deadline) = terms_of(&request);
+        let tables = client.tables(deadline.left()).await.map_err(status)?;
         let tables = tables.into_iter().map(|it| proto::Table { name: it.name, dim: it.spec.dim }).collect();
-        Ok(Response::new(ListTablesResponse { tables }))
+        let mut response = Response::new(ListTablesResponse { tables });
+        let share = self.room.take(prost::Message::encoded_len(response.get_ref())).await?;
+        response.extensions_mut().insert(Arc::new(share));
+        Ok(response)
     }
 }
 
 impl Lookups {
-    pub(crate) fn service(limits: Limits, metrics: Arc<Metrics>) -> EmbeddingsServer<Self> {
-        EmbeddingsServer::new(Self { limits, room: Room::new(limits.row_bytes), metrics })
-            .max_decoding_message_size(limits.ids * ID_BYTES + MAX_KEYS * KEYS_HEAD_BYTES)
-    }
-
-    /// A fifth of the caller's time is left for the answer, which names the late shards or has the others' rows.
-    fn patience<T>(&self, request: &Request<T>) -> Duration {
-        let given = request.metadata().get("grpc-timeout").and_then(|it| parse_timeout(it.to_str().ok()?));
-        given.map_or(self.limits.timeout, |given| (given - given / 5).min(self.limits.timeout))
+    pub(crate) fn service(
+        limits: Limits,
+        requests: Requests,
+        metrics: Arc<Metrics>,
+    ) -> EmbeddingsServer<Self> {
+        let room = Room::new(LARGEST_AT_ONCE * limits.row_bytes as usize);
+        EmbeddingsServer::new(Self { limits, requests, room, metrics })
+            .max_decoding_message_size(max_message_bytes(limits))
     }
 }
 
-fn client_of<T>(request: &Request<T>) -> &Client {
-    request.extensions().get().expect("every call has been admitted")
+pub(crate) fn max_message_bytes(limits: Limits) -> usize {
+    limits.ids * ID_BYTES + MAX_KEYS * KEYS_HEAD_BYTES
 }
 
-fn left(deadline: Instant) -> Duration {
-    deadline.saturating_duration_since(Instant::now())
+fn terms_of<T>(request: &Request<T>) -> (&Client, Deadline) {
+    let extensions = request.extensions();
+    extensions.get().zip(extensions.get().copied()).expect("every call has been admitted")
 }
 
 fn within(count: usize, limit: usize, what: &str) -> Result<(), Status> {
@@ -120,12 +130,12 @@ fn within(count: usize, limit: usize, what: &str) -> Result<(), Status> {
 }
 
 /// Only a name that the client's map lacks needs the catalog.
-async fn open(client: &Client, request: &LookupRequest, deadline: Instant) -> Result<Vec<Table>, Error> {
+async fn open(client: &Client, request: &LookupRequest, deadline: Deadline) -> Result<Vec<Table>, Error> {
     let (map, mut tables) = (client.map(), Vec::new());
     for keys in &request.keys {
         tables.push(match map.tables.named(&keys.table) {
             Some(table) => table.clone(),
-            None => client.open_table(&keys.table, left(deadline)).await?,
+            None => client.open_table(&keys.table, deadline.left()).await?,
         });
     }
     Ok(tables)
@@ -173,33 +183,5 @@ fn status(error: Error) -> Status {
         Error::Refused(Refusal::TooLarge { .. }) => Status::resource_exhausted(message),
         Error::Refused(Refusal::Invalid(_)) => Status::permission_denied(message),
         _ => Status::internal(message),
-    }
-}
-
-/// As gRPC over HTTP/2 defines it: a number, and a letter for its unit.
-fn parse_timeout(text: &str) -> Option<Duration> {
-    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
-    let unit = match unit {
-        "H" => Duration::from_secs(3600),
-        "M" => Duration::from_secs(60),
-        "S" => Duration::from_secs(1),
-        "m" => Duration::from_millis(1),
-        "u" => Duration::from_micros(1),
-        "n" => Duration::from_nanos(1),
-        _ => return None,
-    };
-    unit.checked_mul(count.parse().ok()?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_deadline_is_read_in_every_unit() {
-        let nanos = |text| parse_timeout(text).map(|it| it.as_nanos() as f64);
-        let read = ["2H", "2M", "2S", "2m", "2u", "2n"].map(nanos);
-        assert_eq!(read, [7.2e12, 1.2e11, 2e9, 2e6, 2e3, 2.0].map(Some));
-        assert_eq!(["", "S", "-1S", "5", "5s", "99999999999H"].map(nanos), [None; 6]);
     }
 }

@@ -20,17 +20,25 @@ impl Tls {
         let read =
             |path: &PathBuf| fs::read(path).map_err(|why| format!("cannot read {}: {why}", path.display()));
         let read_pair = move || Ok((read(&certificate)?, read(&key)?));
-        let mut seen = read_pair();
-        let (sender, receiver) = watch::channel(acceptor(&seen)?);
+        let (mut in_use, mut last_fault) = (read_pair(), None);
+        let (sender, receiver) = watch::channel(acceptor(&in_use)?);
         // A filesystem that hangs must not hold up a thread that serves.
         std::thread::spawn(move || {
             while !sender.is_closed() {
                 std::thread::sleep(RELOAD_PERIOD);
-                if std::mem::replace(&mut seen, read_pair()) != seen {
-                    match acceptor(&seen) {
-                        Ok(new) => drop(sender.send_replace(new)),
-                        Err(why) => tracing::warn!("keeping the old certificate: {why}"),
+                // A pair that was refused is judged again, since it may become valid.
+                let pair = read_pair();
+                match (pair != in_use).then(|| acceptor(&pair)) {
+                    Some(Ok(new)) => {
+                        sender.send_replace(new);
+                        in_use = pair;
                     }
+                    Some(Err(why)) if last_fault.as_ref() == Some(&why) => {}
+                    Some(Err(why)) => {
+                        tracing::warn!("keeping the old certificate: {why}");
+                        last_fault = Some(why);
+                    }
+                    None => last_fault = None,
                 }
             }
         });
@@ -45,6 +53,7 @@ impl Tls {
 fn acceptor(pair: &Pair) -> Result<TlsAcceptor, String> {
     let (chain, key) = pair.as_ref()?;
     let acceptor = embedps_net::tls_acceptor(chain, key).map_err(|error| error.to_string())?;
+    embedps_net::check_certificate_dates(chain).map_err(|error| error.to_string())?;
     let mut config = Arc::unwrap_or_clone(acceptor.config().clone());
     config.alpn_protocols = vec![b"h2".into()];
     Ok(Arc::new(config).into())

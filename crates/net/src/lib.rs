@@ -23,6 +23,7 @@ mod reader;
 mod route;
 mod secret;
 mod sources;
+pub mod strangers;
 mod striped;
 mod terms;
 mod tls;
@@ -51,7 +52,7 @@ pub use outbox::Outbox;
 pub use reader::Reader;
 pub use sources::{SettingError, Sources};
 pub use terms::Terms;
-pub use tls::acceptor as tls_acceptor;
+pub use tls::{acceptor as tls_acceptor, check_certificate_dates};
 pub use traffic::{Traffic, traffic};
 pub use writer::Writer;
 

@@ -79,7 +79,28 @@ pub fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
 /// Judges a node's certificate as a caller will, who dials this address and trusts these authorities.
 pub(crate) fn check(authorities: &[u8], chain: &[u8], address: &Address) -> Result<(), SettingError> {
     let name = server_name(address).map_err(|error| SettingError::new(Sources::TLS_CERT, error))?;
-    let Err(error) = verify(authorities, chain, &name, UnixTime::now())? else { return Ok(()) };
+    verify(authorities, &certificates(Sources::TLS_CERT, chain)?, &name, UnixTime::now())?
+        .map_err(|error| fault(error, &name))
+}
+
+/// Judges a server's certificate and its issuer's, where the callers' authorities and the name that they dial are unknown.
+///
+/// The verifier looks at the dates before all else. Any further certificates may be for paths that no caller takes.
+pub fn check_certificate_dates(chain: &[u8]) -> Result<(), SettingError> {
+    for certificate in certificates(Sources::TLS_CERT, chain)?.into_iter().take(2) {
+        if let Err(
+            error @ InvalidCertificate(
+                Fault::Expired | Fault::ExpiredContext { .. } | Fault::NotValidYetContext { .. },
+            ),
+        ) = verify(chain, &[certificate], &any_name(), UnixTime::now())?
+        {
+            return Err(fault(error, &any_name()));
+        }
+    }
+    Ok(())
+}
+
+fn fault(error: rustls::Error, name: &ServerName) -> SettingError {
     // The library's own words include the present time, so the same fault would look new at every reading.
     let why = match error {
         InvalidCertificate(Fault::Expired | Fault::ExpiredContext { .. }) => "has expired".into(),
@@ -94,17 +115,17 @@ pub(crate) fn check(authorities: &[u8], chain: &[u8], address: &Address) -> Resu
         }
         other => format!("is of no use: {other}"),
     };
-    Err(SettingError::new(Sources::TLS_CERT, format!("the certificate {why}")))
+    SettingError::new(Sources::TLS_CERT, format!("the certificate {why}"))
 }
 
 /// When the first of the chain's certificates ends, in seconds since 1970.
 ///
 /// The verifier names the end of whichever has expired, so it is asked about ever earlier times. That spares a parser.
 pub(crate) fn expiry_s(authorities: &[u8], chain: &[u8]) -> Option<u64> {
-    let (anybody, mut end) = (any_name(), None);
+    let (chain, anybody, mut end) = (certificates(Sources::TLS_CERT, chain).ok()?, any_name(), None);
     loop {
         let time = end.unwrap_or(UnixTime::since_unix_epoch(LAST_TIME));
-        match verify(authorities, chain, &anybody, time).ok()? {
+        match verify(authorities, &chain, &anybody, time).ok()? {
             Err(InvalidCertificate(Fault::ExpiredContext { not_after, .. })) if not_after < time => {
                 end = Some(not_after)
             }
@@ -115,14 +136,13 @@ pub(crate) fn expiry_s(authorities: &[u8], chain: &[u8]) -> Option<u64> {
 
 fn verify(
     authorities: &[u8],
-    chain: &[u8],
+    chain: &[CertificateDer],
     name: &ServerName,
     time: UnixTime,
 ) -> Result<Result<(), rustls::Error>, SettingError> {
     let verifier =
         WebPkiServerVerifier::builder_with_provider(roots(authorities)?.into(), provider()).build();
     let verifier = verifier.map_err(|error| SettingError::new(Sources::TLS_CA, error))?;
-    let chain = certificates(Sources::TLS_CERT, chain)?;
     Ok(verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], time).map(drop))
 }
 

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::ops::ControlFlow::Break;
 use std::time::Duration;
 
+use embedps_net::strangers::complain;
 use embedps_net::{Error, Reader, Writer, keep_pulsing, now};
 use embedps_protocol::{Access, Decline, Op, Request, Response, Role, Time, codec};
 use embedps_replica::ConnectionId;
@@ -20,7 +21,6 @@ use crate::intake::{LARGE_BYTES, Permit, price};
 use crate::outlets::Outlet;
 use crate::quota::{Arrival, Guest, Read};
 use crate::rows::Shards;
-use crate::strangers::complain;
 
 /// How often the driver hears that large requests are arriving.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(2);

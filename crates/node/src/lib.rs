@@ -32,7 +32,6 @@ mod quota;
 mod rows;
 mod seeds;
 mod sockets;
-mod strangers;
 mod stripes;
 mod unfinished;
 mod view;

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embedps_net::strangers::{self, complain};
 use embedps_net::{Connection, Credentials, Error, Purpose};
 use embedps_protocol::Role;
 use embedps_replica::ConnectionId;
@@ -22,7 +23,6 @@ use crate::limits::Budget;
 use crate::peers::Exchange;
 use crate::quota::Quotas;
 use crate::rows::Shards;
-use crate::strangers::{self, complain};
 
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
@@ -71,6 +71,7 @@ pub(crate) fn spawn(
             door.admit(stream, from, ConnectionId(number)).await.map_err(|e| ended(from, &e)).unwrap_or(false)
         }
     })
+    .map(drop)
 }
 
 impl Door {
@@ -81,11 +82,7 @@ impl Door {
         from: SocketAddr,
         id: ConnectionId,
     ) -> Result<bool, Error> {
-        // The workers poll the socket from the start, so that it never has to wait for the strangers' thread later.
-        let stream = {
-            let _entered = self.workers.enter();
-            TcpStream::from_std(stream.into_std()?)?
-        };
+        let stream = strangers::hand_to(&self.workers, stream)?;
         let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
         let (door, role) = (self.clone(), connection.pass.access.role);

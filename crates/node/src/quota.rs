@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
+use embedps_net::strangers::complain;
 use embedps_net::{Error, Reader};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
 use embedps_protocol::{MAX_TABLES, Request, Role, Team};
@@ -20,7 +21,6 @@ use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::memory::{Gate, Sender};
-use crate::strangers::complain;
 use crate::unfinished::{Pace, Room, Unfinished};
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.

@@ -21,6 +21,7 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use embedps_admin::Admin;
 use embedps_net::Credentials;
+use embedps_net::strangers;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -28,7 +29,6 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::cache::Cache;
 use crate::inbox::Inbox;
-use crate::strangers;
 use crate::view::View;
 
 /// From the first byte of the request to the last of the response.
@@ -106,6 +106,7 @@ fn serve(
             false
         }
     })
+    .map(drop)
 }
 
 /// One request to a connection, so that none is ever idle.

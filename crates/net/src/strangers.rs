@@ -17,6 +17,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 /// After a failed `accept`, which most likely lacked a descriptor.
@@ -45,22 +46,29 @@ struct Host {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
-/// Runs `attend` for each caller, on a new thread, until the process ends. It gets the caller's number too,
+/// Runs `attend` for each caller, on a new thread, until it is aborted. It gets the caller's number too,
 /// and says whether the caller was welcome.
-pub(crate) fn spawn<F: Future<Output = bool> + Send + 'static>(
+pub fn spawn<F: Future<Output = bool> + Send + 'static>(
     name: &str,
     listener: TcpListener,
     seats: usize,
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F + Send + 'static,
-) -> io::Result<()> {
+) -> io::Result<AbortHandle> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = {
         let _entered = runtime.enter();
         TcpListener::from_std(listener.into_std()?)?
     };
     let accepting = runtime.spawn(run(listener, seats, attend));
+    let handle = accepting.abort_handle();
     std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(accepting))?;
-    Ok(())
+    Ok(handle)
+}
+
+/// Has the workers poll the socket from the start, so that it never has to wait for the strangers' thread later.
+pub fn hand_to(workers: &Handle, stream: TcpStream) -> io::Result<TcpStream> {
+    let _entered = workers.enter();
+    TcpStream::from_std(stream.into_std()?)
 }
 
 async fn run<F: Future<Output = bool> + Send + 'static>(
@@ -151,7 +159,7 @@ impl Strangers {
 
 /// Each place in the code has its own period, so that a flood of one complaint hides no other.
 #[track_caller]
-pub(crate) fn complain(complaint: std::fmt::Arguments) {
+pub fn complain(complaint: std::fmt::Arguments) {
     static LAST: Mutex<BTreeMap<&Location, Instant>> = Mutex::new(BTreeMap::new());
     let mut last = LAST.lock().expect("a panic aborts the process");
     if last.get(Location::caller()).is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {

@@ -1,4 +1,4 @@
-"""The gateway, against the defaults of its libraries and against addresses that have changed hands."""
+"""No caller takes more of a gateway than its share, or keeps others out."""
 
 import re
 import resource
@@ -10,33 +10,17 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import embedps
 import grpc_calls as calls
-from cluster import PATIENCE_S, Cluster, StartCluster
-from gateway import Failure, Gateway, Ranker, start_gateway
+from cluster import Cluster, StartCluster
+from gateway import Failure, Gateway, start_gateway
 
 SECRET = secrets.token_hex(32)
 
 
-def fill(cluster: Cluster, value: float, name: str = "users") -> None:
-    with cluster.connect() as client:
-        client.table(name, dim=1).assign([7], np.full((1, 1), value, np.float32)).result(PATIENCE_S)
-    time.sleep(0.2)
-
-
-def row(ranker: Ranker, timeout: float = 15) -> float | str:
-    """Or the status code."""
-    try:
-        return float(ranker.lookup({"users": [7]}, timeout=timeout)[0][0][0, 0])
-    except Failure as failure:
-        return str(failure).partition(":")[0]
-
-
-@pytest.mark.open_bug("A gateway can fail calls that it could serve", always=False)
-@pytest.mark.parametrize("late_calls", [pytest.param(15, id="control"), 30])
+@pytest.mark.parametrize("late_calls", [30, 600])
 def test_calls_that_miss_their_deadline_do_not_end_the_others(
     cluster: Cluster, client: embedps.Client, name: str, late_calls: int
 ) -> None:
@@ -55,19 +39,37 @@ def test_calls_that_miss_their_deadline_do_not_end_the_others(
         assert channel.outcome(3) == "rows", "a call without a deadline was ended with the late ones"
 
 
+def test_any_number_of_calls_may_be_given_up(cluster: Cluster, client: embedps.Client, name: str) -> None:
+    client.table(name, dim=1)
+    with start_gateway(cluster.environment) as gateway, calls.Channel(gateway.address) as channel:
+        channel.sendall(b"".join(calls.lookup(it, name) + calls.cancel(it) for it in range(1, 20_001, 2)))
+        channel.sendall(calls.lookup(20_001, name))
+        assert channel.outcome(20_001) == "rows"
+
+
+def test_a_new_channel_may_begin_with_many_calls(cluster: Cluster, client: embedps.Client, name: str) -> None:
+    client.table(name, dim=1)
+    streams = range(1, 500, 2)
+    with start_gateway(cluster.environment) as gateway, calls.Channel(gateway.address) as channel:
+        channel.sendall(calls.frame(calls.WINDOW, 0, 0, struct.pack(">I", 1 << 30)))
+        for stream in streams:
+            channel.call(stream, calls.LOOKUP, calls.request(name, 5000))
+        while channel.streams_with_rows != set(streams):
+            assert next(channel.frames())[0] not in (calls.RESET, calls.GO_AWAY)
+
+
 def peak_mib(gateway: Gateway) -> int:
     status = Path(f"/proc/{gateway.process.pid}/status").read_text()
     return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10
 
 
 PATHS = {
-    "control-lookup": calls.LOOKUP,
+    "lookup": calls.LOOKUP,
     "health": "/grpc.health.v1.Health/Check",
     "reflection": "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
 }
 
 
-@pytest.mark.open_bug("A gateway does not bound its callers' memory and connections", always=False)
 @pytest.mark.parametrize("path", PATHS.values(), ids=PATHS)
 def test_a_caller_without_a_token_takes_little_memory(start_cluster: StartCluster, path: str) -> None:
     """One connection sends 128 messages of 4 MiB, each without its last bytes."""
@@ -75,6 +77,7 @@ def test_a_caller_without_a_token_takes_little_memory(start_cluster: StartCluste
     unfinished = struct.pack(">xI", 4 << 20) + bytes((4 << 20) - 100)
     with start_gateway(cluster.environment) as gateway, calls.Channel(gateway.address) as channel:
         before = peak_mib(gateway)
+        channel.settimeout(20)
         # To be turned away or kept waiting is right.
         with suppress(ConnectionError, TimeoutError):
             for stream in range(1, 256, 2):
@@ -83,8 +86,24 @@ def test_a_caller_without_a_token_takes_little_memory(start_cluster: StartCluste
     assert grown < 100, f"one connection without a token has made the gateway take {grown} MiB"
 
 
-@pytest.mark.open_bug("A gateway does not bound its callers' memory and connections", always=False)
-@pytest.mark.parametrize("dim", [pytest.param(32, id="control"), 1])
+def test_a_stranger_who_reads_no_answers_takes_little_memory(start_cluster: StartCluster) -> None:
+    """Each of its short questions is answered with a whole file."""
+    cluster, question = start_cluster(1, shards=1, replicas=1, token=SECRET), b"\x22\x15embedps.v1.Embeddings"
+    questions = (struct.pack(">xI", len(question)) + question) * 130
+    with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker, ExitStack() as channels:
+        ranker.call("Check", {})
+        before = peak_mib(gateway)
+        for _ in range(4):
+            channel = channels.enter_context(calls.Channel(gateway.address))
+            channel.settimeout(2)
+            with suppress(ConnectionError, TimeoutError):
+                for stream in range(1, 500, 2):
+                    channel.call(stream, PATHS["reflection"], questions, ends=False)
+        ranker.call("Reflect", {"list_services": ""})
+        assert peak_mib(gateway) - before < 100
+
+
+@pytest.mark.parametrize("dim", [32, 1])
 def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
     start_cluster: StartCluster, dim: int
 ) -> None:
@@ -100,6 +119,7 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
         assert channel.outcome(1) == "rows"
         cluster.nodes[0].kill()
         before = peak_mib(gateway)
+        channel.settimeout(20)
         with suppress(TimeoutError):
             for stream in range(3, 503, 2):
                 channel.call(stream, calls.LOOKUP, request)
@@ -108,9 +128,7 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
     assert grown < 3 * 128, f"waiting calls have made the gateway take {grown} MiB"
 
 
-@pytest.mark.open_bug("A gateway does not bound its callers' memory and connections", always=False)
-@pytest.mark.parametrize("silent", [pytest.param(4000, id="control"), 8200])
-def test_silent_strangers_lock_no_ranker_out(cluster: Cluster, silent: int) -> None:
+def test_silent_strangers_lock_no_ranker_out(cluster: Cluster) -> None:
     """They connect, and send nothing."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most < 10_000:
@@ -118,7 +136,7 @@ def test_silent_strangers_lock_no_ranker_out(cluster: Cluster, silent: int) -> N
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker, ExitStack() as sockets:
         address = "127.0.0.1", int(gateway.address.rpartition(":")[2])
-        for nth in range(silent):
+        for nth in range(8200):
             sockets.enter_context(socket.create_connection(address, 10, ("127.0.0.2", 0)))
             time.sleep(0.02 * (nth % 100 == 0))
         try:

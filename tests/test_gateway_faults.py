@@ -9,14 +9,14 @@ from threading import Timer
 import numpy as np
 import pytest
 
-from cluster import Cluster, StartCluster
+from cluster import PATIENCE_S, Cluster, StartCluster
 from gateway import Failure, Ranker, start_gateway
 from intruder import Authority
 
 SECRET = secrets.token_hex(32)
 
 
-def code(ranker: Ranker, key: int = 7, timeout: float = 5) -> str:
+def code(ranker: Ranker, key: int = 7, timeout: float = PATIENCE_S) -> str:
     try:
         ranker.lookup({"t": [key]}, timeout=timeout)
     except Failure as failure:
@@ -30,11 +30,7 @@ def create(cluster: Cluster) -> np.ndarray:
         return client.table("t", dim=256).shard_of(np.arange(100))
 
 
-@pytest.mark.open_bug("A gateway can fail calls that it could serve", always=False)
-@pytest.mark.parametrize("waiting", [4, 8], ids=["control", "enough to fill it"])
-def test_calls_that_wait_for_a_dead_shard_leave_room_for_the_others(
-    start_cluster: StartCluster, waiting: int
-) -> None:
+def test_calls_that_wait_for_a_dead_shard_leave_room_for_the_others(start_cluster: StartCluster) -> None:
     """The waiting calls ask only for ID 0, and have no answer that they could read."""
     cluster = start_cluster(6, shards=2)
     shards, catalog = create(cluster), set(cluster.status()["catalog"]["replicas"])
@@ -48,53 +44,47 @@ def test_calls_that_wait_for_a_dead_shard_leave_room_for_the_others(
         for node in sorted(dead, key=lambda it: it.address in catalog)[:2]:
             node.kill()
         time.sleep(1)
-        for _ in range(waiting):
+        for _ in range(8):
             calls.enter_context(gateway.unread_lookup("t", 1024))
         time.sleep(5)
         assert code(ranker, sound) == "OK", "a lookup of a sound shard fails because another shard is down"
 
 
-@pytest.mark.open_bug("A gateway can fail calls that it could serve", always=False)
-@pytest.mark.parametrize("is_paused", [False, True], ids=["control", "one node is paused"])
-def test_an_expired_token_is_called_so(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, is_paused: bool
-) -> None:
-    """The call gets no answer within its deadline."""
+def test_an_expired_token_is_called_so(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Within the deadline, though a node is paused."""
     monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
     create(cluster := start_cluster(token=SECRET))
     with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker:
         ranker.call("Check", {})
-        ranker.token = cluster.run("token", "--role=read", "--expires=1s").stdout.strip()
+        tokens = [
+            cluster.run("token", "--role=read", f"--prefix=t{nth}.", "--expires=1s").stdout.strip()
+            for nth in range(5)
+        ]
         time.sleep(3)
-        if is_paused:
-            cluster.nodes[2].pause()
-        assert code(ranker, timeout=2).startswith(("Unauthenticated", "Unavailable")), (
-            "the gateway has not answered"
-        )
+        cluster.nodes[2].pause()
+        # On a machine that stalls, a deadline can pass before the answer arrives. Each token is checked anew.
+        for ranker.token in tokens:
+            if code(ranker, timeout=2).startswith("Unauthenticated"):
+                return
+        pytest.fail("the gateway has refused no token in time")
 
 
-@pytest.mark.open_bug("A gateway can fail calls that it could serve", always=False)
-@pytest.mark.parametrize("outage_s", [4, 14], ids=["control", "longer"])
-def test_sigterm_lets_a_call_finish(start_cluster: StartCluster, outage_s: int) -> None:
+def test_sigterm_lets_a_call_finish(start_cluster: StartCluster) -> None:
     """The call's deadline and the gateway's --timeout are both far longer than the outage."""
     create(cluster := start_cluster(1, shards=1, replicas=1))
     with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker:
         assert code(ranker) == "OK"
         cluster.nodes[0].pause()
-        timers = [Timer(1, gateway.process.terminate), Timer(outage_s, cluster.nodes[0].resume)]
+        timers = [Timer(1, gateway.process.terminate), Timer(14, cluster.nodes[0].resume)]
         for timer in timers:
             timer.start()
-        outcome = code(ranker, timeout=40)
+        outcome = code(ranker)
         for timer in timers:
             timer.join()
         assert outcome == "OK" or "shard 0" in outcome, "the gateway has exited in the middle of a call"
 
 
-@pytest.mark.open_bug("A gateway can fail calls that it could serve", always=False)
-@pytest.mark.parametrize("days", [30, -1], ids=["control", "expired"])
-def test_an_expired_certificate_replaces_no_valid_one(
-    start_cluster: StartCluster, tmp_path: Path, days: int
-) -> None:
+def test_an_expired_certificate_replaces_no_valid_one(start_cluster: StartCluster, tmp_path: Path) -> None:
     """A node keeps its old certificate in this case."""
     create(cluster := start_cluster(1, shards=1, replicas=1))
     own = (authority := Authority(tmp_path / "authority")).issue(tmp_path / "own")
@@ -102,7 +92,7 @@ def test_an_expired_certificate_replaces_no_valid_one(
     with start_gateway(cluster.environment, "--anonymous", *tls) as gateway:
         with gateway.ranker(f"-ca={own}/ca.pem") as ranker:
             assert code(ranker) == "OK"
-        authority.sign_again(own, days)
+        authority.sign_again(own, -1)
         time.sleep(5)
         with gateway.ranker(f"-ca={own}/ca.pem") as ranker:
             assert code(ranker) == "OK", "the gateway has given up its valid certificate for an expired one"

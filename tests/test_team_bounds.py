@@ -331,3 +331,31 @@ def test_a_teams_former_names_have_a_bound(start_cluster: StartCluster) -> None:
                     team.rename_table(f"ads.{nth - 1:0250}", f"ads.{nth:0250}")
         team.drop_table(f"ads.{0:0250}")
         team.rename_table(f"ads.{nth - 1:0250}", f"ads.{nth:0250}")
+
+
+def test_a_teams_restore_reserves_no_memory_that_is_in_use(start_cluster: StartCluster) -> None:
+    """Its client makes no check. The table would fit on the node if that were empty."""
+    cluster = start_cluster(1, replicas=1, shards=2, serve_arguments=["--memory-limit", "256MiB"])
+    ads = Holder(cluster, "ads.")
+    with ads.connect() as team, Holder(cluster, "feed.").connect() as other:
+        other.table("feed.t", 64).load(np.ones((250_000, 64), np.float32))
+        large = embedps.Lifetime(max_rows=300_000)
+
+        def is_refused() -> bool:
+            try:
+                team.table("ads.large", 64, optimizer=embedps.SGD(lr=1), lifetime=large)
+            except embedps.Error as error:
+                return "MiB free" in str(error)
+            team.drop_table("ads.large")
+            return False
+
+        eventually(is_refused, "the catalog to know of the rows")
+        team.table("ads.last", 1)
+    one, zero = struct.pack("<f", 1), struct.pack("<f", 0)
+    definition = (
+        raw.var(64, 0) + one + raw.var(0, 0, 0) + zero + raw.var(0, 0, 0, 2, 0, 1, 0, 300_000, 0) + one
+    )
+    with raw.Raw(cluster.nodes[0], ads.token, AS_TRAINER) as trainer:
+        begin = raw.var(20, 3, 7, trainer.table_id("ads.last"), 1) + raw.text("ads.large") + definition
+        assert trainer.ask(raw.frame(begin)).kind == raw.DONE
+        assert trainer.ask(raw.frame(raw.var(20, 1, 7))).kind == raw.REFUSED

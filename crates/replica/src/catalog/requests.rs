@@ -91,7 +91,8 @@ impl Requests<'_> {
         }
         // A change that is under way may be a rival's, or this very one.
         let Some(map) = self.settled_map else { return Break(Err(Decline::Busy)) };
-        Self { map, ..self }.reserve("put the tables in place", |all, case| all.place(case, key))
+        let team = self.team;
+        Self { map, ..self }.reserve("put the tables in place", |all, case| all.place(case, key, team))
     }
 
     pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {

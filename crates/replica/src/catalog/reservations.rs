@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, ClusterMap, Decline, ShardId, Time};
+use embedps_protocol::{Address, ClusterMap, Decline, ShardId, Team, Time};
 use embedps_table::{Portion, TableId, TableSpec};
 
 use super::roster::Roster;
@@ -102,7 +102,7 @@ impl Reservations {
 
     /// Lets a restore or a clone put its tables in place. Until then they reserve nothing, since they give way to pushes.
     /// The map must have all earlier changes.
-    pub(super) fn place(&mut self, case: Case, key: u64) -> Verdict {
+    pub(super) fn place(&mut self, case: Case, key: u64, team: Team) -> Verdict {
         let (Case { env, map, .. }, staged) = (case, || case.map.tables.staged_by(key));
         let own = BTreeMap::from_iter(staged().map(|table| {
             let staged_bytes = table.spec.capacity.map_or(u64::MAX, |_| case.held_bytes(table.id));
@@ -123,7 +123,8 @@ impl Reservations {
             return Ok(Err(why));
         }
         self.pending.retain(|_, _| env.now < self.shown_at);
-        if is_overtaken {
+        // A team's client is not trusted to have asked.
+        if is_overtaken || team != Team::UNCONFINED {
             return self.reserve(case, own, Some(key));
         }
         // It has just asked the nodes itself, and only it knows whether it may use the room that is kept for backups.

@@ -309,7 +309,7 @@ class Table:
         if not all(np.isfinite(rows_at(at)).all() for at in range(0, len(ids), step)):
             raise ValueError("nothing was loaded, since a value is NaN or infinite")
         native, left_s = self._connection.in_order(as_seconds(timeout))
-        native.check_load(native.present_name(self._native), ids, left_s)
+        native.check_load(self._native, ids, left_s)
         for at in range(0, len(ids), step):
             self.assign(ids[at : at + step], rows_at(at), timeout=timeout)
         self._connection.flush(as_seconds(timeout))

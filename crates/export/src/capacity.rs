@@ -70,24 +70,29 @@ impl Demand {
     pub(crate) async fn check(self, job: &Job<'_>, table: Option<&Table>, keep: Keep) -> Result<()> {
         let Self { routing, max_rows, own, mut all } = self;
         let (rows, own) = own.finish(&routing)?;
-        let fit_beside = |shards: &[Occupancy], others| shards.iter().all(|it| it.fits_beside(others));
+        let fit = |shards: &[Occupancy]| shards.iter().all(|it| it.fits_beside(0));
         let refusal = |beside: &str| {
             Error::Invalid(format!(
                 "{rows} rows do not fit into a table whose max_rows is {max_rows}{beside}, since eviction begins before a table is full; raise it"
             ))
         };
-        if !fit_beside(&own, 0) {
+        if !fit(&own) {
             bail!(refusal(""));
         }
         let is_safe = keep == Keep::Own && own.iter().all(Occupancy::displaces_only_others);
         let Some(table) = table.filter(|_| !is_safe) else { return Ok(()) };
-        let others = job.usage(table).await?.rows;
-        if fit_beside(&own, others) {
+        let (mut others, mut has_room) = (0, true);
+        for (shard, usage) in job.admin.usage(job.client.map(), table.id, job.patience).await {
+            let held = usage?.rows;
+            others += held;
+            has_room &= own.get(shard.0 as usize).is_some_and(|it| it.fits_beside(held));
+        }
+        if has_room {
             return Ok(());
         }
         read_held_ids(job, table, &mut all.search).await?;
         let (all_rows, all) = all.finish(&routing)?;
-        if all_rows > others && !fit_beside(&all, 0) {
+        if all_rows > others && !fit(&all) {
             bail!(refusal(&format!(" beside its {} other rows", all_rows - rows)));
         }
         Ok(())

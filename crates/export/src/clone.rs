@@ -59,9 +59,8 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
     let (expected_rows, ticket) = prepare(job, source, &target).await.with_context(failed)?;
     let Target { name, spec, keeps_rate } = target;
     let rate = if keeps_rate { ticket.tables[0].1.rate() } else { Rate::chosen(spec.optimizer.lr()) };
-    let max_rows = |spec: &TableSpec| spec.capacity.map_or(u64::MAX, |it| it.max_rows);
-    let lowers_capacity = max_rows(&spec) < max_rows(&ticket.tables[0].1.definition).max(expected_rows);
-    let expected_rows = expected_rows.min(max_rows(&spec));
+    let lowers_capacity = spec.max_rows() < source.spec.max_rows();
+    let expected_rows = if lowers_capacity { expected_rows.min(spec.max_rows()) } else { expected_rows };
     let shards = ticket.cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
     let cloning = Cloning { job, source, ticket, shards, rows: Cell::new(0) };
     let work = async {
@@ -97,7 +96,10 @@ async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Targ
     let rows = job.usage(source).await?.rows;
     let notes = Notes { metadata: "{}".into(), dense: None };
     let ticket = cut(job, Some(slice::from_ref(&source.name)), notes).await?;
-    ensure!(ticket.tables[0].0 == source.id, "table {:?} has just been replaced; try again", source.name);
+    let (id, cut) = &ticket.tables[0];
+    ensure!(*id == source.id, "table {:?} has just been replaced; try again", source.name);
+    // The target's definition was made from the source's.
+    ensure!(cut.definition == source.spec, "table {:?} has just been altered; try again", source.name);
     Ok((rows, ticket))
 }
 

@@ -13,6 +13,7 @@ use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::job::Job;
 use crate::leases::hold;
@@ -93,13 +94,42 @@ impl FromStr for Ticket {
 /// part reads it. The job's location and part are ignored.
 pub async fn cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Result<Ticket> {
     ensure!(serde_json::from_str::<IgnoredAny>(&notes.metadata).is_ok(), "the metadata is not JSON");
+    let began = Instant::now();
+    loop {
+        match try_cut(job, names, notes.clone()).await {
+            Err(error) if error.is::<Altered>() && began.elapsed() < job.patience => {}
+            result => return result,
+        }
+    }
+}
+
+/// The table's rows may be of another definition than the one that was listed.
+#[derive(Debug)]
+struct Altered(String);
+
+impl fmt::Display for Altered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "table {:?} was altered while its shards were cut; try again", self.0)
+    }
+}
+
+async fn try_cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Result<Ticket> {
     let (tables, map, key) = (choose_tables(job, names).await?, job.client.map(), embedps_net::random());
     let reached = job.admin.level(&map).await;
     let shards: Vec<_> = map.shard_ids().map(|shard| (shard, Cursor::START.into())).collect();
     let ids = Vec::from_iter(tables.iter().map(|table| table.id));
     let cuts =
         ask_every_shard(&map, |owner| job.admin.cut(owner.map, owner.shard, key, ids.clone(), job.patience));
-    let cuts = hold(job, key, &shards, async { Ok(cuts.await?) }).await?;
+    let cutting = async {
+        let cuts = cuts.await?;
+        for now in job.client.tables(job.patience).await? {
+            if ids.binary_search(&now.id).is_ok_and(|at| tables[at].spec != now.spec) {
+                bail!(Altered(now.name));
+            }
+        }
+        Ok(cuts)
+    };
+    let cuts = hold(job, key, &shards, Box::pin(cutting)).await?;
     let even = Ranges::even(cuts.len());
     let is_split = cuts.iter().any(|(owner, _)| even.of(owner.shard) != Some(owner.range));
     let level = if is_split { Level::SECOND } else { Level::of_tables(&tables) }.max(reached);

@@ -213,13 +213,18 @@ impl Staging<'_> {
 
     /// Only a capacity that was lowered may: by the caller, or in a source that had yet to shrink to it.
     fn may_evict(&self, table: &Table) -> bool {
-        self.lowers_capacity || table.spec.capacity.is_some_and(|it| (self.rows)(table) > it.max_rows)
+        self.lowers_capacity || (self.rows)(table) > table.spec.max_rows()
     }
 
-    /// With another seed, other shards or wider rows, some pools get more than their part of a table that fits as a whole.
+    /// With another seed, other shards or wider rows, some pools get more than their part of a table that fits as a whole. A source
+    /// with such pools may be a little above its capacity itself. One that is far above it was shrinking, and its copy finishes that.
     pub(crate) fn spared(&self, staged: &Staged<'_>, tables: &[Table]) -> BTreeSet<TableId> {
         let bounded = tables.iter().filter(|it| it.spec.capacity.is_some() && staged.can_spare_rows());
-        bounded.filter(|table| !self.may_evict(table)).map(|table| table.id).collect()
+        let owners = Owner::all(&self.job.client.map());
+        let can_keep = |table: &&Table| {
+            (self.rows)(table) <= owners.iter().map(|it| table.spec.most_spared_rows(it.range.into())).sum()
+        };
+        bounded.filter(|table| !self.lowers_capacity && can_keep(table)).map(|table| table.id).collect()
     }
 
     /// Fails if a table has evicted rows that it was to keep. Returns a warning for each other one that has.

@@ -240,9 +240,15 @@ impl Client {
         block_on(py, asking)?.map_err(exception)
     }
 
-    fn check_load(&self, py: Python, name: &str, ids: PyReadonlyArray1<u64>, timeout: f64) -> PyResult<()> {
+    fn check_load(
+        &self,
+        py: Python,
+        table: &Table,
+        ids: PyReadonlyArray1<u64>,
+        timeout: f64,
+    ) -> PyResult<()> {
         let (client, admin) = (self.client.get()?, self.reader()?.admin());
-        block_on(py, crate::loads::check(client, admin, name, ids.as_slice()?, seconds(timeout)))?
+        block_on(py, crate::loads::check(client, admin, &table.0, ids.as_slice()?, seconds(timeout)))?
     }
 
     fn shard_of<'py>(

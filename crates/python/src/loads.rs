@@ -5,6 +5,7 @@ use std::time::Duration;
 use embedps_admin::Admin;
 use embedps_client::{Client, Error};
 use embedps_export::{Job, Part};
+use embedps_table::Table;
 use pyo3::PyResult;
 
 use crate::errors::{exception, unavailable};
@@ -16,11 +17,11 @@ const MAX_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
 pub(crate) async fn check(
     client: &Client,
     admin: &Admin,
-    name: &str,
+    opened: &Table,
     ids: &[u64],
     patience: Duration,
 ) -> PyResult<()> {
-    let table = client.open_table(name, patience).await.map_err(exception)?;
+    let table = client.present_table(opened, patience).await.map_err(exception)?;
     let job = Job { client, admin, location: "", part: Part::WHOLE, patience: patience.min(MAX_PATIENCE) };
     embedps_export::check_load(&job, &table, ids).await.map_err(|error| match error.downcast::<Error>() {
         Ok(error) => exception(error),

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{
-    ChangePage, ChangeQuery, Cursor, Digest, Grace, Loss, Manifest, PageDraft, Piece, Portion, ShrinkStep,
-    Spool, Sweep, TableChanges, TableId, TableSet, Usage,
+    ChangePage, ChangeQuery, Cursor, Digest, Grace, Loss, Manifest, PageDraft, Piece, Portion, Reprieve,
+    ShrinkStep, Spool, Sweep, TableChanges, TableId, TableSet, Usage,
 };
 
 use crate::ReadPermit;
@@ -59,6 +59,8 @@ pub enum RowJob {
         ticket: Ticket,
         index: u64,
         changes: TableChanges,
+        /// From level 2 on. See [`embedps_table::Rows::change_tables_sparing`].
+        spares_rows: bool,
     },
     /// The shard's age in seconds, after a reset.
     Age(u32),
@@ -97,6 +99,7 @@ pub enum RowJob {
     Freeze {
         index: u64,
         tables: Vec<TableId>,
+        reprieves: Vec<(TableId, Reprieve)>,
         spool: Arc<Spool>,
     },
     Thaw {

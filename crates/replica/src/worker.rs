@@ -133,8 +133,12 @@ impl RowWorker {
                 rows.set_tables(&tables);
                 None
             }
-            RowJob::ChangeTables { ticket, index, changes } => {
-                rows.change_tables(index, &changes);
+            RowJob::ChangeTables { ticket, index, changes, spares_rows } => {
+                if spares_rows {
+                    rows.change_tables_sparing(index, &changes);
+                } else {
+                    rows.change_tables(index, &changes);
+                }
                 Some((ticket, RowResult::Applied))
             }
             RowJob::Age(age_s) => {
@@ -169,8 +173,9 @@ impl RowWorker {
                 let drafts = PageDraft::join(from, &then, max_bytes, read);
                 Some((ticket, drafts.map_or_else(RowResult::CutLost, RowResult::Drafted)))
             }
-            RowJob::Freeze { index, tables, spool } => {
+            RowJob::Freeze { index, tables, reprieves, spool } => {
                 rows.freeze(index, &tables, spool);
+                rows.reprieve(index, reprieves);
                 None
             }
             RowJob::Thaw { index, to } => {

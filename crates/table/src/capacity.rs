@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::Division;
+use crate::store::{Division, most_by_chance};
 use crate::{Shrinking, Table, TableSpec};
 
 /// A table never has more rows than this. A new row takes the place of cold ones.
@@ -62,6 +62,16 @@ impl Portion {
 }
 
 impl TableSpec {
+    /// Without a capacity, the greatest number.
+    pub fn max_rows(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |it| it.max_rows)
+    }
+
+    /// What a shard can keep at most while its pools are above their parts, as after a restore. It is 0 without a capacity.
+    pub fn most_spared_rows(&self, portion: Portion) -> u64 {
+        self.division(portion, None).map_or(0, |it| u64::from(most_by_chance(it.rows_of(0))) << it.bits)
+    }
+
     pub(crate) fn division(&self, portion: Portion, shrinking: Option<&Shrinking>) -> Option<Division> {
         let (least_rows, now) = (self.capacity?.max_rows, shrinking.copied().unwrap_or_default());
         let [former_rows, max_rows] =

@@ -1,9 +1,10 @@
 //! Which of a shard's rows are frozen for a snapshot, and where their old states go.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::store::Owned;
-use crate::{Cursor, Loss, Spool, TableId};
+use crate::{Cursor, Loss, Reprieve, Spool, TableId};
 
 /// The rows of one table that a cut has yet to read: those from a cursor on.
 #[derive(Clone)]
@@ -16,6 +17,7 @@ pub(crate) struct Unread {
     /// Likewise. Rows that it had ceded by then may be freed at any time.
     pub(crate) owned: Option<Owned>,
     pub(crate) from: Cursor,
+    pub(crate) reprieve: Reprieve,
 }
 
 /// A shard's tables at one index of its log. Their stripes hear of it only when one of their rows changes.
@@ -24,6 +26,7 @@ pub(crate) struct Cut {
     unread: Unread,
     /// In order.
     tables: Vec<TableId>,
+    pub(crate) reprieves: BTreeMap<TableId, Reprieve>,
 }
 
 impl Cut {
@@ -34,7 +37,9 @@ impl Cut {
         spool: Arc<Spool>,
     ) -> Self {
         tables.sort_unstable();
-        Self { unread: Unread { spool, index, age_s, owned, from: Cursor::START }, tables }
+        let unread =
+            Unread { spool, index, age_s, owned, from: Cursor::START, reprieve: Reprieve::default() };
+        Self { unread, tables, reprieves: BTreeMap::new() }
     }
 
     pub(crate) fn loss(&self) -> Option<Loss> {
@@ -63,7 +68,8 @@ impl Cut {
     pub(crate) fn unread(&self, table: TableId) -> Option<Unread> {
         let from = self.unread.from.max(Cursor { table, hash: 0 });
         let is_unread = from.table == table && self.tables.binary_search(&table).is_ok();
-        (is_unread && self.loss().is_none()).then(|| Unread { from, ..self.unread.clone() })
+        let reprieve = self.reprieves.get(&table).copied().unwrap_or_default();
+        (is_unread && self.loss().is_none()).then(|| Unread { from, reprieve, ..self.unread.clone() })
     }
 }
 

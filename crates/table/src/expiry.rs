@@ -43,6 +43,22 @@ impl Grace {
     }
 }
 
+/// Takes up to `grace_s` off the time that a row had gone without a push when its shard had this age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Reprieve {
+    pub age_s: u32,
+    pub grace_s: u32,
+}
+
+impl Reprieve {
+    /// The age at which a row with this mark counts as last pushed. Marks wrap.
+    pub(crate) fn apply(self, mark_s: u32) -> u32 {
+        let idle_s = self.age_s.wrapping_sub(mark_s).cast_signed().max(0).cast_unsigned();
+        mark_s.wrapping_add(idle_s.min(self.grace_s))
+    }
+}
+
 impl Sweep {
     /// The first of so many parts of a second.
     pub fn first(age_s: u32, parts: u8) -> Self {

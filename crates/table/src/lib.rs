@@ -59,7 +59,7 @@ pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use convert::Conversion;
 pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use edit::TableEdit;
-pub use expiry::{Grace, Sweep};
+pub use expiry::{Grace, Reprieve, Sweep};
 pub use hash::{mix, name_hash, unmix};
 pub use init::initial_row;
 pub use manifest::Manifest;

@@ -4,14 +4,10 @@ use crate::hash::Order;
 use crate::store::{Division, kept_rows, most_by_chance};
 use crate::{Eviction, Portion, TableSpec};
 
-/// Under LFU, so many times fewer new rows than a pool holds are safe from eviction. That is half of their grace.
-const ROWS_PER_GRACED_ROW: u32 = 8;
-
 /// Of one shard.
 pub struct Occupancy {
     order: Order,
     division: Division,
-    portion: Portion,
     evict: Eviction,
     rows: Vec<u32>,
 }
@@ -20,7 +16,7 @@ impl Occupancy {
     /// `None` for a table without a capacity. `seed` is the cluster's.
     pub fn new(spec: &TableSpec, seed: u64, portion: Portion) -> Option<Self> {
         let (division, evict) = (spec.division(portion, None)?, spec.capacity?.evict);
-        Some(Self { order: Order::new(seed), division, portion, evict, rows: vec![0; 1 << division.bits] })
+        Some(Self { order: Order::new(seed), division, evict, rows: vec![0; 1 << division.bits] })
     }
 
     /// An ID that is added twice counts twice.
@@ -29,19 +25,16 @@ impl Occupancy {
         *rows = rows.saturating_add(1);
     }
 
-    /// Whether they evict nothing, if the whole table has up to so many other rows.
+    /// Whether they evict nothing, if the shard has up to so many other rows.
     pub fn fits_beside(&self, other_rows: u64) -> bool {
-        let mean = (self.portion.of(other_rows) >> self.division.bits).try_into().unwrap_or(u32::MAX);
+        let mean = (other_rows >> self.division.bits).try_into().unwrap_or(u32::MAX);
         let others = u64::from(most_by_chance(mean)).min(other_rows) as u32;
         self.is_within(|max_rows| max_rows.saturating_sub(others))
     }
 
-    /// Whether they evict none of themselves, however full the table is.
+    /// Whether they evict none of themselves, however full the table is. Under LFU even a row that was just used may be the coldest.
     pub fn displaces_only_others(&self) -> bool {
-        self.is_within(|max_rows| match self.evict {
-            Eviction::Lru => kept_rows(max_rows),
-            Eviction::Lfu => max_rows / ROWS_PER_GRACED_ROW,
-        })
+        self.evict == Eviction::Lru && self.is_within(kept_rows)
     }
 
     fn is_within(&self, limit: impl Fn(u32) -> u32) -> bool {

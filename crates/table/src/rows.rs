@@ -26,13 +26,13 @@ use crate::cut::{Cut, Unread};
 use crate::hash::{Order, stripe_of};
 use crate::manifest::{Hashes, Manifest};
 use crate::pass::Pass;
-use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
+use crate::store::{Moment, Span, Trim, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
 use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
 use crate::{
-    BadPiece, Cursor, Grace, Loss, PageDraft, Piece, Portion, ShrinkStep, Shrinkings, Spool, Sweep, Table,
-    TableChanges, TableId, TableSet, TableSpec, Tally,
+    BadPiece, Cursor, Grace, Loss, PageDraft, Piece, Portion, Reprieve, ShrinkStep, Shrinkings, Spool, Sweep,
+    Table, TableChanges, TableId, TableSet, TableSpec, Tally,
 };
 
 /// The rows of one shard. No argument can make it panic.
@@ -147,13 +147,22 @@ impl Rows {
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
         self.retain_tables(|id| id.0 > set.version || set.get(*id).is_some());
-        self.define(self.newest_index, &set.tables);
+        self.define(self.newest_index, &set.tables, Trim::Surplus);
     }
 
     /// As [`Rows::set_tables`], for the set that these changes make of the last one, as the entry at `index`.
     ///
     /// No copy may have pieces from both sides of an entry that changes a table's [layout](TableSpec::has_layout_of).
     pub fn change_tables(&mut self, index: u64, changes: &TableChanges) {
+        self.change(index, changes, Trim::Surplus);
+    }
+
+    /// As [`Rows::change_tables`], but only a table whose `max_rows` falls gives up the rows that its pools have beyond their parts.
+    pub fn change_tables_sparing(&mut self, index: u64, changes: &TableChanges) {
+        self.change(index, changes, Trim::BeyondChance);
+    }
+
+    fn change(&mut self, index: u64, changes: &TableChanges, unless_lowered: Trim) {
         // A table that came with a piece may have been dropped before any set named it.
         let old_version = self.tables_version;
         let is_gone = |id: &TableId| {
@@ -161,12 +170,12 @@ impl Rows {
         };
         self.retain_tables(|id| !is_gone(id) && !changes.dropped.contains(id));
         self.tables_version = changes.version;
-        self.define(index, &changes.defined);
+        self.define(index, &changes.defined, unless_lowered);
         self.changes.retain_tables(|id| self.tables.contains_key(id));
     }
 
     /// Comes after any drops.
-    fn define(&mut self, index: u64, tables: &[Table]) {
+    fn define(&mut self, index: u64, tables: &[Table], unless_lowered: Trim) {
         self.frozen.values_mut().for_each(|cut| cut.retain_tables(|id| self.tables.contains_key(id)));
         self.may_have_chores = true;
         self.staged.retain(|id| self.tables.contains_key(id));
@@ -175,7 +184,8 @@ impl Rows {
             let (division, at) =
                 (spec.division(self.portion, self.shrinkings.get(&id)), Moment { index, age_s: self.age_s });
             let table = self.tables.get_or_insert_with(id, || Stripes::new(spec, division, self.order));
-            table.redefine(spec, division, (at, &unread(&self.frozen, id)));
+            let trim = if spec.max_rows() < table.spec().max_rows() { Trim::Surplus } else { unless_lowered };
+            table.redefine(spec, division, (at, &unread(&self.frozen, id)), trim);
         }
         for table in tables {
             if table.staged.is_some() {
@@ -196,6 +206,7 @@ impl Rows {
                 spec,
                 spec.division(self.portion, self.shrinkings.get(&id)),
                 (at, &unread(&self.frozen, id)),
+                Trim::Surplus,
             );
         }
     }
@@ -325,6 +336,13 @@ impl Rows {
         cut.retain_tables(|id| self.tables.contains_key(id));
         self.frozen.range(..index).for_each(|(_, earlier)| cut.share(earlier));
         self.frozen.insert(index, cut);
+    }
+
+    /// Makes the rows of these tables younger in the cut at `index`, so that a copy keeps them for as long as their holds do here.
+    pub fn reprieve(&mut self, index: u64, tables: Vec<(TableId, Reprieve)>) {
+        if let Some(cut) = self.frozen.get_mut(&index) {
+            cut.reprieves.extend(tables);
+        }
     }
 
     /// Lets go of the rows before `to` that were frozen at `index`.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::cut::Unread;
 use crate::hash::Order;
-use crate::store::{Division, Moment, Owned, Store, Whole};
+use crate::store::{Division, Moment, Owned, Store, Trim, Whole};
 use crate::{TableSpec, Tally, Usage};
 
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
@@ -74,8 +74,14 @@ impl Stripes {
         &self.spec
     }
 
-    /// Takes on a definition, unless its records have another form. A smaller capacity holds at once.
-    pub(crate) fn redefine(&mut self, spec: TableSpec, division: Option<Division>, at: (Moment, &[Unread])) {
+    /// Takes on a definition, unless its records have another form. Pools above their new parts get this `trim`.
+    pub(crate) fn redefine(
+        &mut self,
+        spec: TableSpec,
+        division: Option<Division>,
+        at: (Moment, &[Unread]),
+        trim: Trim,
+    ) {
         let TableSpec { admission, expire_after_s, capacity, .. } = self.spec;
         if spec.has_layout_of(&self.spec) && division == self.division {
             self.spec = spec;
@@ -85,7 +91,7 @@ impl Stripes {
             let are_counted = std::mem::replace(&mut self.division, division).is_some();
             self.spec = spec;
             for (stripe, mut store) in self.all().enumerate() {
-                store.change_lifetime((spec, division), (bits, stripe), are_counted, at);
+                store.change_lifetime((spec, division), (bits, stripe), are_counted, at, trim);
             }
             // A table with few pools is small. It may have too many stripes for them now, or could do with more.
             if bits > 0
@@ -93,7 +99,7 @@ impl Stripes {
                 && self.max_bits().min(old_max_bits) < Striping::MAX_STRIPES.ilog2()
             {
                 self.restripe(0, at.1);
-                self.store(0).change_lifetime((spec, division), (0, 0), true, at);
+                self.store(0).change_lifetime((spec, division), (0, 0), true, at, trim);
             }
         }
     }
@@ -108,7 +114,7 @@ impl Stripes {
                 .for_each(|(stripe, mut store)| store.merge_pools(division, (bits, stripe), at));
         } else {
             self.division = None;
-            self.redefine(self.spec, Some(division), at);
+            self.redefine(self.spec, Some(division), at, Trim::BeyondChance);
         }
     }
 

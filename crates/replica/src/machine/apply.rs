@@ -268,7 +268,8 @@ impl Machine {
         self.state.writers.follow_tables(&self.state.tables);
         self.rows.note_changed_tables();
         let (ticket, index) = (self.begin_applying(step, entry), entry.position.index);
-        step.out.rows(self.shard, RowJob::ChangeTables { ticket, index, changes: changes.clone() });
+        let (changes, spares_rows) = (changes.clone(), self.state.level >= Level::SECOND);
+        step.out.rows(self.shard, RowJob::ChangeTables { ticket, index, changes, spares_rows });
 
         if has_new_layout {
             step.event = Some(Event::NewLayout);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{Entry, Level};
-use embedps_table::{Grace, Sweep, TableId};
+use embedps_table::{Grace, Reprieve, Sweep, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::apply::Step;
@@ -24,6 +24,17 @@ pub(super) struct Hold {
 }
 
 impl State {
+    /// What its holds mean for the ages in a cut of the table. A sweep's lag is for pushes that still wait, which the cut lacks.
+    pub(super) fn reprieve(&self, table: TableId) -> Option<Reprieve> {
+        let lifetime_s = self.tables.get(table)?.spec.expire_after_s?;
+        let own = self.holds.get(&table).map(|it| Reprieve { age_s: it.age_s, grace_s: it.grace_s });
+        if self.age_s >= self.kept_until_s {
+            return own;
+        }
+        let age_s = (self.kept_until_s - 1).saturating_sub(lifetime_s).max(own.map_or(0, |it| it.age_s));
+        Some(Reprieve { age_s, grace_s: u32::MAX })
+    }
+
     pub(super) fn keep_all(&mut self) {
         let lifetimes = self.tables.tables.iter().filter_map(|it| it.spec.expire_after_s);
         let until_s = lifetimes.max().map_or(0, |it| self.age_s.saturating_add(it).saturating_add(1));

@@ -30,9 +30,11 @@ impl Machine {
                 {
                     self.thaw(step.out, ended, Cursor::END);
                 }
+                let reprieves =
+                    tables.iter().filter_map(|id| Some((*id, self.state.reprieve(*id)?))).collect();
                 step.out.rows(
                     self.shard,
-                    RowJob::Freeze { index: position.index, tables: tables.clone(), spool },
+                    RowJob::Freeze { index: position.index, tables: tables.clone(), reprieves, spool },
                 );
             }
             CutStep::Take { .. } => {}

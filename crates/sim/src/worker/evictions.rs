@@ -3,7 +3,7 @@
 //! Each worker has a tiny table with a capacity, which only it pushes to, one push at a time. So few rows are evicted one by one,
 //! and after each push the table must hold just what an exact LRU cache in each shard would. No push may be refused for memory.
 //!
-//! A split also evicts, at a moment that no worker knows. The read after it need only show that no row has outlasted a more recent one.
+//! A split changes the shards' parts at a moment that no worker knows. The read after it need only show that no row has outlasted a more recent one.
 
 use std::collections::BTreeMap;
 
@@ -58,8 +58,11 @@ impl Cache {
         let range = map.ranges.of(map.shard_of(id)).expect("the shard has the ID");
         let places =
             Vec::from_iter((0..self.model.len()).filter(|at| range.contains(map.hash_of(self.model[*at].0))));
-        let is_over = places.len() as u64 > Portion::from(range).of(max_rows);
-        is_over.then(|| self.model.remove(places[0])).is_some()
+        // A split may have left the shard above its part, which only a new row ends.
+        let part = Portion::from(range).of(max_rows) as usize;
+        let surplus = if old.is_none() { places.len().saturating_sub(part) } else { 0 };
+        places[..surplus].iter().rev().for_each(|at| _ = self.model.remove(*at));
+        surplus > 0
     }
 
     /// Takes over what a read has `seen` after one push, and any number of the splits that have led to `map`.

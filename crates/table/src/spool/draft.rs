@@ -69,7 +69,8 @@ impl PageDraft {
 
     /// The bytes of the [`Page`]. It waits for the disk.
     pub fn finish(mut self) -> Result<Bytes, Loss> {
-        let (table, Unread { spool, index, age_s, owned, .. }) = (self.unchanged.table, self.cut.clone());
+        let (table, Unread { spool, index, age_s, owned, reprieve, .. }) =
+            (self.unchanged.table, self.cut.clone());
         let (files, mut holdings) = (lock(&spool.files).clone(), Holdings::default());
         spool.loss().map_or(Ok(()), Err)?;
         files.iter().try_for_each(|file| file.list(table, index, &mut holdings))?;
@@ -116,7 +117,8 @@ impl PageDraft {
             if entry.is_bucket() {
                 listing.counts.extend(entry.values().filter(is_owned));
             } else if let Some((id, state)) = entry.values().next().filter(is_owned) {
-                let (record, mark) = entry.row(self.spec.record_floats());
+                let (record, mut mark) = entry.row(self.spec.record_floats());
+                mark.age_s = mark.age_s.map(|it| reprieve.apply(it));
                 listing.rows.push(Exported { id, state, record, mark: self.clocks.use_of(id, mark, age_s) });
             }
         }

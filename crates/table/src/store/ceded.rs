@@ -165,7 +165,7 @@ impl Store {
             .iter_mut()
             .flat_map(|marks| &mut marks.pools)
             .for_each(|pools| pools.divide_anew(division, stripe));
-        self.evict(at, cuts, Trim::Surplus);
+        self.evict(at, cuts, Trim::BeyondChance);
     }
 
     /// Frees about `max_rows` of the ceded rows. Returns its effort, in rows freed.

@@ -66,6 +66,7 @@ impl Store {
         (stripe_bits, stripe): (u32, usize),
         are_counted: bool,
         (at, cuts): (Moment, &[Unread]),
+        trim: Trim,
     ) {
         let loses_ages = self.spec.expire_after_s.is_some() && spec.expire_after_s.is_none();
         if loses_ages || (self.spec.capacity.is_some() && spec.capacity.is_none()) {
@@ -89,7 +90,7 @@ impl Store {
         self.records.bound(Division::stripe_rows(division, stripe_bits));
         self.forget_forecast();
         let before = self.len();
-        self.evict(at, cuts, Trim::Surplus);
+        self.evict(at, cuts, trim);
         self.tidy_after(before - self.len());
     }
 }

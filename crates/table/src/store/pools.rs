@@ -4,7 +4,7 @@
 //! passes that gives up its coldest rows. It depends on no ID outside its own range of hashes, and pieces and stripes end only
 //! where pools do. So all replicas evict the same rows at the same entry, and no leader need count or wait.
 //!
-//! A restore or a clone may leave a pool above its part, since the IDs have been dealt out anew. So it is the arrival of a new row
+//! A restore, a clone, a split or another lifetime may leave a pool above its part, since the IDs have been dealt out anew. So it is the arrival of a new row
 //! that makes a pool give rows up, and not its size alone.
 //!
 //! Each pool has a clock for its rows' [heats](super::heat). Only times relative to it mean anything, so pieces need not carry it.

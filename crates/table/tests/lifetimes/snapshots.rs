@@ -42,6 +42,26 @@ fn counts_come_back_as_they_were_at_the_cut() {
 }
 
 #[test]
+fn a_hold_makes_only_the_rows_from_before_it_younger_in_a_cut() {
+    let spec = TableSpec { expire_after_s: Some(8), ..PLAIN };
+    for (grace_s, expected) in [(2, [0, 0, 0, 0, 0, 1, 4, 5, 6]), (u32::MAX, [0, 0, 0, 0, 0, 0, 4, 5, 6])] {
+        let mut source = shard(spec);
+        for id in 0..6 {
+            source.set_age(100 + id as u32);
+            source.apply(1, &act(Action::Update, [id]));
+        }
+        source.freeze(1, &[TABLE], Spools::default().open());
+        source.reprieve(1, vec![(TABLE, Reprieve { age_s: 103, grace_s })]);
+        let mut rows = restored(&source, spec);
+        let oldest = (1..10).map(|age_s| {
+            rows.sweep(2, &Sweep { age_s, part: 0, parts: 1 });
+            contents(&rows).into_keys().next().unwrap_or(6)
+        });
+        assert_eq!(Vec::from_iter(oldest), expected);
+    }
+}
+
+#[test]
 fn rows_come_back_as_old_as_they_were_at_the_cut() {
     let spec = TableSpec { expire_after_s: Some(8), ..PLAIN };
     let mut source = shard(spec);

@@ -116,12 +116,13 @@ proptest! {
 
         let mut low = vec![copy_of(&source.rows, spec, Portion::ALL), source.rows];
         for portion in [LOW, Portion { last: u64::MAX / 5, ..LOW }] {
+            let own_rows = contents(&low[1]).keys().filter(|id| is_in(portion, **id)).count();
             low.iter_mut().for_each(|rows| rows.narrow(1 << 19, portion));
-            let max_rows = spec.capacity.map_or(u64::MAX, |it| portion.of(it.max_rows));
-            prop_assert!(low[1].usage()[0].1.rows <= max_rows);
+            prop_assert_eq!(low[1].usage()[0].1.rows, own_rows as u64);
             low.push(copy_of(&low[1], spec, portion));
             purge(&mut low[0]);
             assert_alike(&mut low, portion);
+            prop_assert!(low[1].usage()[0].1.rows <= portion.of(spec.max_rows()));
         }
     }
 

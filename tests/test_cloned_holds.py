@@ -1,4 +1,4 @@
-"""Rows that expire early, though a sweep now lags and tables are held."""
+"""A cut takes over what puts off the expiry of its table's rows."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +12,10 @@ import embedps
 from cluster import PATIENCE_S, StartCluster
 
 
-@pytest.mark.open_bug("Rows can expire early in a clone or a snapshot", always=False)
-@pytest.mark.parametrize("cause", ["control", "a long restore", "refused pushes"])
+@pytest.mark.parametrize("cause", ["a long restore", "refused pushes"])
 def test_a_clone_keeps_the_rows_that_its_source_keeps(
     start_cluster: StartCluster, tmp_path: Path, cause: str
 ) -> None:
-    """A cut has the rows' marks without their table's hold."""
     cluster = start_cluster(1, replicas=1, shards=2, serve_arguments=["--memory-limit", "128MiB"])
     client, ids = cluster.connect(), np.arange(100)
     table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=16))
@@ -34,7 +32,7 @@ def test_a_clone_keeps_the_rows_that_its_source_keeps(
         client.snapshot(tmp_path / "s").result(PATIENCE_S)
         with cluster.connect() as late, ThreadPoolExecutor() as pool:
             first = pool.submit(client.restore, tmp_path / "s", part=(0, 2))
-            time.sleep(0 if cause == "control" else 18)
+            time.sleep(18)
             late.restore(tmp_path / "s", part=(1, 2))
             first.result()
     clone = client.clone_table("t", "clone")

@@ -113,6 +113,11 @@ def test_a_table_that_is_a_little_above_its_max_rows_is_copied_whole(
             there.snapshot(tmp_path / "second").result(PATIENCE_S)
             there.restore(tmp_path / "second")
         assert table.lookup(IDS)[1].sum() == 1020
+        # It must not wait for the table to shrink.
+        asking = threading.Thread(target=table.stats, args=[2 * PATIENCE_S], daemon=True)
+        asking.start()
+        asking.join(PATIENCE_S)
+        assert not asking.is_alive()
 
 
 @pytest.mark.parametrize("change", [{"expire_after": 86_400}, {"max_rows": 10_100}], ids=["expiry", "raised"])

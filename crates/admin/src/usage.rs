@@ -15,17 +15,28 @@ impl Admin {
     /// Of one replica of each shard. It needs no more rights than a scan of the table.
     pub async fn usage(
         &self,
-        mut map: Arc<WorkerMap>,
+        map: Arc<WorkerMap>,
         table: TableId,
         timeout: Duration,
     ) -> Vec<(ShardId, Result<Usage, Error>)> {
+        self.last_pages(map, table, timeout, |page| page.usage).await
+    }
+
+    /// What `read` finds on the table's last page in each shard.
+    pub async fn last_pages<T>(
+        &self,
+        mut map: Arc<WorkerMap>,
+        table: TableId,
+        timeout: Duration,
+        read: fn(Page) -> T,
+    ) -> Vec<(ShardId, Result<T, Error>)> {
         let began = Instant::now();
         loop {
             let ask = async |shard| {
                 let mut scan = self.scan(map.clone(), shard, timeout.saturating_sub(began.elapsed())).await?;
                 // Every page says it, and this one has hardly ever a row.
                 let bytes = scan.page(Cursor { table, hash: u32::MAX }).await?;
-                Ok(Page::parse(&bytes).map_err(|error| Error::Invalid(error.to_string()))?.usage)
+                Page::parse(&bytes).map(read).map_err(|error| Error::Invalid(error.to_string()))
             };
             let asks = Vec::from_iter(map.shard_ids().map(async |shard| (shard, ask(shard).await)));
             let answers: Vec<_> = stream::iter(asks).buffered(PARALLEL_REQUESTS).collect().await;

@@ -32,18 +32,26 @@ pub(crate) async fn table_stats(
             client.tables(left).await?;
             continue;
         }
-        let usage = usage?;
-        // Otherwise some shard has yet to hear of a lower `max_rows`.
-        if usage.rows <= max_rows || left.is_zero() {
+        let (usage, is_spared) = usage?;
+        // Otherwise some shard has yet to hear of a lower `max_rows`, or to shrink to it.
+        if usage.rows <= max_rows || is_spared || left.is_zero() {
             return Ok(usage.named().into());
         }
         sleep(PAUSE).await;
     }
 }
 
-async fn usage(client: &Client, admin: &Admin, table: Table, timeout: Duration) -> Result<Usage, Error> {
+/// Also whether some shard [stays above its part](embedps_table::batch::Page::is_spared).
+async fn usage(
+    client: &Client,
+    admin: &Admin,
+    table: Table,
+    timeout: Duration,
+) -> Result<(Usage, bool), Error> {
     let (mut parts, mut outages) = (Vec::new(), Vec::new());
-    for (shard, answer) in admin.usage(client.map(), table.id, timeout).await {
+    for (shard, answer) in
+        admin.last_pages(client.map(), table.id, timeout, |it| (it.usage, it.is_spared)).await
+    {
         match answer {
             Ok(part) => parts.push(part),
             Err(embedps_admin::Error::Refused(Refusal::TableDropped(_))) => {
@@ -56,5 +64,5 @@ async fn usage(client: &Client, admin: &Admin, table: Table, timeout: Duration) 
     if !outages.is_empty() {
         return Err(Error::Unavailable(outages));
     }
-    Ok(parts.into_iter().sum())
+    Ok((parts.iter().map(|(usage, _)| *usage).sum(), parts.iter().any(|(_, is_spared)| *is_spared)))
 }

@@ -13,6 +13,8 @@ use crate::{Cursor, TableId, TableSpec, Tally, USE_FLOATS, Usage};
 
 const FOLLOWED: u64 = 1 << 32;
 const FOLLOWED_AFTER_USES: u64 = FOLLOWED + 1;
+const LAST: u64 = u64::MAX;
+const LAST_OF_SPARED: u64 = LAST - 1;
 
 /// A row as it is stored.
 pub(crate) struct Exported<'a> {
@@ -42,6 +44,8 @@ pub struct Page<'a> {
     pub usage: Usage,
     /// The cursor's hash to go on from.
     pub next_hash: Option<u32>,
+    /// On the last page of a scan: whether the shard is above its part of the capacity, and stays so until new rows come.
+    pub is_spared: bool,
 }
 
 impl<'a> Page<'a> {
@@ -107,7 +111,25 @@ impl<'a> Page<'a> {
         };
         let (uses, rest) = rest.split_at_checked(use_floats * size_of::<f32>()).ok_or(Malformed)?;
         let next_hash = next.try_into().ok();
-        Ok((Self { rows, uses: uses.as_chunks().0, counts, usage, next_hash }, rest))
+        Ok((
+            Self {
+                rows,
+                uses: uses.as_chunks().0,
+                counts,
+                usage,
+                next_hash,
+                is_spared: next == LAST_OF_SPARED,
+            },
+            rest,
+        ))
+    }
+
+    /// Sets [`Self::is_spared`] in what [`Self::write`] wrote.
+    pub(crate) fn mark_spared(page: Bytes) -> Bytes {
+        match page.strip_prefix(&LAST.to_le_bytes()) {
+            Some(rest) => [&LAST_OF_SPARED.to_le_bytes(), rest].concat().into(),
+            None => page,
+        }
     }
 
     pub(crate) fn write(
@@ -127,7 +149,7 @@ impl<'a> Page<'a> {
         }
 
         let Usage { bytes, reserved_bytes, tally: Tally { deleted, evicted, expired }, .. } = usage;
-        let next = next_hash.map_or(u64::MAX, u64::from);
+        let next = next_hash.map_or(LAST, u64::from);
         let mut out =
             bytes_of(&[next, usage.rows, bytes, reserved_bytes, deleted, evicted, expired]).to_vec();
         out.extend(Action::Assign.header(table, spec.whole_row_floats(), rows.len() as u32));

@@ -320,12 +320,14 @@ impl Rows {
         let Some(table) = self.tables.get(&from.table) else { return Bytes::new() };
         let ((usage, _), spec) = (self.census_of(from.table, table, 0), table.spec());
         let whole = table.whole();
-        Page::write(
+        let page = Page::write(
             (from.table, spec),
             usage,
             &whole.first_rows(from.hash, max_bytes / encoded_row_bytes(spec)),
             false,
-        )
+        );
+        let is_over = spec.capacity.is_some_and(|it| usage.rows > self.portion.of(it.max_rows));
+        if is_over && !self.shrinkings.contains_key(&from.table) { Page::mark_spared(page) } else { page }
     }
 
     /// Keeps these tables readable as they are now, after the entry at `index`. Each row that changes goes to the `spool`

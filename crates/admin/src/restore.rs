@@ -97,7 +97,14 @@ impl Admin {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
             }
             let tables_version = staged.map.tables.version;
-            let old = BTreeMap::from_iter(staged.map.tables.visible().map(|it| (&it.name, &it.spec)));
+            // One that an earlier run has staged stands for the table which it dropped.
+            let old = staged
+                .map
+                .tables
+                .tables
+                .iter()
+                .filter(|it| it.staged.is_none() || it.former_names.contains(&it.name));
+            let old = BTreeMap::from_iter(old.map(|it| (&it.name, &it.spec)));
             let fit = |(name, spec, rate): &(String, TableSpec, Rate)| {
                 (name.clone(), old.get(name).map_or(*spec, |old| spec.fitted_to(old)), *rate)
             };
@@ -123,6 +130,12 @@ impl Staged<'_> {
     /// The tables that these are to replace.
     pub fn replaced(&self) -> impl Iterator<Item = &Table> {
         self.tables().filter_map(|table| self.map.tables.named(&table.name))
+    }
+
+    /// Whether shards are being split, which takes memory for a while. No split begins while tables are staged.
+    pub async fn is_beside_split(&self) -> Result<bool, Error> {
+        let map = self.admin.latest_map_within(self.map.clone(), self.patience).await?;
+        Ok(map.splitting.wanted_shards > 0 || map.ranges.pending().next().is_some())
     }
 
     /// Drops the tables that have the names of these, and waits until every shard has. One that is renamed meanwhile stays.

@@ -186,6 +186,10 @@ impl Staging<'_> {
     pub(crate) async fn drop_old(&self, staged: &Staged<'_>) -> Result<()> {
         // The files' check may have taken long, and nothing is dropped while a shard could not be loaded.
         staged.check_histories().await?;
+        ensure!(
+            !staged.is_beside_split().await?,
+            "a split may take the old tables' room, so they are not dropped; let it end, or run `embedps split --cancel`"
+        );
         // One that has another name by now stays, and the room was reckoned without it.
         let now = staged.latest_tables().await?;
         if let Some(old) = staged.replaced().find(|old| now.latest(old).name != old.name) {

@@ -1,6 +1,6 @@
 //! The steps of a snapshot, which go through each shard's log, and those of a restore, which go through the catalog's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_table::{Cursor, Loss, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
@@ -80,12 +80,16 @@ impl RestoreStep {
                     |it: &&Table| matches!(self, Self::BeginAlone { .. }) || names.contains(&it.name);
                 let ended: BTreeSet<_> =
                     set.tables.iter().filter(is_rival).filter_map(|it| it.staged).collect();
-                set.tables.retain(|table| table.staged.is_none_or(|key| !ended.contains(&key)));
+                let rivals =
+                    set.tables.extract_if(.., |it| it.staged.is_some_and(|key| ended.contains(&key)));
+                // At level 1 a staged table reserves no name.
+                let mut reserved = BTreeMap::from_iter(rivals.map(|it| (it.name, it.former_names)));
                 set.version = set.version.saturating_add(1);
                 for (name, spec, rate) in tables {
                     set.version = set.version.saturating_add(id_step);
                     let table = Table::new(TableId(set.version), name.clone(), *spec);
-                    set.tables.push(Table { rate: *rate, staged: Some(key), ..table });
+                    let former_names = reserved.remove(name).unwrap_or_default();
+                    set.tables.push(Table { rate: *rate, staged: Some(key), former_names, ..table });
                 }
             }
             Self::Finish { key } if set.staged_by(key).next().is_some() => {

@@ -114,7 +114,12 @@ impl TableSet {
                 table.name.clone_from(name);
             }
             TableEdit::Free(name) => table.former_names.retain(|former| former != name),
-            TableEdit::Drop => self.tables.retain(|table| table.id != id),
+            TableEdit::Drop => {
+                self.tables.retain(|table| table.id != id);
+                if keeps_names && let Some(staged) = self.tables.iter_mut().find(|it| it.name == old_name) {
+                    staged.former_names = [&table.former_names[..], &[old_name]].concat();
+                }
+            }
         }
         self.version = self.version.saturating_add(1);
         for new in edited.into_iter().chain([table]) {
@@ -156,6 +161,13 @@ impl TableSet {
     /// The table for which this name is reserved.
     pub fn formerly_named(&self, name: &str) -> Option<&Table> {
         self.visible().find(|table| table.former_names.iter().any(|former| former == name))
+    }
+
+    /// Whether the name was a dropped table's, or reserved for it, and a restore is still loading the table that replaces it.
+    pub fn awaits_restore(&self, name: &str) -> bool {
+        self.tables
+            .iter()
+            .any(|it| it.staged.is_some() && it.former_names.iter().any(|former| former == name))
     }
 
     /// A name that a table has taken is no longer reserved for another.

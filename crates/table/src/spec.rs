@@ -334,6 +334,7 @@ pub struct Table {
     /// Its own ID, unless a restore has put it in the place of a table with the same definition. Then that one's origin.
     pub origin: TableId,
     /// Those that it had before it was renamed, the latest first. No table can be created under them.
+    /// A staged table holds those of a namesake that was dropped meanwhile, and that name itself.
     pub former_names: Vec<String>,
 }
 

@@ -40,6 +40,10 @@ pub(crate) struct Requests<'a> {
 impl Requests<'_> {
     pub(crate) fn create_table(self, name: String, spec: TableSpec) -> Checked {
         let is_new = self.map.tables.named(&name).is_none();
+        // A worker that restarts would train on an empty table, and take the room that was made for the restore.
+        if self.applied_map.unwrap_or(self.map).tables.awaits_restore(&name) {
+            return Break(Err(Decline::Busy));
+        }
         if self.memory.out_of_memory && is_new {
             // A refusal is final, so it must not rest on a burst of buffers, or on rows that are about to go.
             let may_pass = self.env.now - self.memory.relieved_at < self.env.limits.out_of_memory_lifetime;

@@ -1,0 +1,87 @@
+"""What holds between the drop of `restore --drop-first` and its end."""
+
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from bucket import S3
+from cluster import PATIENCE_S, StartCluster, eventually
+from snapshots import count, counts, remote, s3
+from test_large_backups import running
+
+__all__ = ["remote", "s3"]  # fixtures
+
+
+def filled(start_cluster: StartCluster, percent: int = 60, row_bytes: int = 4096, **definition):
+    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    ids = np.arange(cluster.nodes[0].status()["memory_limit_bytes"] * percent // 100 // row_bytes)
+    with cluster.connect() as client:
+        for chunk in np.array_split(ids, 40):
+            count(client.table("t", 1024, **definition), chunk).result(PATIENCE_S)
+    return cluster, ids
+
+
+def test_a_worker_that_restarts_after_the_drop_gets_no_empty_table(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    cluster, ids = filled(start_cluster)
+    cluster.run("snapshot", remote)
+    s3.hang_at("-00000-00000.parquet", 1)  # The check passes, and the load is slow.
+    with running(cluster, "restore", remote, "--drop-first") as restore, cluster.connect() as worker:
+        assert s3.hangs.wait(PATIENCE_S)
+        assert "t" not in worker.tables()
+        with pytest.raises(embedps.ShardUnavailable):
+            worker.table("t", 1024, timeout=1)
+        s3.wake.set()
+        assert counts(worker.table("t", 1024, timeout=PATIENCE_S), ids=ids[:9]) == {1}
+        assert restore.wait(PATIENCE_S) == 0, restore.stderr.read()
+    with cluster.connect() as client:
+        assert counts(client.table("t"), ids=ids[::50]) == {1}
+
+
+def test_an_interrupted_restore_of_a_converted_table_can_be_run_again(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    adam = embedps.Adam(lr=0.1)
+    cluster, ids = filled(start_cluster, 88, 8192, optimizer=adam, state="bfloat16")
+    with (before := start_cluster(1, shards=1, replicas=1)).connect() as client:
+        for chunk in np.array_split(ids, 40):
+            count(client.table("t", 1024, optimizer=adam), chunk).result(PATIENCE_S)
+    before.run("snapshot", remote)
+    s3.hang_at("-00000-00000.parquet", 1)
+    with running(cluster, "restore", remote, "--drop-first") as restore:
+        eventually(lambda: s3.hangs.is_set() or restore.poll() is not None, "the load")
+        restore.kill()
+        s3.wake.set()
+        restore.wait(PATIENCE_S)
+    cluster.run("restore", remote, "--drop-first")
+    with cluster.connect() as client:
+        assert client.table("t", 1024, optimizer=adam, state="bfloat16").stats()["rows"] == len(ids)
+
+
+def test_nothing_is_dropped_for_a_snapshot_that_a_split_leaves_no_room(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, ids = filled(start_cluster, 92)
+    cluster.run("snapshot", str(tmp_path))
+    with cluster.connect() as client:
+        client.table("t").delete(ids[len(ids) * 45 // 92 :])
+    time.sleep(3)
+    with running(cluster, "split", "--shards", "2"):
+        eventually(lambda: "splitting a shard" in cluster.logs(), "the split to begin")
+        said = cluster.run("restore", str(tmp_path), "--drop-first", check=False).stderr
+    with cluster.connect() as client:
+        assert "t" in client.tables(), said
+
+
+def test_a_former_name_stays_reserved(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, _ = filled(start_cluster)
+    with cluster.connect() as client:
+        client.rename_table("t", "u")
+    cluster.run("snapshot", str(tmp_path))
+    cluster.run("restore", str(tmp_path), "--drop-first")
+    with cluster.connect() as client, pytest.raises(Exception, match="renamed"):
+        client.table("t", 1024)

@@ -5,9 +5,7 @@ from pathlib import Path
 
 import pytest
 
-import embedps
-from cluster import Cluster, StartCluster
-from user_calls import push
+from cluster import StartCluster
 from web import needs
 
 
@@ -46,23 +44,3 @@ def test_a_pem_file_may_begin_with_a_byte_order_mark(
     cluster.environment["EMBEDPS_TLS_CA"] = str(edited)
     done = cluster.run("tables", check=False)
     assert done.returncode == 0 or "byte order mark" in done.stderr.replace("-", " "), done.stderr
-
-
-@pytest.mark.open_bug("Backups can fail needlessly", always=False)
-@pytest.mark.parametrize("path", ["relative", "control-absolute"])
-def test_a_job_that_changes_its_folder_can_still_take_a_snapshot(
-    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, path: str
-) -> None:
-    """The client trains on, but its first snapshot seeks the credentials in the new folder."""
-    (tmp_path / "token").write_text(cluster.run("token", "--role", "train").stdout)
-    (tmp_path / "run").mkdir()
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", "token" if path == "relative" else str(tmp_path / "token"))
-    with cluster.connect() as client:
-        table = client.table(name, 2)
-        monkeypatch.chdir("run")
-        push(table, [7])
-        try:
-            client.snapshot(tmp_path / "snapshot", tables=[table]).result()
-        except embedps.SnapshotError as error:
-            pytest.fail(f"a client that can push cannot take a snapshot: {error}")

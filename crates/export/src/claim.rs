@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
 use crate::job::Part;
-use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest};
+use crate::manifest::{CLAIM_NAME, Manifest, is_manifest};
 use crate::subject::Subject;
 
 /// What all parts in a folder have in common.
@@ -62,7 +62,7 @@ impl Claim {
             })
         };
         let first = first.await;
-        if let Some(name) = folder.list().await?.keys().find(|name| name.starts_with(MANIFEST_PREFIX)) {
+        if let Some(name) = folder.list().await?.keys().find(|name| is_manifest(name)) {
             folder.delete(CLAIM_NAME).await?;
             return Ok(Self::of(&Manifest::<T>::read_part(folder, name).await?));
         }

@@ -53,6 +53,11 @@ pub(crate) struct Listed {
     pub(crate) sha256: String,
 }
 
+/// A copying tool may put its own files beside one, such as `NAME.sha256`.
+pub(crate) fn is_manifest(name: &str) -> bool {
+    name.starts_with(MANIFEST_PREFIX) && name.split_once('.').is_some_and(|(_, ending)| ending == "json")
+}
+
 impl Part {
     pub(crate) fn manifest_name(self) -> String {
         format!("{MANIFEST_PREFIX}{}-of-{}.json", self.index, self.count)
@@ -137,7 +142,7 @@ impl<T: Subject> Manifest<T> {
 
     /// All parts, or none if the folder has no manifest. Every part must be there, and every file with its right size.
     pub(crate) async fn read_all(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Vec<Self>> {
-        let names = present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX));
+        let names = present.keys().filter(|name| is_manifest(name));
         let reads = stream::iter(Vec::from_iter(names.map(|name| Self::read_part(folder, name))));
         let (parts, noun): (Vec<_>, _) = (reads.buffered(PARALLEL_LOADS).try_collect().await?, T::NOUN);
         let Some(first) = parts.first() else { return Ok(parts) };

@@ -76,7 +76,8 @@ impl Sources {
     /// A variable that is empty counts as not set.
     pub fn from_env() -> Self {
         let text = |variable| env::var_os(variable).filter(|value| !value.is_empty());
-        let path = |variable| text(variable).map(PathBuf::from);
+        // The files are read again later, when the process may be in another folder.
+        let path = |variable| text(variable).map(|it| std::path::absolute(&it).unwrap_or(it.into()));
         let given = Self {
             token: text(Self::TOKEN),
             token_file: path(Self::TOKEN_FILE),

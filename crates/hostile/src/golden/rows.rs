@@ -131,7 +131,7 @@ fn replay(name: &str, mut spec: TableSpec) -> (String, Rows, Table) {
     (lines + &format!("{name}, entry 82: {}\n", outcome(&rows, 82)), rows, table(spec))
 }
 
-/// The outcomes of a step towards a lower capacity, and of a split.
+/// The outcomes of a step towards a lower capacity, and of a split that another lifetime follows.
 fn replay_second_level(mut rows: Rows, table: Table) -> Vec<String> {
     let (spec, mut outcomes) = (table.spec, Vec::new());
     rows.shrink(83, TABLE, ShrinkStep::Hold(2500));
@@ -143,7 +143,7 @@ fn replay_second_level(mut rows: Rows, table: Table) -> Vec<String> {
     let halves =
         [Portion { first: 0, last: u64::MAX / 3 }, Portion { first: u64::MAX / 3 + 1, last: u64::MAX }];
     let mut child = Rows::new(7);
-    child.set_tables(&TableSet { version: 2, tables: vec![table] });
+    child.set_tables(&TableSet { version: 2, tables: vec![table.clone()] });
     child.reserve_for(halves[1]);
     rows.begin_outflow(halves[1], usize::MAX);
     let delivery = rows.flow_out(1 << 30, true).unwrap();
@@ -152,7 +152,9 @@ fn replay_second_level(mut rows: Rows, table: Table) -> Vec<String> {
     for (mut half, portion) in [rows, child].into_iter().zip(halves) {
         half.narrow(92, portion);
         half.purge(1 << 30);
-        outcomes.push(outcome(&half, 92));
+        let defined = vec![Table { spec: TableSpec { expire_after_s: Some(30), ..spec }, ..table.clone() }];
+        half.change_tables_sparing(93, &TableChanges { version: 3, defined, dropped: Vec::new() });
+        outcomes.push(outcome(&half, 93));
     }
     outcomes
 }

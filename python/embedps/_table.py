@@ -294,7 +294,7 @@ class Table:
             timeout: For each wait on the way, not for the whole.
 
         Raises:
-            ValueError: The table's `max_rows` would evict some of these rows. Nothing has been changed.
+            ValueError: The table's `max_rows` could evict some of these rows. Nothing has been changed.
         """
         ids = np.arange(len(weight), dtype=np.uint64) if ids is None else as_ids(ids)
         if tuple(weight.shape) != (len(ids), self.dim):

@@ -77,11 +77,14 @@ def test_nothing_is_dropped_for_a_snapshot_that_a_split_leaves_no_room(
         assert "t" in client.tables(), said
 
 
-def test_a_former_name_stays_reserved(start_cluster: StartCluster, tmp_path: Path) -> None:
+def test_a_former_name_stays_reserved_and_an_undone_alter_is_reported(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
     cluster, _ = filled(start_cluster)
     with cluster.connect() as client:
         client.rename_table("t", "u")
     cluster.run("snapshot", str(tmp_path))
-    cluster.run("restore", str(tmp_path), "--drop-first")
+    cluster.run("tables", "alter", "u", "--expire-after=1h")
+    assert "was altered" in cluster.run("restore", str(tmp_path), "--drop-first").stderr
     with cluster.connect() as client, pytest.raises(Exception, match="renamed"):
         client.table("t", 1024)

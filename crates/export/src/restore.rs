@@ -134,7 +134,7 @@ impl Filler for Restoring<'_> {
 
 /// A job that restores at each start would otherwise lose a limit that an operator has added, and nobody would know.
 fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
-    (old.origin == new.origin && new.spec.with(old.spec.altered, &old.spec) != new.spec).then(|| {
+    (old.spec.is_like(&new.spec) && new.spec.with(old.spec.altered, &old.spec) != new.spec).then(|| {
         format!("table {:?} was altered, and now has the snapshot's definition again; alter it anew if you need that", new.name)
     })
 }

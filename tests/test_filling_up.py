@@ -213,3 +213,14 @@ def test_an_operator_pauses_repairs_and_changes_the_grace_period(start_cluster: 
     assert away.status()["state"] == "active" and "Repairs are paused" in cluster.run("status").stdout
     cluster.run("repairs", "resume")
     cluster.wait_settled(away_from=[away])
+
+
+def test_a_repair_fills_no_node_beyond_80_percent(start_cluster: StartCluster) -> None:
+    """One of four nodes is lost, and its replicas would fill the others to 96%."""
+    cluster = start_cluster(4, shards=16, serve_arguments=SMALL, init_arguments=SHORT_GRACE)
+    fill(cluster, 0.72)
+    cluster.verify()
+    before = fullest(cluster)
+    cluster.nodes[3].wipe()
+    time.sleep(20)
+    assert fullest(cluster) < max(0.82, before + 0.01)

@@ -58,9 +58,9 @@ impl Staged<'_> {
         )))
     }
 
-    /// Fails if the tables' capacities would outgrow the disks. They take so many bytes once those are full.
+    /// Fails if the tables' capacities and counts would outgrow the disks. They take so many bytes once those are full.
     pub async fn check_disks_for_capacities(&self, bytes: u64, is_backup: bool) -> Result<(), Error> {
-        if self.tables().all(|table| table.spec.capacity.is_none()) {
+        if self.tables().all(|table| table.spec.capacity.is_none() && table.spec.admission.is_none()) {
             return Ok(());
         }
         // A backup fits where it came from, even if those disks refused new rows.
@@ -75,7 +75,7 @@ impl Staged<'_> {
         match self.find_short_disk(bytes, held_bytes, |it| it.is_some_and(is_short)).await {
             None => Ok(()),
             Some(node) => Err(Error::Invalid(format!(
-                "the disk of {node} has no room for the {}'s `max_rows`; drop another table, free some space or add nodes",
+                "the disk of {node} has no room for the {}'s `max_rows` or `candidates`; drop another table, free some space or add nodes",
                 self.purpose.source()
             ))),
         }

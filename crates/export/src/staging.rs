@@ -137,7 +137,8 @@ impl Staging<'_> {
                 }
                 other => other.map(|()| true)?,
             };
-        let full_bytes = row_bytes.saturating_add(self.reserved_bytes(staged, tables, true));
+        let count_bytes = tables.iter().map(|it| it.spec.count_bytes()).sum::<u64>() * owners.len() as u64;
+        let full_bytes = row_bytes.saturating_add(self.reserved_bytes(staged, tables, true) + count_bytes);
         // What has passed before a drop must not fail after it, when the old tables' room no longer speaks for it.
         if !self.has_dropped.get() {
             staged.check_disks_for_capacities(full_bytes, self.purpose == Purpose::Restore).await?;

@@ -241,7 +241,7 @@ impl Driver {
     }
 
     fn look_at_memory(&mut self, now: Time) {
-        if let Some(free_bytes) = self.memory.look(now, self.node.replica_count()) {
+        if let Some(free_bytes) = self.memory.look(now, self.node.replica_count(), self.node.held_bytes()) {
             self.node.note_process_room(free_bytes);
         }
     }

@@ -51,6 +51,9 @@ pub(crate) struct Gauge {
     frugal_bytes: u64,
     /// From here on pushes are refused. The rest is for those under way.
     full_bytes: u64,
+    /// While it holds so much more than the node counts, it takes no huge pages. `None` if it never takes any.
+    wasteful_bytes: Option<u64>,
+    is_wasteful: bool,
     frugality: Frugality,
     set_frugal: fn(Frugality),
     purge_due: Time,
@@ -74,6 +77,8 @@ impl Gauge {
             due: Time::default(),
             frugal_bytes: limit_bytes - slack_bytes / 2,
             full_bytes: limit_bytes - slack_bytes / 4,
+            wasteful_bytes: (!is_small).then_some(slack_bytes / 2),
+            is_wasteful: false,
             frugality: if is_small { Frugality::Compact } else { Frugality::Lavish },
             set_frugal,
             purge_due: Time::default(),
@@ -81,12 +86,19 @@ impl Gauge {
     }
 
     /// What the process may take until it is too near its limit for pushes, if it is time for another look.
-    pub(crate) fn look(&mut self, now: Time, replicas: usize) -> Option<u64> {
+    /// The node knows of `counted_bytes`.
+    pub(crate) fn look(&mut self, now: Time, replicas: usize, counted_bytes: u64) -> Option<u64> {
         if now < self.due {
             return None;
         }
         self.due = now + self.period;
         let mut held_bytes = self.gate.held_bytes()?;
+        // The allocator leaves most of a huge page unused where blocks of many sizes come and go, and then cannot give it back.
+        let is_wasteful =
+            self.wasteful_bytes.is_some_and(|bytes| held_bytes >= counted_bytes.saturating_add(bytes));
+        if std::mem::replace(&mut self.is_wasteful, is_wasteful) != is_wasteful {
+            let _ = rustix::thread::disable_transparent_huge_pages(is_wasteful);
+        }
         let owed_bytes = replicas as u64 * BYTES_OWED_TO_REPLICA;
         let is_near = held_bytes + owed_bytes >= self.frugal_bytes;
         let frugality = match self.frugality {

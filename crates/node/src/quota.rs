@@ -2,7 +2,7 @@
 //!
 //! Each role has a quota of its own, so readers that misbehave take nothing from trainers, and neither can
 //! lock out nodes and operators. Those hold the cluster's secret, with which one may as well stop the
-//! cluster, so their requests wait only for memory. But workers may hold the secret too, and so its connections share
+//! cluster. But workers may hold the secret too. So its requests need room as well, and its connections share
 //! the trainers' descriptors. When those are gone, a few more are left in which the newest caller displaces the oldest.
 //! A command needs its connection only for a moment, so it gets in however many workers there are.
 //!
@@ -207,7 +207,7 @@ impl Guest {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
-        if length <= SMALL_BYTES || (is_owner && !is_too_large) {
+        if length <= SMALL_BYTES {
             let _coming = gate.let_in(Sender::Client, length).await;
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
             return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
@@ -216,11 +216,7 @@ impl Guest {
         let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
         // One that is too large is refused for good, so it has no second try.
         let (requests, is_lasting) = (&self.quota.requests, is_too_large || self.pace.is_slow_with(length));
-        let mut room = if is_owner || held_bytes == 0 {
-            None
-        } else {
-            Some(requests.take(held_bytes, is_lasting).await)
-        };
+        let mut room = if held_bytes == 0 { None } else { Some(requests.take(held_bytes, is_lasting).await) };
         // Only within its role's room, or announcements alone could hold everybody up.
         let _coming = gate.let_in(Sender::Client, held_bytes).await;
         let read = async {

@@ -70,6 +70,10 @@ impl Memory {
         (self.counted_bytes, self.unmeasured_bytes) = (counted_bytes, unmeasured_bytes);
     }
 
+    pub(crate) fn held_bytes(&self) -> u64 {
+        self.counted_bytes.saturating_sub(self.reserved_bytes)
+    }
+
     /// What pushes may still add. Buffers and all else may have left less than the count says.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
         // Only a backup gets rows into a full node. See [`embedps_protocol::load_limit_bytes`].
@@ -85,9 +89,10 @@ impl Memory {
     /// This is more generous than any promise, so that what was promised never waits for long. The count rounds up to huge
     /// pages and the process holds buffers too, so it is enough that one of the two has room.
     pub(crate) fn has_room(&self, limits: &Limits, bytes: u64) -> bool {
-        let held_bytes = self.counted_bytes.saturating_sub(self.reserved_bytes);
-        let room_bytes =
-            limits.most_row_bytes().saturating_sub(held_bytes).max(self.ledger.free_bytes().unwrap_or(0));
+        let room_bytes = limits
+            .most_row_bytes()
+            .saturating_sub(self.held_bytes())
+            .max(self.ledger.free_bytes().unwrap_or(0));
         bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)
     }
 

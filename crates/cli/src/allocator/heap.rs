@@ -14,6 +14,8 @@ use rustix::mm::{Advice, madvise};
 
 /// While it is frugal, a free block of this size gives back its pages, though its neighbours are in use. A table's chunks do.
 const MIN_RELEASED_BYTES: usize = 32 << 10;
+/// Otherwise mimalloc gives back only whole huge pages.
+const MIN_PURGED_KIB: c_long = 64;
 
 static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 /// It is never cleared, so whoever holds a block of the system's sees it set.
@@ -31,6 +33,7 @@ pub(crate) fn set_frugal(frugality: Frugality) {
     unsafe {
         let usual_ms = *USUAL_DELAY_MS.get_or_init(|| sys::mi_option_get(sys::mi_option_purge_delay));
         sys::mi_option_set(sys::mi_option_purge_delay, if is_frugal { 0 } else { usual_ms });
+        sys::mi_option_set(sys::mi_option_arena_purge_min_size, if is_frugal { MIN_PURGED_KIB } else { 0 });
         if is_frugal {
             sys::mi_arenas_purge();
             #[cfg(target_env = "gnu")]

@@ -184,9 +184,11 @@ impl Case<'_> {
     /// Whether so many more `bytes` fit into each replica, which are for rows or only for counts.
     fn check(&self, bytes: impl Fn(Portion) -> u64, has_rows: bool) -> Verdict {
         let Self { env, map, roster, .. } = *self;
+        let what = if has_rows { "max_rows" } else { "candidates" };
+        let needs_facts = has_rows || nodes(map, &bytes).any(|(.., (_, bytes))| bytes > MIN_ROOM_BYTES);
         // A new leader would take a node that it has yet to hear for an empty one.
         let is_unheard = |node| roster.said(node).is_none_or(|it| it.disk_free_bytes.is_none());
-        if has_rows && !roster.knows_who_is_up(env, map) && map.nodes.keys().any(is_unheard) {
+        if needs_facts && !roster.knows_who_is_up(env, map) && map.nodes.keys().any(is_unheard) {
             return Err(Decline::Busy);
         }
         let used = self.used_bytes();
@@ -198,14 +200,13 @@ impl Case<'_> {
             let free_bytes = limit_bytes.saturating_sub(used_bytes);
             if needed_bytes > free_bytes {
                 return Ok(Err(format!(
-                    "its `{}` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
-                    if has_rows { "max_rows" } else { "candidates" },
+                    "its `{what}` would take {} MiB in the {count} replicas of {node}, which has {} MiB free; {REMEDY}",
                     needed_bytes.div_ceil(1 << 20),
                     free_bytes >> 20
                 )));
             }
         }
-        Ok(if has_rows { check_disks(map, bytes, |node| roster.said(node)) } else { Ok(()) })
+        Ok(if needs_facts { check_disks(map, what, bytes, |node| roster.said(node)) } else { Ok(()) })
     }
 
     /// What each node uses once it is up and has all its rows. It is `None` while it loads a shard whose size nobody knows.

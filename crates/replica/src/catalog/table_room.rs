@@ -208,9 +208,10 @@ fn check_nodes(
     Ok(())
 }
 
-/// No push to a table with a capacity is refused, so it must fit the disks whole. As with pushes, a minority's disks refuse nothing.
+/// No push is refused for a capacity or for counts, so they must fit the disks whole. As with pushes, a minority's disks refuse nothing.
 pub(super) fn check_disks<'a>(
     map: &ClusterMap,
+    what: &str,
     bytes: impl Fn(Portion) -> u64,
     said: impl Fn(&Address) -> Option<&'a Announcement>,
 ) -> Result<(), String> {
@@ -222,8 +223,8 @@ pub(super) fn check_disks<'a>(
         let mut own = placement.target.iter().filter_map(|node| short.get_key_value(node));
         if let Some((node, (needed_mib, free_mib))) = own.nth(placement.target.len() / 2) {
             return Err(format!(
-                "its `max_rows` would take {needed_mib} MiB on {node}, whose disk has room for {free_mib} MiB of rows; \
-                use a lower max_rows, free some space or add nodes"
+                "its `{what}` would take {needed_mib} MiB on {node}, whose disk has room for {free_mib} MiB of rows; \
+                use a lower {what}, free some space or add nodes"
             ));
         }
     }

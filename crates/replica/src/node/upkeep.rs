@@ -63,6 +63,11 @@ impl Node {
             .sum::<u64>()
     }
 
+    /// What its rows, tables and sessions took at the last tick.
+    pub fn held_bytes(&self) -> u64 {
+        self.cx.memory.held_bytes()
+    }
+
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
     pub fn note_process_room(&mut self, free_bytes: u64) {
         let memory = &mut self.cx.memory;

@@ -31,6 +31,10 @@ const POSITION_BYTES: usize = WriterState::POSITION_BYTES;
 const SHARE: usize = 4;
 /// ...up to this.
 const MAX_BYTES: usize = 16 << 20;
+/// That leaves each name positions in so many tables.
+const TABLES_WITHIN_SHARE: usize = 2;
+/// For more tables the room grows, up to what the sessions may take, and up to this.
+const MAX_GROWN_BYTES: usize = 3 * MAX_BYTES;
 /// What a restore may raise them to. That still fits in the head of a checkpoint or a copy.
 const MAX_RESTORED_BYTES: usize = 4 * MAX_BYTES;
 /// More than a cluster has tables, with those of a restore.
@@ -98,10 +102,6 @@ impl Writer {
     }
 }
 
-fn usual_room_bytes(session_bytes: usize) -> usize {
-    (session_bytes / SHARE).min(MAX_BYTES)
-}
-
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
         self.bytes + self.stairs.memory_bytes()
@@ -140,6 +140,14 @@ impl Writers {
         page
     }
 
+    fn usual_room_bytes(&self, session_bytes: usize, tables: &TableSet) -> usize {
+        let further_tables = tables.visible().count().saturating_sub(TABLES_WITHIN_SHARE);
+        let position_bytes = self.by_name.len() * further_tables * POSITION_BYTES;
+        // A quarter must stay free, and a team gets only a part of the rest.
+        let wanted_bytes = (session_bytes / SHARE).min(MAX_BYTES) + 2 * position_bytes;
+        wanted_bytes.min(session_bytes).min(MAX_GROWN_BYTES)
+    }
+
     /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.
     ///
     /// A restore has checked the nodes' memory, so what it brings is let in. That does not count against the others until its
@@ -150,7 +158,8 @@ impl Writers {
             _ => self.exempt_bytes(tables, |_| true),
         };
         // Names must find a quarter of the room free.
-        (usual_room_bytes(session_bytes) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES) as u32
+        (self.usual_room_bytes(session_bytes, tables) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES)
+            as u32
     }
 
     /// Of the positions in staged tables, of the names that have no others and were never taken, and of the unlisted writers.
@@ -432,6 +441,27 @@ mod tests {
         assert_eq!(push(writers, 8, 0, &[(USERS, 11), (VIDEOS, 0)]), Ok(vec![USERS]));
         assert_eq!(push(writers, 8, 10, &[(USERS, 11), (VIDEOS, 1)]), Ok(vec![USERS]));
         assert_eq!(push(writers, 8, 11, &[(USERS, 11), (VIDEOS, 11)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn three_thousand_writers_have_room_for_200_tables() {
+        let spec = crate::testing::Scene::new().map_mut().tables.tables[0].spec;
+        let table = |id: u64| embedps_table::Table::new(TableId(id), id.to_string(), spec);
+        let tables = TableSet { version: 200, tables: (1..=200).map(table).collect() };
+        let (mut writers, names) =
+            (Writers::default(), (0..3000).map(|nth| Arc::<str>::from(format!("rank-{nth}"))));
+        for name in names.clone() {
+            // A node of 16 GiB with 128 replicas has that much for each.
+            writers.max_bytes =
+                writers.room_bytes(&WriterOp::Look { name: name.clone() }, 26 << 20, &tables) as usize;
+            writers.enrol(&name, false).unwrap().holder = Some(1);
+        }
+        for name in names {
+            let batch = Batch { number: 0, tables: tables.tables.iter().map(|it| (it.id, 0)).collect() };
+            let tag = WriterTag { name, holder: 1, batch: Some(batch) };
+            writers.judge(&tag).unwrap();
+            writers.advance(&tag);
+        }
     }
 
     #[test]

@@ -46,3 +46,10 @@ fn an_entry_stays_for_as_long_as_an_answering_member_lacks_it() {
     });
     assert_eq!(bases, [1, 2]);
 }
+
+#[test]
+fn a_message_is_held_once_however_often_it_is_repeated() {
+    let mut journal = Journal::default();
+    (0..100).for_each(|nth| journal.hold(ReplicaId(nth % 2), Body::Joining));
+    assert_eq!(std::iter::from_fn(|| journal.pop_released(|_| true)).count(), 2);
+}

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embedps_protocol::{Team, WriterOp, WriterState, WriterTag};
 use embedps_table::{TableId, TableSet};
 
-use super::{POSITION_BYTES, Writers, usual_room_bytes};
+use super::{POSITION_BYTES, Writers};
 
 /// The names and positions that a team's request would add.
 pub(crate) struct Addition<'a> {
@@ -73,7 +73,7 @@ impl Writers {
         session_bytes: usize,
         tables: &TableSet,
     ) -> bool {
-        let room_bytes = usual_room_bytes(session_bytes);
+        let room_bytes = self.usual_room_bytes(session_bytes, tables);
         let share_bytes = |others_bytes| Team::share(room_bytes / 4 * 3, others_bytes);
         if self.bytes + logged_bytes + added.bytes() <= share_bytes(0) {
             return true;

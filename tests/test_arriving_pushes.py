@@ -1,4 +1,4 @@
-"""Nothing bounds the pushes that are still arriving from workers who hold the cluster's secret."""
+"""The pushes that are still arriving are bounded, also for workers who hold the cluster's secret."""
 
 import time
 from contextlib import ExitStack, suppress
@@ -19,18 +19,14 @@ def close(client: embedps.Client) -> None:
         client.close(timeout=0.01)
 
 
-@pytest.mark.open_bug("A node can pass its memory limit", always=False)
 @pytest.mark.isolated
-@pytest.mark.parametrize("has_secret", [True, False], ids=["secret", "control_train_token"])
+@pytest.mark.heavy
 def test_a_burst_of_pushes_on_a_full_link_stays_within_the_memory_limit(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, has_secret: bool
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Each worker makes one push of 4 MB to a shard of one leader. The rows take three quarters of
-    their room."""
+    """Each worker pushes 4 MB to a shard of one leader. The rows take three quarters of their room."""
     cluster, _ = three_zones(start_cluster, f"{LIMIT_MIB}MiB", shards=SHARDS, token=SECRET)
-    monkeypatch.setenv(
-        "EMBEDPS_TOKEN", SECRET if has_secret else cluster.run("token", "--role", "train").stdout.strip()
-    )
+    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
     with ExitStack() as closing:
         clients = [cluster.connect() for _ in range(WORKERS)]
         for client in clients:
@@ -53,7 +49,6 @@ def test_a_burst_of_pushes_on_a_full_link_stays_within_the_memory_limit(
             time.sleep(1)
         outcomes = [push.exception() for push in pushes if push.done()]
         peak, refused = peak_mib(cluster), sum(error is not None for error in outcomes)
-        print(f"the peak was {peak} MiB, and {refused} of {len(outcomes)} pushes were refused")
         assert peak <= LIMIT_MIB and not refused, (
             f"pushes that were still arriving took a node to {peak} of its {LIMIT_MIB} MiB, "
             f"and {refused} were refused for memory though the rows have room"

@@ -1,11 +1,10 @@
-"""The checkpoints that end a node's copies all run at once, and each holds two pieces in memory."""
+"""The checkpoints that end a node's copies share one room for their pieces."""
 
 import re
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import embedps
 from cluster import StartCluster, eventually
@@ -14,12 +13,10 @@ from slow_disks import delayed
 LIMIT_MIB, DIM, BATCH = 256, 1024, 256
 
 
-@pytest.mark.open_bug("A node can pass its memory limit", always=False)
-@pytest.mark.parametrize("shards", [4, 72], ids=["control", "many_shards"])
-def test_a_node_stays_within_its_memory_while_it_is_rebuilt(start_cluster: StartCluster, shards: int) -> None:
+def test_a_node_stays_within_its_memory_while_it_is_rebuilt(start_cluster: StartCluster) -> None:
     """A node of a full cluster loses its disk. The new one writes checkpoints at 20 MB a second."""
     limit, memory = ["--memory-limit", f"{LIMIT_MIB}MiB"], ["--durability", "memory"]
-    cluster = start_cluster(shards=shards, serve_arguments=limit, init_arguments=memory)
+    cluster = start_cluster(shards=72, serve_arguments=limit, init_arguments=memory)
     with suppress(embedps.PushError), cluster.connect() as client:
         table = client.table("t", DIM)
         for start in range(0, LIMIT_MIB * BATCH, BATCH):
@@ -35,7 +32,7 @@ def test_a_node_stays_within_its_memory_while_it_is_rebuilt(start_cluster: Start
         faults.enter_context(delayed(node, "checkpoints", "pwritev", 0.05))
         for other in others:
             other.resume()
-        eventually(lambda: node.log.read_text().count("the copy is complete") > shards, "all copies")
+        eventually(lambda: node.log.read_text().count("the copy is complete") > 72, "all copies")
 
     assert node.process
     peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())

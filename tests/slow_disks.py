@@ -18,8 +18,14 @@ def delayed(node: Node, thread: str, calls: str, delay_s: float) -> Iterator[Non
     if not shutil.which("strace"):
         pytest.skip("needs strace")
     assert node.process
-    tasks = Path(f"/proc/{node.process.pid}/task").iterdir()
-    task = next(it for it in tasks if (it / "comm").read_text().strip() == thread)
+    tasks = Path(f"/proc/{node.process.pid}/task")
+
+    def named() -> Iterator[Path]:
+        return (it for it in tasks.iterdir() if (it / "comm").read_text().strip() == thread)
+
+    # A node that has just started listens before it has all its threads.
+    eventually(lambda: any(named()), f"the thread {thread}")
+    task = next(named())
     inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_exit={int(delay_s * 1e6)}"]
     with subprocess.Popen(["strace", "-qq", "-o", os.devnull, *inject, "-p", task.name]) as tracer:
         try:

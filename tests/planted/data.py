@@ -21,7 +21,13 @@ BUGS = [
     Bug(
         "ages-while-pushes-wait",
         "A shard grows older while it leaves pushes unanswered.",
-        [Edit(AGING, "since >= self.second_ends", "true")],
+        [
+            Edit(
+                AGING,
+                "others.into_values().chain(shard.in_line).chain(inherited).min()",
+                "@.filter(|_| false)",
+            )
+        ],
         story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
     ),
     Bug(
@@ -33,7 +39,7 @@ BUGS = [
     Bug(
         "ages-while-pushes-are-declined",
         "A leader forgets the pushes that it has turned away.",
-        [Edit(AGING, "self.awaited.review(now, shard.is_in_line)", "@.filter(|_| false)")],
+        [Edit(AGING, "it.review(now, shard.arrivals, shard.is_in_line)", "@.filter(|_| false)")],
         RustTest(
             AGING,
             "a_push_that_is_turned_away_holds_back_sweeps_whether_or_not_others_get_through",

@@ -45,6 +45,9 @@ impl World {
             }
         }
         let doomed = self.expect_refusal();
+        let spared = self.shards().into_iter().filter(|it| !doomed.contains(it));
+        let (waiting, serving): (Vec<_>, Vec<_>) =
+            spared.partition(|shard| doomed.contains(&ShardId::CATALOG) && self.needs_catalog(*shard));
         let downtime = self.dice.span(ms(10)..=ms(2000));
         self.run_for(downtime);
         victims.into_iter().for_each(|node| self.start(node));
@@ -52,9 +55,21 @@ impl World {
         self.weather = self.plan.weather;
         self.run_for(ms(3000));
         self.weather = Weather::CALM;
-        self.await_service(&self.shards().into_iter().filter(|it| !doomed.contains(it)).collect::<Vec<_>>());
+        self.await_service(&serving);
         self.recover();
+        self.await_service(&waiting);
         self.bring_back_early_disks();
+    }
+
+    /// Whether too few of its voters have proven disks to vouch for the others.
+    fn needs_catalog(&self, shard: ShardId) -> bool {
+        let map = self.newest_map().expect("some node keeps the map");
+        let members = &map.placement(shard).expect("the cluster was settled").members;
+        let sound = members.voters.iter().filter(|voter| {
+            let replica = self.replica(self.numbers[&voter.node], shard);
+            self.standing(shard, voter, replica.as_ref()) == Standing::Sound
+        });
+        sound.count() < members.majority()
     }
 
     /// Works out which groups the faults just dealt have left without a majority, and returns them. From now

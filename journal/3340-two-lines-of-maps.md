@@ -15,6 +15,7 @@ A three-way merge needs the table as it was where the lines parted, and no node 
 
 A table records which aspects have ever been altered, whether its rate was set, and whether it has changed at all. What was never changed is older than what was.
 Where both lines have changed a setting, a lifetime has a side that deletes nothing, and so has a quota. A name and a rate have none, so `recover` asks.
+A lifetime spares the rows of both lines even if only one has changed it ([3555](bugs/3555-recover-revived-a-bound.md)).
 The optimizer's other settings and the wire come from one line, which the plan shows.
 
 A change that no answering node remembers is still undone. The plan now says so.

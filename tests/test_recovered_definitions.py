@@ -82,6 +82,53 @@ def test_a_lifetime_that_was_lifted_deletes_no_rows(start_cluster: StartCluster,
         assert (table.lifetime, table.optimizer.lr, values(table, sound)) == (embedps.Lifetime(), 1, {1})
 
 
+@pytest.mark.parametrize("sets_rate", [False, True], ids=["as created", "with a rate"])
+def test_a_bound_that_the_rollback_undid_deletes_no_later_rows(
+    start_cluster: StartCluster, sets_rate: bool
+) -> None:
+    near = 1 - shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        client.table("t", 1)
+
+    def bound(client: embedps.Client) -> None:
+        client.table("t", timeout=PATIENCE_S).alter(
+            lifetime=embedps.Lifetime(max_rows=2000), timeout=PATIENCE_S
+        )
+
+    def train(client: embedps.Client) -> None:
+        warm_up(client.table("t" if sets_rate else "other", 1, timeout=PATIENCE_S))
+        fill(client.table("t", timeout=PATIENCE_S), near)
+
+    fork(cluster, bound, train)
+    plan = cluster.run("recover", "--yes").stdout
+    cluster.wait_healthy()
+    cluster.verify()
+    with cluster.connect() as client:
+        table = client.table("t", timeout=PATIENCE_S)
+        assert (values(table, near), table.lifetime) == ({1}, embedps.Lifetime())
+    assert '"t" has several lifetimes' in plan
+
+
+def test_a_chosen_name_is_taken_from_a_namesake_with_more_rows(start_cluster: StartCluster) -> None:
+    """The rollback undoes a rename, so a job that restarts creates the new name anew."""
+    sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        warm_up(client.table("trial", 1))
+
+    def rename(client: embedps.Client) -> None:
+        table = client.rename_table("trial", "live", timeout=PATIENCE_S)
+        ids = IDS[table.shard_of(IDS) == sound][:50]
+        table.assign(ids, np.full((len(ids), 1), 2, np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
+
+    fork(cluster, rename, lambda client: fill(client.table("live", 1, timeout=PATIENCE_S), 1 - sound))
+    (table_id,) = re.findall(r"--name (\d+)=NAME", cluster.run("recover", "--yes", check=False).stdout)
+    assert 'It gets "live"' in cluster.run("recover", "--yes", f"--name={table_id}=live").stdout
+    with cluster.connect() as client:
+        tables = dict(client.tables(PATIENCE_S))
+        assert 2 in values(tables.pop("live"), sound)
+        assert [values(it, 1 - sound) for it in tables.values()] == [{1}]
+
+
 def test_a_table_stays_with_its_new_team_and_under_its_quota(start_cluster: StartCluster) -> None:
     sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
     with cluster.connect() as client:

@@ -1,7 +1,7 @@
 //! What `embedps recover` does with a table that two lines of maps have changed in different ways.
 //!
 //! Their versions do not say which came last. A wrong rate spoils the rows, and a wrong name gives them to other jobs or teams, so
-//! only the operator can choose those. The rest is [merged](Table::merged_with) so that no row is lost, and the plan says how.
+//! only the operator can choose those. The rest is [merged](Table::merged_with_rival) so that no row is lost, and the plan says how.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -68,6 +68,12 @@ impl fmt::Display for RateDispute {
     }
 }
 
+/// Those whose settings may be the last. One that is as it was created counts only if all are.
+fn contenders(definitions: &[Table]) -> impl Iterator<Item = &Table> {
+    let is_unchanged = definitions.iter().all(Table::is_as_created);
+    definitions.iter().filter(move |it| is_unchanged || !it.is_as_created())
+}
+
 impl RecoveryPlan {
     /// Fails unless `--lr` and `--name` settle each dispute, and concern no other table.
     pub fn check_choices(&self, options: &RecoveryOptions) -> Result<(), Error> {
@@ -107,8 +113,8 @@ impl RecoveryPlan {
 
     /// One table for all its [definitions](crate::rival_maps::definitions), under the name that the operator chooses.
     pub(crate) fn merge(&mut self, definitions: &[Table], options: &RecoveryOptions) -> Table {
-        let mut table = definitions.iter().fold(definitions[0].clone(), |all, it| all.merged_with(it));
-        let names = BTreeSet::from_iter(definitions.iter().map(|it| it.name.clone()));
+        let mut table = definitions.iter().fold(definitions[0].clone(), |all, it| all.merged_with_rival(it));
+        let names = BTreeSet::from_iter(contenders(definitions).map(|it| it.name.clone()));
         if names.len() > 1 {
             let chosen = options.names.get(&table.id).filter(|name| names.contains(*name)).cloned();
             (table.name, table.version) =
@@ -117,7 +123,7 @@ impl RecoveryPlan {
         }
         // A job that restarts with a name of either line must not create an empty table.
         let mut seen = BTreeSet::from([&table.name]);
-        let all = definitions.iter().flat_map(|it| [&it.name].into_iter().chain(&it.former_names));
+        let all = contenders(definitions).flat_map(|it| [&it.name].into_iter().chain(&it.former_names));
         table.former_names = all.filter(|name| seen.insert(name)).cloned().collect();
         table
     }
@@ -125,7 +131,7 @@ impl RecoveryPlan {
     /// Notes where else the definitions of a table that is kept contradict each other.
     pub(crate) fn note_disputes(&mut self, kept: &Table, definitions: &[Table], options: &RecoveryOptions) {
         let mut rates =
-            Vec::from_iter(definitions.iter().filter(|it| it.has_set_rate()).map(|it| it.rate.lr));
+            Vec::from_iter(contenders(definitions).filter(|it| it.has_set_rate()).map(|it| it.rate.lr));
         rates.sort_by(f32::total_cmp);
         rates.dedup();
         if rates.len() > 1 {
@@ -134,7 +140,7 @@ impl RecoveryPlan {
         }
         let (name, spec) = (&kept.name, kept.spec);
         let overrules = |part: fn(Aspects) -> Aspects| {
-            definitions.iter().any(|it| spec.with(part(it.spec.altered), &it.spec) != spec)
+            contenders(definitions).any(|it| spec.with(part(it.spec.altered), &it.spec) != spec)
         };
         let mut note = |what: &str, result: String| {
             self.merged_settings.push(format!(

@@ -2,7 +2,7 @@
 //!
 //! A catalog that was rolled back has made two lines of maps, and shards may hold rows for the tables of either. Which of them
 //! was dropped on purpose cannot be told, so all are kept: a table too many can be dropped again. If no node has the other
-//! map any more, the shards still know its tables. A table that is in both lines is [merged](Table::merged_with).
+//! map any more, the shards still know its tables. A table that is in both lines is [merged](Table::merged_with_rival).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ use std::sync::Arc;
 use embedps_protocol::{Address, Claim, ClusterMap, Prefix, ReplicaReport, ShardId, Source};
 use embedps_table::{Table, TableId};
 
-use crate::Reports;
 use crate::group::{Group, groups};
 use crate::remains::remains;
+use crate::{NameDispute, Reports};
 
 /// One node for each map that is no forerunner of this one.
 pub(crate) fn holders<'a>(map: &ClusterMap, reports: &'a Reports) -> Vec<&'a Address> {
@@ -102,7 +102,7 @@ pub(crate) fn definitions(
             rivals.iter().chain([&map]).any(|map| map.claim() != *claim && map.succeeds(claim))
                 || all.iter().any(|(other, _)| other != claim && other.covers(claim))
         };
-        let age = |(claim, table): &(Claim, Table)| (is_outdated(claim), table.is_as_created());
+        let age = |(claim, _): &(Claim, Table)| is_outdated(claim);
         let least = all.iter().map(age).min();
         let mut latest =
             Vec::from_iter(all.iter().filter(|it| Some(age(it)) == least).map(|it| it.1.clone()));
@@ -118,10 +118,19 @@ fn later_tables<'a>(map: &ClusterMap, reports: &'a Reports) -> impl Iterator<Ite
 }
 
 /// What `map` must [keep](embedps_table::TableSet::keep), in this order, to have all the `merged` tables.
-pub(crate) fn tables_to_keep(map: &ClusterMap, mut merged: Vec<Table>, reports: &Reports) -> Vec<Table> {
+pub(crate) fn tables_to_keep(
+    map: &ClusterMap,
+    mut merged: Vec<Table>,
+    names: &[NameDispute],
+    reports: &Reports,
+) -> Vec<Table> {
     let shards: Vec<_> = groups(map, reports).values().filter_map(best_replica).collect();
     let later = Vec::from_iter(later_tables(map, reports).map(|table| table.id));
+    let is_chosen = |table: &Table| names.iter().any(|it| it.table == table.id && it.chosen.is_some());
     let keeps_name = |holder: &Table, new: &Table| {
+        if is_chosen(holder) || is_chosen(new) {
+            return is_chosen(holder);
+        }
         let is_replaced = later.contains(&new.id) && !later.contains(&holder.id);
         !is_replaced && claim_to_name(holder.id, new.id, &shards) >= claim_to_name(new.id, holder.id, &shards)
     };

@@ -1,7 +1,7 @@
 //! One table as two lines of maps have it, after the catalog was rolled back.
 //!
 //! Both lines use the same versions, so those do not say which change came last. All that is known is that a setting which has
-//! never been changed is older than one that has. Where both lines have changed the lifetime, no row may go that either would keep.
+//! never been changed is older than one that has. But either line may have taken rows under its lifetime, so none may go that either would keep.
 
 use crate::{Aspects, Table, TableSpec};
 
@@ -36,6 +36,13 @@ impl Table {
         // One version must not stand for two definitions.
         let is_new = merged != *self && merged != *other;
         Self { version: merged.version.saturating_add(is_new.into()), ..merged }
+    }
+
+    /// As [`Self::merged_with`], where neither follows the other. Then even a lifetime that was never changed keeps its rows.
+    pub fn merged_with_rival(&self, rival: &Self) -> Self {
+        let merged = if rival.is_as_created() { self.clone() } else { self.merged_with(rival) };
+        let spec = merged.spec.sparing_rows_of(&self.spec).sparing_rows_of(&rival.spec);
+        Self { spec, version: merged.version.saturating_add((spec != merged.spec).into()), ..merged }
     }
 }
 
@@ -76,6 +83,24 @@ mod tests {
                 assert_eq!(merged.merged_with(&bounded).merged_with(&slowed), merged);
             }
         }
+    }
+
+    #[test]
+    fn a_bound_deletes_no_rows_of_a_rival_that_never_had_it() {
+        let bounded = altered(3, Some(5), Some(9));
+        for free in [1, 2, 3, 4].map(|version| altered(version, None, None)) {
+            for merged in [bounded.merged_with_rival(&free), free.merged_with_rival(&bounded)] {
+                assert_eq!((merged.spec.expire_after_s, merged.spec.capacity), (None, None));
+                assert!(merged.version > bounded.version.max(free.version));
+                assert_eq!(merged.merged_with_rival(&bounded).merged_with_rival(&free), merged);
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_table_that_was_set_aside_does_not_get_its_name_back_from_a_rival() {
+        let new = altered(1, None, None);
+        assert_eq!(new.set_aside().merged_with_rival(&new), new.set_aside());
     }
 
     #[test]

@@ -75,7 +75,7 @@ impl Takeover {
             for table in rival.tables.visible() {
                 map.tables.keep(match map.tables.in_place(table.id) {
                     Some(_) if newest.succeeds(&rival.claim()) => continue,
-                    Some(known) => known.merged_with(table),
+                    Some(known) => known.merged_with_rival(table),
                     None if map.tables.named(&table.name).is_some() => table.set_aside(),
                     None => table.clone(),
                 });

@@ -38,6 +38,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1550: A snapshot names its tables by their IDs](1550-a-snapshot-names-its-tables.md)
 - [1551: A history that begins in doubt shows nothing until it has a majority](1551-a-history-that-begins-in-doubt.md)
 - [1782: A crash beside a reboot still needs an operator](1782-a-crash-beside-a-reboot.md)
+- [3136: The seal of a checkpoint](3136-the-seal-of-a-checkpoint.md)
+- [3340: One table in two lines of maps](3340-two-lines-of-maps.md)
 
 ## The link, flow control and overload
 
@@ -154,6 +156,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2302: Freezing level 1](2302-freezing-level-1.md)
 - [2310: A split needs room on the disks](2310-a-split-needs-disk-room.md)
 - [2401: The first real level](2401-the-first-real-level.md)
+- [3190: Two layouts of a message's head](3190-two-layouts-of-a-head.md)
 
 ## The client and PyTorch
 
@@ -186,6 +189,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1630: Three rules for what a stand-in cannot tell](1630-three-rules-for-what-a-stand-in-cannot-tell.md)
 - [1631: One matrix for a PyTorch step](1631-one-matrix-for-a-pytorch-step.md)
 - [1930: Checking the rebuilt step](1930-checking-the-rebuilt-step.md)
+- [3493: The stand-in stays a vector](3493-the-stand-in-stays-a-vector.md)
 
 ## Snapshots, exports and following
 
@@ -216,6 +220,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1722: Lookups and the gateway](1722-lookups-and-the-gateway.md)
 - [1813: Tokens with a prefix, and quotas](1813-tokens-for-teams.md)
 - [1870: What teams could do to each other](1870-what-teams-could-do-to-each-other.md)
+- [3420: What a token can take, and the check that bounds it](3420-what-a-token-can-take.md)
 
 ## Speed on one machine
 

@@ -34,7 +34,7 @@ def test_a_drain_onto_disks_that_hold_each_shard_but_not_all_is_refused(
         assert refused.returncode and "MiB of disk" in refused.stderr, refused
         push(table, np.arange(1000))
     for node in cluster.nodes:
-        node.stop()
+        assert node.stop() == 0
 
 
 def test_one_push_that_the_disks_cannot_hold_is_refused(
@@ -56,4 +56,25 @@ def test_one_push_that_the_disks_cannot_hold_is_refused(
     with cluster.connect() as client:
         push(client.table("t"), np.arange(100))
     for node in cluster.nodes:
-        node.stop()
+        assert node.stop() == 0
+
+
+def test_a_node_with_a_full_disk_can_be_replaced_by_its_like(
+    start_cluster: StartCluster, mounts: list[Path], durability: str
+) -> None:
+    cluster = start_cluster(
+        init_arguments=["--durability", durability], prepare=lambda node: mount(node, 96, mounts)
+    )
+    table = (client := cluster.connect()).table("t", 64)
+    try:
+        with pytest.raises(embedps.PushError, match="disks are too small"):
+            for ids in np.arange(200_000).reshape(-1, 200):
+                push(table, ids)
+    finally:
+        close_quietly(client)
+    cluster.add_node()
+    eventually(lambda: len(cluster.status()["nodes"]) == 4, "the new node")
+    cluster.wait_settled()
+    cluster.run("drain", cluster.nodes[0].address)
+    with cluster.connect() as client:
+        push(client.table("t"), np.arange(1000))

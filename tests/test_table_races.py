@@ -193,3 +193,16 @@ def test_the_object_of_a_dropped_table_restores_no_namesake(
     with pytest.raises(embedps.TableNotFound):
         client.restore(tmp_path, tables=[retired])
     assert client.table(name).pull([0]).item() == 2
+
+
+def test_a_worker_of_two_tables_rounds_nothing_for_a_former_wire(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as worker, cluster.connect() as operator:
+        other = worker.table("other", 1)
+        table = worker.table("t", 2, wire="int8", optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
+        other.push([0], np.ones((1, 1), np.float32)).result(PATIENCE_S)
+        operator.table("t").alter(wire="float32")
+        time.sleep(2)
+        other.push([0], np.ones((1, 1), np.float32))
+        table.push([0], np.array([[-1000, -1]], np.float32)).result(PATIENCE_S)
+        assert operator.table("t").pull([0]).tolist() == [[1000, 1]]

@@ -54,6 +54,16 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1462: A table that `recover` had brought back passed for dropped](1462-a-recovered-table-passed-for-dropped.md)
 - [1552: An election could hide a forgotten writer from `recover --from`](1552-an-election-hid-a-forgotten-writer.md)
 - [3221: `recover` refused a plan that had not changed](3221-recover-refused-an-unchanged-plan.md)
+- [3300: A new shard's first checkpoint skipped batches](3300-a-new-shards-first-checkpoint-skipped-batches.md)
+- [3301: `recover` preferred a later term to committed pushes](3301-recover-preferred-a-later-term-to-committed-pushes.md)
+- [3302: A reused name skipped batches after `recover --from`](3302-a-reused-name-skipped-batches.md)
+- [3303: `recover --from` took an altered table in silence](3303-recover-took-an-altered-table-in-silence.md)
+- [3304: A split hid a `recover` from clients](3304-a-split-hid-a-recover-from-clients.md)
+- [3305: A shard forgot its leaders too soon](3305-a-shard-forgot-its-leaders-too-soon.md)
+- [3336: `recover` undid an `alter`, and sound shards deleted their rows](3336-recover-undid-an-alter.md)
+- [3337: `recover` gave a table back to its former team](3337-recover-gave-a-table-to-its-former-team.md)
+- [3338: `recover` brought dropped tables back from one old replica](3338-tables-of-one-old-replica.md)
+- [3339: Removed nodes on old disks passed over a silent catalog](3339-removed-nodes-passed-over-the-catalog.md)
 
 ## Old disks and former members
 
@@ -82,6 +92,12 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
 - [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
 - [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
+- [3130: An old checkpoint passed for current](3130-an-old-checkpoint-passed-for-current.md)
+- [3131: A truncated log committed discarded pushes](3131-a-truncated-log-committed-discarded-pushes.md)
+- [3132: Another cluster's checkpoint was believed](3132-another-clusters-checkpoint-was-believed.md)
+- [3133: A removed peer's checkpoint barred a rebuild](3133-a-removed-peers-checkpoint-barred-a-rebuild.md)
+- [3134: A replay after `recover` from a checkpoint was wrong](3134-a-replay-after-recover-from-a-checkpoint-was-wrong.md)
+- [3135: A writer skipped batches after a restore](3135-a-writer-skipped-batches-after-a-restore.md)
 
 ## Damaged, full and unreadable disks
 
@@ -121,6 +137,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3005: Killing `embedps up --data` lost the rows in memory mode](3005-killing-up-lost-the-rows.md)
 - [3006: In memory mode, `status` did not show a hung disk](3006-a-hung-disk-did-not-show-in-memory-mode.md)
 - [3007: In memory mode, drops could put checkpoints off without end](3007-an-overdue-checkpoint-has-only-older-rows.md)
+- [3543: Moves ignored the disks](3543-moves-ignored-the-disks.md)
+- [3544: One push outgrew the disks](3544-one-push-outgrew-the-disks.md)
 
 ## Elections, reboots and cut links
 
@@ -186,6 +204,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3001: A new node crowded its zone](3001-a-new-node-crowded-its-zone.md)
 - [3002: Drained nodes returned as active ones](3002-drained-nodes-returned-active.md)
 - [3003: A node that died while it was drained was never given up](3003-a-draining-node-was-never-given-up.md)
+- [3191: Nodes of 0.3.0 and 0.4.0 could not talk](3191-nodes-of-two-releases-could-not-talk.md)
+- [3192: Workers of 0.3.0 could not snapshot or read changes](3192-old-workers-could-not-scan.md)
+- [3193: There was no way back before `finalize`](3193-no-way-back-before-finalize.md)
+- [3194: 0.3.0 took the checkpoints of level 1 for lost](3194-old-program-took-checkpoints-for-lost.md)
+- [3540: Two releases ranked rows differently](3540-two-releases-ranked-rows-differently.md)
+- [3541: Two forged frames](3541-forged-frames-at-level-1.md)
+- [3542: A split gave one zone a majority](3542-a-split-crowded-a-zone.md)
 
 ## Overload and narrow links
 
@@ -248,6 +273,18 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
 - [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
+- [3390: Tables with `max_rows` took a third more than they reserved](3390-bounded-tables-took-more-than-they-reserved.md)
+- [3391: A node took reserved rows that it could not hold](3391-reserved-rows-asked-for-no-room.md)
+- [3392: One push doubled an index](3392-a-push-doubled-the-index.md)
+- [3393: The catalog reserved memory twice, or refused what was free](3393-memory-was-reserved-twice.md)
+- [3394: A log led through more rows than its node could hold](3394-a-log-led-through-more-rows-than-fit.md)
+- [3395: Imports and restores took the room that training needs](3395-loads-took-the-room-of-training.md)
+- [3396: A snapshot repeated all writers for each shard](3396-a-snapshot-repeated-all-writers.md)
+- [3397: Pushes that were still arriving had no bound](3397-arriving-pushes-had-no-bound.md)
+- [3398: Empty tables filled a node with half-used huge pages](3398-empty-tables-filled-huge-pages.md)
+- [3399: Writers had room for two tables each](3399-writers-had-room-for-two-tables.md)
+- [3400: A backlog of statuses took a small node to its memory limit](3400-a-backlog-of-statuses-filled-a-small-node.md)
+- [3401: Admission counts filled the disks](3401-admission-counts-filled-the-disks.md)
 
 ## Expiry
 
@@ -266,6 +303,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3033: A team's refused push kept no rows, and anybody else's kept all](3033-a-teams-refused-push-kept-no-rows.md)
 - [3035: Each second of a shard's age waited in line](3035-each-second-waited-in-line.md)
 - [3036: A killed clone stopped the expiry of all tables](3036-a-killed-clone-stopped-all-expiry.md)
+- [3433: Rows expired while their granted push was arriving](3433-rows-expired-while-their-push-arrived.md)
+- [3434: A new leader waited for only one push of each worker](3434-a-new-leader-waited-for-one-push.md)
+- [3435: A push whose session had ended kept no rows alive](3435-an-ended-session-kept-no-rows.md)
 
 ## Hostile input, tokens and secrets
 
@@ -292,6 +332,19 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
 - [3220: Another local user took over a handshake, or collected the owner's pushes](3220-a-relayed-handshake.md)
+- [3420: An alteration made a crowd that no message could carry](3420-an-alteration-made-a-crowd.md)
+- [3421: Restores at once passed the bound on tables](3421-restores-passed-the-bound-on-tables.md)
+- [3422: A team's restore filled the cluster](3422-a-teams-restore-filled-the-cluster.md)
+- [3423: A table that its quota refused held room](3423-a-refused-table-held-room.md)
+- [3424: A quota counted less than the nodes reserve](3424-a-quota-counted-too-little.md)
+- [3425: A team's writers took a node past its memory limit](3425-a-teams-writers-passed-the-memory-limit.md)
+- [3426: One team used up what all share](3426-one-team-used-up-what-all-share.md)
+- [3427: A fifth snapshot or clone of a table ended the first](3427-a-fifth-cut-ended-the-first.md)
+- [3428: A team's offers stopped the expiry of all tables](3428-offers-stopped-all-expiry.md)
+- [3429: A read token's small pulls slowed training tenfold](3429-small-pulls-slowed-training.md)
+- [3430: A team could not restore its snapshot of many tables](3430-a-team-could-not-restore-many-tables.md)
+- [3431: A team's restore stopped writers without a warning](3431-a-teams-restore-did-not-warn.md)
+- [3432: A learning rate of -0.0 made replicas differ](3432-a-negative-zero-rate.md)
 
 ## The client and writers
 
@@ -330,6 +383,21 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [A rate that timed out overruled the next](3069-a-rate-that-timed-out-overruled-the-next.md)
 - [A repeated swap swapped back](3070-a-repeated-swap-swapped-back.md)
 - [A reserved name became free](3071-a-reserved-name-became-free.md)
+- [3360: Lost pushes left the exit code at 0](3360-lost-pushes-with-exit-code-0.md)
+- [3361: `stats(timeout=inf)` panicked](3361-an-endless-timeout-panicked.md)
+- [3362: A node that was behind called a table dropped](3362-a-node-that-was-behind-called-a-table-dropped.md)
+- [3363: A large pull with a prefixed read token was never answered](3363-a-teams-large-pull-was-never-answered.md)
+- [3364: After a restore, calls gave the wrong error](3364-wrong-errors-after-a-restore.md)
+- [3365: An idle worker rounded values for a table's former wire](3365-an-idle-worker-rounded-for-a-former-wire.md)
+- [3366: Just after a swap, a gateway could serve the name's former table](3366-a-gateway-just-after-a-swap.md)
+- [3367: During a split, `changes` stalled, or reported deletions one call late](3367-changes-beside-a-split.md)
+- [3368: A change of a table was made twice, or passed for made](3368-a-change-of-a-table-was-made-twice.md)
+- [3369: An old timeout swallowed a swap, and a repeat put a third table live](3369-an-old-timeout-swallowed-a-swap.md)
+- [3370: A new worker opened a dropped table](3370-a-new-worker-opened-a-dropped-table.md)
+- [3371: A dropped table's object reached its namesake, and a restore freed reserved names](3371-names-beside-a-restore.md)
+- [3372: A deletion that was in doubt was applied in part](3372-a-deletion-was-applied-in-part.md)
+- [3560: A step's second table was rounded for a former wire](3560-a-second-table-after-a-pause.md)
+- [3561: A full node gave up a restore's empty tables](3561-a-full-node-gave-up-empty-tables.md)
 
 ## PyTorch
 
@@ -411,6 +479,19 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3169: Prefetch missed reused lengths and weights](3169-prefetch-missed-reused-lengths-and-weights.md)
 - [3170: Prefetch swallowed lost pushes](3170-prefetch-swallowed-lost-pushes.md)
 - [3171: A save through another client mixed two steps](3171-a-save-through-another-client-mixed-two-steps.md)
+- [3480: A part of a model took back a table without a module](3480-a-part-of-a-model-took-back-a-table-without-a-module.md)
+- [3481: A retry lost the dense gradients](3481-a-retry-lost-the-dense-gradients.md)
+- [3482: A batch was repeated after half of its step](3482-a-batch-was-repeated-after-half-of-its-step.md)
+- [3483: A failed evaluation was trained on](3483-a-failed-evaluation-was-trained-on.md)
+- [3484: Two models trained one table in turns](3484-two-models-trained-one-table-in-turns.md)
+- [3485: A rare feature counted as only read](3485-a-rare-feature-counted-as-only-read.md)
+- [3486: A retry on one rank hung the job](3486-a-retry-on-one-rank-hung-the-job.md)
+- [3487: A skipped step was pushed](3487-a-skipped-step-was-pushed.md)
+- [3488: Scalings by hand gave another gradient](3488-scalings-by-hand-gave-another-gradient.md)
+- [3489: A writer never passed a step that a fused optimizer skipped](3489-a-writer-never-passed-a-step-that-a-fused-optimizer-skipped.md)
+- [3490: An optimizer in backward was refused after an alter](3490-an-optimizer-in-backward-was-refused-after-an-alter.md)
+- [3491: A save during a replay had later rows](3491-a-save-during-a-replay-had-later-rows.md)
+- [3492: The example advised a useless roll-back](3492-the-example-advised-a-useless-roll-back.md)
 
 ## Snapshots, restores and imports
 
@@ -449,6 +530,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3106: Loads, imports, restores and clones succeeded, though `max_rows` had evicted their rows](3106-loads-that-evicted-their-rows.md)
 - [3107: A clone that added `max_rows` to an expiring table evicted its hottest rows](3107-a-clone-that-evicted-hot-rows.md)
 - [3108: An `alter` after the cut took ranks and ages out of a snapshot](3108-an-alter-after-the-cut.md)
+- [3450: A split, or an `alter` that lowered nothing, evicted rows](3450-splits-and-alters-that-evicted.md)
+- [3451: A table a little above `max_rows` lost rows in a copy, and stalled `stats`](3451-copies-of-overfull-tables.md)
+- [3452: A snapshot had the definition from before an `alter`, and the rows from after it](3452-a-cut-with-an-older-definition.md)
+- [3453: Imports and loads still evicted rows](3453-holes-in-the-check-of-loads.md)
+- [3454: Rows expired early in a clone or a snapshot](3454-cuts-without-holds.md)
+- [3455: `restore --drop-first` was unsafe beside restarts and splits](3455-drop-first-beside-restarts-and-splits.md)
+- [3456: A checksum file or `chdir` made a backup fail](3456-stray-checksums-and-relative-paths.md)
 
 ## Following
 
@@ -469,6 +557,12 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
 - [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
 - [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
+- [3330: A follower wiped a copy that had been made trainable](3330-a-follower-wiped-a-trained-copy.md)
+- [3331: A copy that had evicted rows showed no lag](3331-an-altered-copy-showed-no-lag.md)
+- [3332: A copy went on rounding after its source had stopped](3332-a-copy-went-on-rounding.md)
+- [3333: After a rollback had undone a swap, a snapshot or a follower took the other table](3333-an-undone-swap.md)
+- [3334: One table that could not be copied stopped a restarted follower](3334-one-table-stopped-a-restarted-follower.md)
+- [3335: Two teams' followers fenced each other](3335-two-teams-followers-fenced-each-other.md)
 
 ## Ray, containers and alerts
 
@@ -483,6 +577,17 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [606: No alert fired for a node whose scrape job had another name](606-no-alert-under-another-job.md)
 - [607: The Compose file's three nodes each counted on 80% of their one machine](607-compose-nodes-share-a-machine.md)
 - [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
+- [3510: A second Ray job's nodes joined the first one's cluster](3510-a-ray-job-joined-anothers-cluster.md)
+- [3511: A machine that was quickly back in Ray got no node](3511-a-quickly-restarted-ray-machine-got-no-node.md)
+- [3512: A gateway that ran as `nobody` in a user namespace admitted every local user](3512-unmapped-users-passed-for-nobody.md)
+- [3513: Strangers could use up a gateway's memory and connections](3513-a-gateway-did-not-bound-strangers.md)
+- [3514: Waiting lookups took nine times a gateway's room](3514-a-gateway-counted-only-rows.md)
+- [3515: Calls that waited for a dead shard kept out those for sound ones](3515-calls-for-a-dead-shard-filled-a-gateway.md)
+- [3516: A stall of 80 ms made a gateway end a ranker's connection](3516-a-stall-ended-a-rankers-connection.md)
+- [3517: A gateway replaced its valid certificate by an expired one](3517-a-gateway-took-an-expired-certificate.md)
+- [3518: Beside a paused node, a gateway took seconds to refuse a token](3518-a-gateway-was-slow-to-refuse-a-token.md)
+- [3519: Ten seconds after SIGTERM, a gateway cut off calls that still had time](3519-a-stopping-gateway-cut-calls-off.md)
+- [3520: The error of a real bad sector ended the whole node](3520-a-bad-sector-ended-the-node.md)
 
 ## Tests and the simulator
 
@@ -504,3 +609,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1840: A test of the seal raced the follower's record](1840-a-test-of-the-seal-raced-the-followers-record.md)
 - [2320: Repairs in memory mode deleted every checkpoint](2320-repairs-deleted-every-checkpoint.md)
 - [2360: Two stories that relied on luck in their setup](2360-two-stories-that-relied-on-luck.md)
+- [3547: The simulator took a waiting shard for a lost one](3547-a-waiting-shard-was-taken-for-lost.md)

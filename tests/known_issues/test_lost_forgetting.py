@@ -10,9 +10,7 @@ from test_recover_plans import counts
 from test_writers_after_loss import as_writer, push
 
 
-@pytest.mark.open_bug(
-    "After `recover` or a restore, a named writer's batches can count twice or be skipped", always=False
-)
+@pytest.mark.open_bug("`recover` can undo a `forget_writer`", always=False)
 def test_a_reused_name_skips_no_batch_after_recover_from_a_checkpoint(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, shards=1, replicas=1, init_arguments=["--durability", "memory"])
     (node,) = cluster.nodes

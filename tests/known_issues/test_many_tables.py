@@ -10,7 +10,7 @@ import embedps
 from cluster import PATIENCE_S, StartCluster
 
 
-@pytest.mark.open_bug("Memory that is free can be refused", always=False)
+@pytest.mark.open_bug("A writer that finds no room is told late", always=False)
 @pytest.mark.parametrize("tables", [400, 4], ids=["400_tables", "control_4_tables"])
 def test_a_writer_that_has_connected_and_resumed_can_push(start_cluster: StartCluster, tables: int) -> None:
     """A writer for which there is no room may be turned away by `connect` or `resume`, but not later."""

@@ -11,7 +11,7 @@ from cluster import StartCluster, eventually
 from token_holders import IDS, ones
 
 
-@pytest.mark.open_bug("Tokens with a prefix fail in large pulls, large restores and rotations", always=False)
+@pytest.mark.open_bug("A rotation to a narrower token stops the job", always=False)
 @pytest.mark.parametrize("held", ["secret", "plain_token", "control"])
 def test_a_job_goes_on_with_the_tokens_that_a_rotation_gives_it(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, held: str

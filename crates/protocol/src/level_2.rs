@@ -149,7 +149,9 @@ impl Answer {
     pub(crate) fn layout(&self) -> Layout {
         match self {
             Self::Changes { pages, .. } => Layout::full_if(pages.len() != 1),
-            Self::Writers(page) => Layout::full_if(page.births.iter().any(|born| *born > 0)),
+            Self::Writers(page) | Self::CutWriters(page) => {
+                Layout::full_if(page.births.iter().any(|born| *born > 0))
+            }
             Self::Report(report) => Layout::of(report.folder_levels.active),
             _ => Layout::First,
         }
@@ -161,7 +163,7 @@ impl Answer {
         match self {
             _ if levels.newest >= Level::SECOND => {}
             Self::Table { table, .. } => hide(table),
-            Self::Writers(page) => page.births.clear(),
+            Self::Writers(page) | Self::CutWriters(page) => page.births.clear(),
             Self::Edited { .. } => *self = Self::Done,
             Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
                 Arc::make_mut(update).tables.tables.iter_mut().for_each(hide);

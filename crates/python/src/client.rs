@@ -70,11 +70,11 @@ impl Client {
     fn renew_wires<'a>(
         &self,
         py: Python,
-        tables: impl Iterator<Item = &'a embedps_table::Table>,
+        tables: impl Iterator<Item = &'a embedps_table::Table> + Clone,
         timeout: f64,
     ) -> PyResult<f64> {
         let client = self.client.get()?;
-        if !client.has_paused() {
+        if !client.doubts_wires(tables.clone()) {
             return Ok(timeout);
         }
         Ok(block_on(py, client.renew_wires(&Vec::from_iter(tables), seconds(timeout)))?.as_secs_f64())

@@ -121,7 +121,9 @@ impl World {
             self.run_for(ms(1000));
         }
         for &group in groups {
-            if !serves(self, group) {
+            // `recover` must leave such a shard alone, and it must serve once the catalog does.
+            let is_held_up = !serves(self, ShardId::CATALOG) && self.awaits_catalog(group);
+            if !serves(self, group) && !is_held_up {
                 self.expect_refusal_of(group);
             }
         }

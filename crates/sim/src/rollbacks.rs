@@ -212,7 +212,7 @@ impl World {
     }
 
     /// Whether the shard has a leader, and a voter that has recovered from a reboot but is yet to be checked.
-    fn awaits_catalog(&self, shard: ShardId) -> bool {
+    pub(crate) fn awaits_catalog(&self, shard: ShardId) -> bool {
         let is_unchecked = |node: usize| {
             self.machines[node].disk.image.meta(shard).is_some_and(|it| it.trust == Trust::Unproven)
                 && self.replica(node, shard).is_some_and(|it| it.phase != Phase::Recovering)

@@ -54,6 +54,8 @@ pub(super) struct State {
     pub failures: Failures,
     /// When a node last responded, or was [asked in vain](super::wires).
     pub heard_at: Instant,
+    /// From the first call after a pause until the wires have been renewed, since that call may be for other tables.
+    pub doubts_wires: bool,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
@@ -207,6 +209,7 @@ impl Driver {
             is_closing: false,
             failures: Failures::default(),
             heard_at: Instant::now(),
+            doubts_wires: false,
             abandoned: Vec::new(),
             links: QuickMap::default(),
             tasks: Vec::new(),

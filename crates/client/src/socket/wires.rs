@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use embedps_protocol::WorkerMap;
 use embedps_table::{Table, Wire};
 use tokio::time::{Instant, sleep};
 
@@ -17,12 +18,15 @@ const CATALOG_PATIENCE: Duration = Duration::from_millis(100);
 /// If neither answers in this time, the call goes on with the wires that it knows.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+fn rounds(map: &WorkerMap, table: &Table) -> bool {
+    map.tables.with_present_wire(table).spec.wire != Wire::Float32
+}
+
 impl Client {
     /// For a pull or a push of these tables that may follow a pause. Returns what is left of the timeout.
     pub async fn renew_wires(&self, tables: &[&Table], timeout: Duration) -> Duration {
         let (left, map) = (countdown(timeout), self.map());
-        let rounds = |table: &&&Table| map.tables.with_present_wire(table).spec.wire != Wire::Float32;
-        let Some(table) = tables.iter().find(rounds) else { return timeout };
+        let Some(table) = tables.iter().find(|table| rounds(&map, table)) else { return timeout };
         let patience = PATIENCE.min(timeout / 2);
         let from_shard = async {
             sleep(CATALOG_PATIENCE).await;
@@ -32,13 +36,19 @@ impl Client {
             _ = self.tables(patience) => {}
             Some(_) = from_shard => {}
         }
-        self.driver().lock().heard_at = Instant::now();
+        let mut state = self.driver().lock();
+        (state.heard_at, state.doubts_wires) = (Instant::now(), false);
         left()
     }
 
     /// Whether [`Self::renew_wires`] is due. A client that awaits the answer to a push has not paused.
-    pub fn has_paused(&self) -> bool {
-        let state = self.driver().lock();
-        state.heard_at.elapsed() >= PAUSE && state.core.stats().unacknowledged_pushes == 0
+    pub fn doubts_wires<'a>(&self, mut tables: impl Iterator<Item = &'a Table>) -> bool {
+        let has_paused = {
+            let mut state = self.driver().lock();
+            state.doubts_wires |=
+                state.heard_at.elapsed() >= PAUSE && state.core.stats().unacknowledged_pushes == 0;
+            state.doubts_wires
+        };
+        has_paused.then(|| self.map()).is_some_and(|map| tables.any(|table| rounds(&map, table)))
     }
 }

@@ -107,7 +107,11 @@ impl Node {
         let key = restores.max().map(|(_, key)| key);
         let is_at_limit =
             memory_bytes >= cx.limits.row_bytes || cx.memory.ledger.for_restores(&cx.limits) == 0;
-        let could_make_room = |key| cx.map.as_ref().is_some_and(|map| map.tables.is_replaced_by(key));
+        // Tables that are still empty would free next to nothing.
+        let could_make_room = |key| {
+            staged_bytes > cx.limits.row_bytes / 256
+                && cx.map.as_ref().is_some_and(|map| map.tables.is_replaced_by(key))
+        };
         let is_crowded = allotment.is_awaited() || (is_at_limit && key.is_some_and(could_make_room));
         if cx.memory.judge_restore(key, is_crowded)
             && let Some(key) = key

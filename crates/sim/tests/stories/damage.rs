@@ -54,9 +54,9 @@ fn a_move_waits_for_room_for_a_checkpoint_and_says_so() {
             let [.., leaving] = cast(world);
             let new = world.add_node();
             world.set_disk(new, DiskHealth::Cramped);
-            world.run_for(ms(2000));
+            // Once the node has found out, the drain would be refused.
             world.drain(leaving);
-            world.run_for(ms(3000));
+            world.run_for(ms(5000));
             assert!(!world.voters(SHARD).contains(&new));
             let problems = world.status().unwrap().problems;
             assert!(problems.iter().any(|it| it.contains("no room for its checkpoint")), "{problems:?}");

@@ -52,6 +52,17 @@ impl Node<'_> {
         self.coming_bytes.saturating_add(bytes) <= self.disk_free_bytes
     }
 
+    /// Rows are planned for a quarter of a disk, but pushes fill a little more, and checkpoints still fit at a third.
+    fn could_store(&self, bytes: u64) -> bool {
+        if self.has_disk_for(bytes) {
+            return true;
+        }
+        let planned_bytes =
+            self.held.iter().map(|(_, bytes)| *bytes).fold(self.disk_free_bytes, u64::saturating_add);
+        let spare_bytes = if self.disk_free_bytes == 0 { 0 } else { planned_bytes / 3 };
+        self.coming_bytes.saturating_add(bytes) <= self.disk_free_bytes.saturating_add(spare_bytes)
+    }
+
     /// Whether it may be given replicas and leadership.
     pub(super) fn is_usable(&self) -> bool {
         self.up && self.state == NodeState::Active && !self.stalled
@@ -234,11 +245,11 @@ impl<'a> Layout<'a> {
             sets: Vec::new(),
             homes: Vec::new(),
         };
-        layout.keep_room_forren();
+        layout.keep_room_for_children();
         layout
     }
 
-    fn keep_room_forren(&mut self) {
+    fn keep_room_for_children(&mut self) {
         for (ShardId(child), parent, range) in self.map.ranges.pending() {
             let bytes = self.bytes_of_child(parent, range);
             for node in &self.targets[child as usize] {
@@ -306,7 +317,10 @@ impl<'a> Layout<'a> {
             _ if group == self.catalog() => true,
             Some(bytes) => Room { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
                 .fits(bytes, room::MOST_PERCENT),
-            None => room.fits(self.groups[group].bytes, percent) && self.fits_disk(group, node),
+            None => {
+                room.fits(self.groups[group].bytes, percent)
+                    && self.nodes[node].could_store(self.groups[group].bytes)
+            }
         }
     }
 

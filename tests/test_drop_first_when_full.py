@@ -1,4 +1,4 @@
-"""A full node gives up even the empty tables that `restore --drop-first` has staged."""
+"""A full node keeps the empty tables that `restore --drop-first` has staged."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,8 +25,7 @@ def fill(cluster: Cluster) -> None:
             count(client.table("t"), IDS + np.uint64(step * len(IDS))).result(PATIENCE_S)
 
 
-@pytest.mark.open_bug("Backups can fail needlessly", always=False)
-@pytest.mark.parametrize("parts", [pytest.param(1, id="control"), 2])
+@pytest.mark.parametrize("parts", [1, 2])
 def test_a_full_cluster_is_restored_in_parts(start_cluster: StartCluster, tmp_path: Path, parts: int) -> None:
     fill(cluster := saved(start_cluster, tmp_path))
     restore = "restore", str(tmp_path), "--drop-first"
@@ -34,8 +33,7 @@ def test_a_full_cluster_is_restored_in_parts(start_cluster: StartCluster, tmp_pa
         list(pool.map(lambda nth: cluster.run(*restore, f"--part={nth}/{parts}"), range(parts)))
 
 
-@pytest.mark.open_bug("`restore --drop-first` can free its tables' names", always=False)
-@pytest.mark.parametrize("is_full", [False, True], ids=["control", "full"])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_a_former_name_stays_reserved(start_cluster: StartCluster, tmp_path: Path, is_full: bool) -> None:
     cluster = saved(start_cluster, tmp_path)
     cluster.run("tables", "rename", "t", "u")

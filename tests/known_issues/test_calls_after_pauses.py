@@ -1,0 +1,30 @@
+"""A worker has been idle for over a second, and its table has a coarse wire."""
+
+import time
+
+import pytest
+
+from cluster import StartCluster
+from token_holders import IDS, Holder, failure, ones
+
+
+@pytest.mark.open_bug("Some calls wait needlessly in an outage", always=False)
+@pytest.mark.parametrize("is_coarse", [False, True], ids=["control", "bfloat16"])
+def test_calls_that_need_not_wait_do_not_wait_for_a_silent_cluster(
+    start_cluster: StartCluster, is_coarse: bool
+) -> None:
+    cluster = start_cluster()
+    with Holder(cluster, None).connect() as client:
+        table = client.table("t", 1, wire="bfloat16" if is_coarse else "float32")
+        assert failure(table) is None
+        for node in cluster.nodes:
+            node.pause()
+        time.sleep(1)
+        assert not table.pull_available(IDS)[1].any()
+        waits = {}
+        for name in "lookup_available", "prefetch", "push_available", "push":
+            time.sleep(3)
+            began = time.monotonic()
+            getattr(table, name)(IDS, *([ones(IDS)] if "push" in name else []))
+            waits[name] = round(time.monotonic() - began, 2)
+        assert max(waits.values()) < 1.5, waits

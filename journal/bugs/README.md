@@ -64,6 +64,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3337: `recover` gave a table back to its former team](3337-recover-gave-a-table-to-its-former-team.md)
 - [3338: `recover` brought dropped tables back from one old replica](3338-tables-of-one-old-replica.md)
 - [3339: Removed nodes on old disks passed over a silent catalog](3339-removed-nodes-passed-over-the-catalog.md)
+- [3555: `recover` revived a bound that a rollback had undone, and evicted later rows](3555-recover-revived-a-bound.md)
+- [3556: `recover --name` gave the chosen name to another table](3556-recover-gave-a-chosen-name-away.md)
 
 ## Old disks and former members
 

@@ -142,3 +142,34 @@ def test_a_worker_that_clones_still_hears_of_a_restore(cluster: Cluster, name: s
         worker.clone_table(name, f"{name}.eval")
         with pytest.raises(embedps.TableRestored):
             table.push(IDS, np.ones((len(IDS), table.dim), np.float32), PATIENCE_S).result(PATIENCE_S)
+
+
+@pytest.mark.parametrize("case", ["failed_batch_again", "dropped_by_hand", "restored_twice"])
+def test_a_writer_skips_no_batch_after_a_restore(
+    start_cluster: StartCluster, tmp_path: Path, case: str
+) -> None:
+    """The snapshot has batch 0, and the restore undoes batches 1 and 2."""
+    cluster = start_cluster(1, shards=2, replicas=1)
+    with as_writer(cluster) as worker, cluster.connect() as operator:
+        push(table := counts(worker), 0)
+        cluster.run("snapshot", str(tmp_path))
+        push(table, 1)
+        push(table, 2)
+        if case == "dropped_by_hand":
+            operator.drop_table(table.name)
+        cluster.run("restore", str(tmp_path))
+        if case == "failed_batch_again":
+            # This is how a running worker hears of a restore.
+            with pytest.raises(embedps.Error):
+                push(table, 3)
+        if case == "restored_twice":
+            with pytest.raises(ValueError, match="would pass"):
+                push(counts(worker), 3)
+            cluster.run("restore", str(tmp_path))
+
+        table = counts(worker)
+        with pytest.raises(ValueError, match="would pass batch 1"):
+            push(table, 3)
+        for batch in range(worker.resume(table, timeout=PATIENCE_S), 4):
+            push(table, batch)
+        assert held(table) == [4]

@@ -36,7 +36,7 @@ use std::time::Duration;
 use embedps_protocol::{
     Address, Answer, Batch, Decline, HashRange, Request, Response, ShardId, Time, WorkerMap,
 };
-use embedps_table::{Table, TableId};
+use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
 pub use self::nodes::Pace;
@@ -226,9 +226,9 @@ impl Core {
     }
 
     /// Those of these tables that need a [`WriterCall::Join`] before their first batch.
-    pub fn unread_tables(&self, tables: &[Table]) -> Vec<(TableId, TableId)> {
+    pub fn unread_tables(&self, tables: &[Table]) -> Vec<Table> {
         let must_read = |table: &&Table| self.pushes.writer.as_ref().is_some_and(|it| it.must_read(table));
-        tables.iter().filter(must_read).map(|table| (table.id, table.origin)).collect()
+        tables.iter().filter(must_read).cloned().collect()
     }
 
     /// The key with which [`WriterCall::TakeAside`] has taken the name. It is given once.

@@ -78,7 +78,7 @@ impl Pushes {
         let batch = writer.as_ref().and_then(|writer| writer.batch.clone());
         if let Some((writer, batch)) = self.writer.as_mut().zip(batch.as_ref()) {
             writer.pushed(batch);
-            writer.note_tables(plan.tables.iter().map(|table| (table.id, table.origin)));
+            writer.note_tables(&plan.tables);
         }
         self.calls.insert(
             call,

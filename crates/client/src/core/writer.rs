@@ -23,6 +23,8 @@ pub(super) struct Writer {
     tables: BTreeMap<TableId, Progress>,
     /// By [origin](Table::origin), the newest of those tables.
     latest: BTreeMap<TableId, TableId>,
+    /// Likewise by name, since a table that is restored after a drop has an origin of its own.
+    named: BTreeMap<String, TableId>,
     /// The tables in which the name had positions when it was taken. The map of that time may have lacked some.
     pub inherited: BTreeSet<TableId>,
 }
@@ -33,12 +35,20 @@ struct Progress {
     next: u64,
     /// The positions that the shards had then, and this process too.
     known: BTreeSet<u64>,
+    /// A restore has undone batches, and the caller has not gone back yet. Any number may have been one of them.
+    must_go_back: bool,
 }
 
 impl Progress {
     /// The position that every shard has once the batches so far are saved.
     fn reached(&self) -> u64 {
         self.known.first().map_or(self.next, |least| self.next.max(*least))
+    }
+
+    /// One past the last batch that was pushed or is owed.
+    fn furthest(&self) -> u64 {
+        let positions = self.known.iter().copied().chain([self.next]);
+        positions.filter(|it| *it < Batch::UNKNOWN_POSITION).max().unwrap_or(0)
     }
 }
 
@@ -50,6 +60,7 @@ impl Writer {
             is_fenced: false,
             tables: BTreeMap::new(),
             latest: BTreeMap::new(),
+            named: BTreeMap::new(),
             inherited: BTreeSet::new(),
         }
     }
@@ -61,23 +72,29 @@ impl Writer {
     }
 
     /// As [`Self::resume`], for such a table. But the caller has not gone back, so it owes what it had pushed before a restore.
-    pub(super) fn join(&mut self, (table, origin): (TableId, TableId), mut known: BTreeSet<u64>) {
-        if !self.tables.contains_key(&table) {
+    pub(super) fn join(&mut self, table: &Table, mut known: BTreeSet<u64>) {
+        if !self.tables.contains_key(&table.id) {
             // The shards refuse such a batch themselves, and it is reported like any other.
             known.remove(&Batch::UNKNOWN_POSITION);
-            let replaced = self.latest.get(&origin).and_then(|id| self.tables.get(id));
-            let next =
-                replaced.map(Progress::reached).filter(|it| *it < Batch::UNKNOWN_POSITION).unwrap_or(0);
-            self.tables.insert(table, Progress { next, known: BTreeSet::new() });
-            self.resume(table, known);
+            let replaced = self
+                .latest
+                .get(&table.origin)
+                .or_else(|| self.named.get(&table.name).filter(|id| **id < table.id));
+            let owed = replaced.and_then(|id| self.tables.get(id)).map_or(0, Progress::furthest);
+            let must_go_back = known.first().is_some_and(|least| *least < owed);
+            known.extend(Some(owed).filter(|owed| known.last() < Some(owed)));
+            self.tables.insert(table.id, Progress { next: 0, known, must_go_back });
         }
     }
 
     /// A restore may put others in the place of these.
-    pub(super) fn note_tables(&mut self, tables: impl IntoIterator<Item = (TableId, TableId)>) {
-        for (table, origin) in tables.into_iter().filter(|(table, _)| self.tables.contains_key(table)) {
-            let last = self.latest.entry(origin).or_insert(table);
-            *last = table.max(*last);
+    pub(super) fn note_tables(&mut self, tables: &[Table]) {
+        for table in tables.iter().filter(|table| self.tables.contains_key(&table.id)) {
+            let last = self.latest.entry(table.origin).or_insert(table.id);
+            *last = table.id.max(*last);
+            if self.named.get(&table.name) < Some(&table.id) {
+                self.named.insert(table.name.clone(), table.id);
+            }
         }
     }
 
@@ -86,7 +103,7 @@ impl Writer {
         let progress = self.tables.entry(table).or_default();
         // Batches that were pushed while the shards were asked may be in none of the answers.
         known.extend(Some(progress.next).filter(|next| known.last() < Some(next)));
-        *progress = Progress { next: 0, known };
+        *progress = Progress { next: 0, known, must_go_back: false };
     }
 
     /// The tag of a push to these tables.
@@ -124,6 +141,12 @@ impl Writer {
                     progress.next - 1
                 ));
             }
+            if progress.must_go_back && number > reached {
+                return Err(format!(
+                    "batch {number} of table {name:?} would pass batch {reached}, from which on the table lacks this \
+                     writer's batches since it was restored or replaced; call resume(), which says where to start"
+                ));
+            }
             if let Some(passed) = progress.known.range(reached + 1..).next().filter(|next| **next <= number) {
                 return Err(format!(
                     "batch {number} of table {name:?} would pass batch {}, which some shards lack; push that first, with \
@@ -140,7 +163,8 @@ impl Writer {
     /// The batch is in the windows, or has been given up. Either way the next one follows it.
     pub(super) fn pushed(&mut self, batch: &Batch) {
         for (table, _) in &batch.tables {
-            let Progress { next, .. } = self.tables.entry(*table).or_default();
+            let Progress { next, must_go_back, .. } = self.tables.entry(*table).or_default();
+            *must_go_back = false;
             *next = (*next).max(batch.number.min(Batch::MAX_NUMBER) + 1);
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use embedps_protocol::{
     Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterOp, WriterPage, fingerprint,
 };
-use embedps_table::TableId;
+use embedps_table::{Table, TableId};
 
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
@@ -34,8 +34,8 @@ pub enum WriterCall {
     Forget(Arc<str>),
     /// As `Take`, but only for the pushes that bring its key. The client's others stay as they are.
     TakeAside(Arc<str>),
-    /// Reads this writer's positions in tables that are [new to it](super::Core::unread_tables), each with its origin.
-    Join(Vec<(TableId, TableId)>),
+    /// Reads this writer's positions in tables that are [new to it](super::Core::unread_tables).
+    Join(Vec<Table>),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -60,8 +60,8 @@ struct Call {
     starts_at: Option<Time>,
     /// As they were at that look.
     ranges: Ranges,
-    /// Likewise: the tables that were in place, each with its origin.
-    tables: Vec<(TableId, TableId)>,
+    /// Likewise: the tables that were in place.
+    tables: Vec<Table>,
     failures: u32,
     /// Once the name is being taken, with this key, or forgotten.
     is_changing: bool,
@@ -185,7 +185,7 @@ impl WriterCalls {
         };
         call.ranges = cx.routing().ranges.clone();
         let in_place = cx.map.current.iter().flat_map(|map| map.tables.visible());
-        call.tables = in_place.map(|table| (table.id, table.origin)).collect();
+        call.tables = in_place.cloned().collect();
         call.ranges.owners().for_each(|shard| self.ask(cx, id, shard, op.clone()));
         Some(deadline)
     }
@@ -258,8 +258,8 @@ impl WriterCalls {
                 let writer =
                     writer.insert(Writer::new(name.clone(), call.holder.expect("it was drawn above")));
                 writer.inherited.extend(round.positions.values().flat_map(BTreeMap::keys));
-                call.tables.iter().for_each(|(table, _)| writer.resume(*table, round.known(&name, *table)));
-                writer.note_tables(call.tables.drain(..));
+                call.tables.iter().for_each(|table| writer.resume(table.id, round.known(&name, table.id)));
+                writer.note_tables(&call.tables);
             }
             WriterCall::Resume(_) | WriterCall::Join(_) => {
                 let writer = writer.as_mut().expect("the call began with one");
@@ -270,9 +270,9 @@ impl WriterCalls {
                 if let WriterCall::Resume(tables) = &call.what {
                     tables.iter().for_each(|table| writer.resume(*table, round.known(&name, *table)));
                 } else if let WriterCall::Join(tables) = &call.what {
-                    tables.iter().for_each(|table| writer.join(*table, round.known(&name, table.0)));
+                    tables.iter().for_each(|table| writer.join(table, round.known(&name, table.id)));
                 }
-                writer.note_tables(call.tables.drain(..));
+                writer.note_tables(&call.tables);
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::List | WriterCall::Forget(_) => {}

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from test_follow import IDS, Follow, assert_level, contents, count_up, follow, in_background, training
 from test_follow_mistakes import Pair, pair
 from test_rollbacks import reboot_onto, save
@@ -148,3 +148,37 @@ def test_a_follower_keeps_to_the_name_when_a_rollback_undoes_a_swap(
     eventually(lambda: source.status()["catalog"]["halted"], "the follower to show the rollback")
     source.run("recover", "--force", "all", "--yes")
     eventually(lambda: contents(destination) == {key: [1.0] for key in range(10)}, "the first table's rows")
+
+
+def train_and_freeze(destination: Cluster) -> None:
+    with destination.connect() as client:
+        table = client.table("t")
+        table.set_lr(1.0)
+        train(table)
+        table.set_lr(0.0)
+
+
+def test_a_follower_spares_a_copy_that_is_trained_a_second_time(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    count_up(source)
+    for arguments in [], ["--overwrite", "t"]:
+        (follower := follow(source, destination, *arguments)).wait_until_level()
+        follower.kill()
+        train_and_freeze(destination)
+    trained = contents(destination)
+    assert '--overwrite "t"' in follow(source, destination).error()
+    assert contents(destination) == trained
+
+
+def test_a_follower_keeps_a_once_trained_copy_whose_wire_it_alters(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    with source.connect() as client, destination.connect() as server:
+        table = client.table("t", 2, wire="int8")
+        (follower := follow(source, destination)).wait_until_level()
+        follower.kill()
+        server.table("t").set_lr(1.0)
+        (follower := follow(source, destination, "--overwrite", "t")).wait_until_level()
+        follower.kill()
+        table.alter(wire="float32")
+        table.assign([7], ROW).result(PATIENCE_S)
+    assert_level(follow(source, destination), source, destination)

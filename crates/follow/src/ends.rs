@@ -206,9 +206,17 @@ impl Ends {
         }
         let alteration =
             Alteration { aspects: Aspects { wire: true, ..Aspects::NONE }, model: original.spec };
+        client.tables(PATIENCE).await?;
+        let before = client.map();
         match client.alter_table(&copy, alteration, PATIENCE).await {
-            // Somebody else may have changed it at the same time, so it must be checked again.
-            Ok(_) => Err(Error::Changed(copy.name)),
+            Ok(altered) => {
+                // This may have changed its tag. It is still the same copy if there was no other change.
+                if before.tables.get(copy.id) == Some(&copy) && altered.version == before.tables.version + 1 {
+                    self.adopted.lock().expect("nothing panics under it").extend([record::tag(&altered)]);
+                }
+                // Somebody else may have changed it at the same time, so it must be checked again.
+                Err(Error::Changed(copy.name))
+            }
             Err(Refused(_)) => Ok(copy),
             Err(error) => Err(error.into()),
         }

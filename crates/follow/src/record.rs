@@ -96,8 +96,9 @@ impl Record {
 /// Tells a table from others of its name, and outlasts a restore over it. A whole ID would not fit in a record. Never 0.
 ///
 /// It changes when a copy is given a learning rate. Taking that back does not restore it, since the rows may have been trained.
+/// From then on only the version shows that this has happened again, so any change of the table changes the tag.
 pub(crate) fn tag(table: &Table) -> u32 {
-    let tuning = if table.is_retuned() { mix(1 << 32 | u64::from(table.rate.lr.to_bits())) } else { 0 };
+    let tuning = if table.is_retuned() { mix(table.version) } else { 0 };
     mix(table.origin.0 ^ tuning) as u32 | 1
 }
 

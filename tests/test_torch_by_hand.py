@@ -1,5 +1,7 @@
 """What a loop does by hand to some rows of a parameter is not done to all rows here, nor to none."""
 
+import copy
+import io
 from contextlib import nullcontext
 
 import pytest
@@ -7,9 +9,11 @@ import pytest
 pytest.importorskip("torch")
 
 import torch
+from torch import Tensor
+from torch.optim import SGD
 
 from embedps.torch import Embedding
-from torch_loops import IDS, row
+from torch_loops import IDS, row, step
 from torch_loops import counter as counter
 
 
@@ -81,3 +85,11 @@ def test_an_update_by_hand_from_autograd_grad_is_refused(counter: Embedding) -> 
         for _ in range(2):
             (gradient,) = torch.autograd.grad(counter(IDS), [counter.stand_in])
             counter.stand_in.data.sub_(gradient)
+
+
+def test_a_squared_gradient_can_be_kept(counter: Embedding) -> None:
+    step(SGD(counter.parameters(), 1.0), counter)
+    torch.save(square := counter.stand_in.grad.detach() ** 2, file := io.BytesIO())
+    for kept in copy.deepcopy(square), torch.load(io.BytesIO(file.getvalue())):
+        assert type(kept) is Tensor
+        assert torch.equal(kept, square)

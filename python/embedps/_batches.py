@@ -76,6 +76,9 @@ class Batches:
 
     def note_restore(self, tables: Iterable[str]) -> None:
         for name in tables:
+            # The name stays, since its pushes still need numbers.
+            if name in self._resumed:
+                self._resumed[name] = 0
             self._last.pop(name, None)
 
     def end_of_replay(self, table: str) -> int | None:

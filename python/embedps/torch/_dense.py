@@ -103,7 +103,8 @@ class Dense:
             raise SnapshotError(f"{_UNFIT}: {error}") from error
         optimizers = {key.partition("param_groups.")[0] for key in saved if "param_groups." in key}
         theirs = tuple(it + part for it in optimizers for part in ("state.", "param_groups."))
-        return {key for key, it in saved.items() if hasattr(it, "size") and not key.startswith(theirs)}
+        keys = {key for key, it in saved.items() if hasattr(it, "size") and not key.startswith(theirs)}
+        return keys - _of_keyed_optimizers(keys)
 
     @contextlib.contextmanager
     def loaded(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool) -> Iterator[None]:
@@ -207,6 +208,13 @@ class Dense:
             while block := file.read(1 << 20):
                 digest.update(block)
         return digest.hexdigest()
+
+
+def _of_keyed_optimizers(keys: set[str]) -> set[str]:
+    """TorchRec's save no `param_groups`, but only `state.<a parameter's name>.<a name of their own>`."""
+    tails = {key.split(".", depth)[-1] for key in keys for depth in range(key.count(".") + 1)}
+    names = {it for it in tails if it and not it.isdigit()}
+    return {key for key in keys if f".{key}".partition(".state.")[2].rpartition(".")[0] in names}
 
 
 def _planner(weights_only: bool) -> Any:

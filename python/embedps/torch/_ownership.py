@@ -69,8 +69,8 @@ class ModelTables:
         self.frozen |= self._only_read
         self.trained -= self._only_read
         self._is_part = not saved_keys <= self._keys
-        # The caller has left layers out, so the client's other modules are not meant.
-        if self._is_part:
+        # The caller has left modules out, so the client's other modules are not meant.
+        if any(map(is_stand_in, saved_keys - self._keys)):
             self._modules, self._possible = self._certain, []
             self.trained &= self._of_certain
             self.frozen &= self._of_certain

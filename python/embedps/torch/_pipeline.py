@@ -10,7 +10,9 @@ from typing import Any
 import torch
 from torch import nn
 
+from embedps import _native
 from embedps._connection import Connection
+from embedps._table import Table
 from embedps.torch._buffers import OverwrittenError, leaves
 from embedps.torch._collection import Collection
 from embedps.torch._devices import note_copy
@@ -28,8 +30,13 @@ class _Pass:
     output: Any
     # What `backward()` would have pushed by itself.
     unpushed: list[Gradient]
+    # Each with what it was at the time.
+    tables: list[tuple[Table, _native.Table]]
     # The loop may clear the gradients after the step has raised. A second pass would need the other ranks.
     put_back: Callable[[], None] = lambda: None
+
+    def is_rolled_back(self) -> bool:
+        return any(table._native.replaces(old) for table, old in self.tables)
 
     def note_push(self, connection: Connection) -> None:
         self.unpushed = [it for it in self.unpushed if it.tables.connection is not connection]
@@ -137,12 +144,12 @@ class TrainPipeline:
 
     def _train(self) -> Any:
         links = [it._link for it in self._modules]
-        if self._pass is None:
+        if self._pass is None or self._pass.is_rolled_back():
             self._optimizer.zero_grad()
             losses, output = self._call_model()
             with holding_back([it for it in links if it.accumulated is None]) as unpushed:
                 torch.sum(losses, dim=0).backward()
-            self._pass = _Pass(output, unpushed)
+            self._pass = _Pass(output, unpushed, [(it, it._native) for link in links for it in link.tables])
         self._pass.put_back()
         try:
             push(self._pass.unpushed, self._pass.note_push)

@@ -248,7 +248,8 @@ class _Squares(Tensor):
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         is_whole_sum = func.__name__ == "sum" and len(args) == 1 and (kwargs or {}).keys() <= {"dtype"}
         with torch._C.DisableTorchFunctionSubclass():
-            result = func(*args, **kwargs or {})
+            is_kept = func in (Tensor.__reduce_ex__, Tensor.__deepcopy__)
+            result = func(*((args[0].clone(), *args[1:]) if is_kept else args), **kwargs or {})
         if not is_whole_sum:
             for each in tree_leaves((args, kwargs)):
                 for held in each.helds if isinstance(each, cls) else ():

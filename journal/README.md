@@ -304,3 +304,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2441: Stories on other seeds](2441-stories-on-other-seeds.md)
 - [2470: The planted bugs after the replica was rebuilt](2470-planted-bugs-after-the-rebuild.md)
 - [2471: Attacks that reach splits, loads from snapshots and upgrades](2471-attacks-on-splits-and-upgrades.md)
+- [3548: Leads, and tests that got weaker](3548-leads-and-weaker-tests.md)

@@ -7,7 +7,7 @@
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
 //!    end of a process loses a shard's data, except an orderly stop that is not cut short.
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
-//!    of the lost one.
+//!    of the lost one. A disk is unproven until its replica is checked, since a restart before that begins the proof anew.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!    With more than one replica a shard that time comes only after `recover`, so `regrowth` deals this fault.
 //! 4. Those back at stale marks are no majority of the voters of that time, even if some have been removed since.
@@ -128,8 +128,13 @@ impl FaultModel {
         member: &Member,
         on_node: Option<&ReplicaReport>,
     ) -> Standing {
-        let seen = world.standing(shard, member, on_node);
-        let image = &world.machines[world.numbers[&member.node]].disk.image;
+        let machine = &world.machines[world.numbers[&member.node]];
+        let (mut seen, image) = (world.standing(shard, member, on_node), &machine.disk.image);
+        // In memory mode the disk shows this only after an orderly stop.
+        if !world.is_on_disk(shard) && machine.process.as_ref().is_some_and(|it| it.node.may_be_former(shard))
+        {
+            seen = seen.max(Standing::Unproven);
+        }
         let is_repaired = |hurt: &Standing| {
             let is_durable = *hurt == Standing::RolledBack || image.checkpoints.contains_key(&shard);
             seen == Standing::Sound && is_durable && on_node.is_some_and(|replica| replica.fresh)
@@ -229,6 +234,37 @@ impl World {
             Trust::Current => Standing::Sound,
             Trust::Unproven => Standing::Unproven,
             Trust::RolledBack => Standing::RolledBack,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::dice::ms;
+
+    #[test]
+    fn no_voter_may_be_lost_until_the_rebooted_ones_are_checked() {
+        for durability in [Durability::Disk, Durability::Memory] {
+            let mut plan = Plan::calm(0);
+            (plan.nodes, plan.settings.shards, plan.settings.durability) = (12, 4, durability);
+            let mut world = World::found(plan);
+            world.run_for(ms(1000));
+            let catalog = world.voters(ShardId::CATALOG);
+            let mut sets = world.shards().into_iter().map(|shard| world.voters(shard));
+            let nodes = sets.find(|nodes| nodes.iter().all(|node| !catalog.contains(node))).unwrap();
+            let admits_loss = |world: &World| FaultModel::default().admit(world, &nodes[..1], &[Harm::Loss]);
+            catalog.iter().for_each(|node| world.pause(*node));
+            nodes.iter().for_each(|node| world.stop(*node));
+            assert!(world.run_until(ms(60_000), |world| nodes.iter().all(|node| world.pid(*node).is_none())));
+            nodes.iter().for_each(|node| world.power_off(*node));
+            nodes.iter().for_each(|node| world.start(*node));
+            world.run_for(ms(3000));
+            assert!(!admits_loss(&world), "{durability:?}");
+            catalog.iter().for_each(|node| world.resume(*node));
+            world.settle();
+            assert!(admits_loss(&world), "{durability:?}");
         }
     }
 }

@@ -351,6 +351,10 @@ impl Replica {
         (self.is_in_office() && self.is_fresh(cx)).then_some(&self.machine.state().records)
     }
 
+    pub(crate) fn may_be_former(&self) -> bool {
+        self.trust.may_be_former()
+    }
+
     /// Whether something waits for the catalog's answer.
     pub(crate) fn awaits_record(&self) -> bool {
         let is_unchecked = self.leader.as_ref().is_some_and(|leader| leader.checked().is_none());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport, Time};
+use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport, ShardId, Time};
 
 use super::Node;
 use crate::catalog::Steward;
@@ -47,6 +47,11 @@ impl Node {
     /// Only [`NodeReport::replicas`], which costs far less than the whole report.
     pub fn replica_reports(&self) -> Vec<ReplicaReport> {
         self.shown_replicas().map(|replica| replica.report(&self.cx)).collect()
+    }
+
+    /// Whether its replica of the shard has come from a disk that may be old, and is yet to be checked.
+    pub fn may_be_former(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(Replica::may_be_former)
     }
 
     /// Only [`NodeReport::relics`].

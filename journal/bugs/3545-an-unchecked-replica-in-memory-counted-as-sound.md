@@ -14,3 +14,5 @@ The fault model's second rule forbids a loss beside an unproven disk. It read th
 
 **What remains.** The product is unchanged: this shard refuses until `recover`. That is the cost which 3339 records, and the guarantees now list it.
 Before 3339 a replica that had recovered needed no second proof. A stored state "recovered, but unchecked" would bring that back. It needs a new record at level 2, and has not been tried.
+
+Seed 170 of `--alterations` failed likewise. It was studied independently, with the same cause and fix.

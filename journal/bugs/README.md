@@ -370,6 +370,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
 - [2032: A gateway served a swapped table](2032-a-gateway-served-a-swapped-table.md)
+- [3550: After a restore, a repeated batch passed the undone ones](3550-a-repeated-batch-passed-undone-ones.md)
+- [3551: A follower wiped a copy that was trained a second time](3551-a-follower-wiped-a-copy-trained-twice.md)
 
 ## Changes to tables
 
@@ -494,6 +496,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3490: An optimizer in backward was refused after an alter](3490-an-optimizer-in-backward-was-refused-after-an-alter.md)
 - [3491: A save during a replay had later rows](3491-a-save-during-a-replay-had-later-rows.md)
 - [3492: The example advised a useless roll-back](3492-the-example-advised-a-useless-roll-back.md)
+- [3494: A retry pushed gradients from before a roll-back](3494-a-retry-pushed-gradients-from-before-a-roll-back.md)
+- [3495: A save after a roll-back was taken for a replay](3495-a-save-after-a-roll-back-was-taken-for-a-replay.md)
+- [3496: A whole model was taken for a part](3496-a-whole-model-was-taken-for-a-part.md)
+- [3497: A squared gradient could not be kept](3497-a-squared-gradient-could-not-be-kept.md)
 
 ## Snapshots, restores and imports
 
@@ -612,3 +618,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [2320: Repairs in memory mode deleted every checkpoint](2320-repairs-deleted-every-checkpoint.md)
 - [2360: Two stories that relied on luck in their setup](2360-two-stories-that-relied-on-luck.md)
 - [3547: The simulator took a waiting shard for a lost one](3547-a-waiting-shard-was-taken-for-lost.md)
+- [3545: The simulator took an unchecked replica in memory for a sound one](3545-an-unchecked-replica-in-memory-counted-as-sound.md)

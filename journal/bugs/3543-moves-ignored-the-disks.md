@@ -13,3 +13,5 @@
 The story `a_move_waits_for_room_for_a_checkpoint_and_says_so` drained onto a disk that was known to be full, which is now refused. It drains before that is known.
 
 The first fix planned every move for a quarter of the disk. The tester of limits showed that pushes fill more than that, so a full node could not be replaced by its like. A move that is needed may now fill a third.
+
+The new test timed out in several of its first 20 runs. Its drain came before the nodes had announced the load, so it was accepted, moved one shard, and rightly waited. The test now lets six announcements pass.

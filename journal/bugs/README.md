@@ -213,6 +213,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3540: Two releases ranked rows differently](3540-two-releases-ranked-rows-differently.md)
 - [3541: Two forged frames](3541-forged-frames-at-level-1.md)
 - [3542: A split gave one zone a majority](3542-a-split-crowded-a-zone.md)
+- [3546: An added node came back undrained](3546-an-added-node-came-back-undrained.md)
 
 ## Overload and narrow links
 

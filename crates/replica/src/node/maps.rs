@@ -153,7 +153,6 @@ impl Node {
         if !self.cx.raise_floor(map.level) {
             return;
         }
-        self.has_been_member |= map.nodes.contains_key(&self.cx.address);
         self.cx.env.map = Some(map.clone());
         (self.cx.env.map_updates, self.maps.last_update, self.maps.written_version) = Default::default();
         self.map_changed();
@@ -266,6 +265,8 @@ impl Node {
     }
 
     fn map_changed(&mut self) {
+        self.has_been_member |=
+            self.cx.map.as_ref().is_some_and(|it| it.nodes.contains_key(&self.cx.address));
         let Some(map) = self.cx.map.clone() else { return };
         if self.later_tables().is_none() {
             self.salvaged_tables = None;

@@ -58,6 +58,25 @@ fn a_drained_node_returns_drained_unless_its_folder_is_empty() {
 }
 
 #[test]
+fn a_node_that_was_added_and_never_restarted_stays_drained_through_a_pause() {
+    tell(
+        |plan| plan.settings.grace = ms(GRACE_MS),
+        |world| {
+            let added = world.add_node();
+            assert!(world.run_until(ms(10_000), |world| info(world, added).is_some()));
+            world.settle();
+            world.drain(added);
+            world.settle();
+            world.pause(added);
+            assert!(world.run_until(ms(5 * GRACE_MS), |world| info(world, added).is_none()));
+            world.resume(added);
+            assert!(world.run_until(ms(10_000), |world| info(world, added).is_some()));
+            assert_eq!(info(world, added).unwrap().state, NodeState::Draining);
+        },
+    );
+}
+
+#[test]
 fn a_node_that_dies_while_it_is_drained_is_given_up_and_stays_drained() {
     tell(in_three_zones(4, 3), |world| {
         world.drain(0);

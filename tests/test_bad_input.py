@@ -5,6 +5,7 @@ import random
 import socket
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -208,6 +209,8 @@ def test_a_client_never_talks_to_another_cluster_at_the_same_address(start_clust
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as client:
         table = client.table("t", dim=2)
+        # A client that is still checking its addresses would refuse with ConnectError instead.
+        time.sleep(1)
         cluster.nodes[0].wipe()
         cluster.start()
         cluster.init(replicas=1)

@@ -5,7 +5,6 @@ import random
 import socket
 import struct
 import subprocess
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -209,15 +208,15 @@ def test_a_client_never_talks_to_another_cluster_at_the_same_address(start_clust
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as client:
         table = client.table("t", dim=2)
-        # A client that is still checking its addresses would refuse with ConnectError instead.
-        time.sleep(1)
         cluster.nodes[0].wipe()
+        table.push(IDS, ONES)
         cluster.start()
         cluster.init(replicas=1)
         with cluster.connect() as newcomer:
             twin = newcomer.table("t", dim=2)
-            table.push(IDS, ONES)
-            with pytest.raises(embedps.ShardUnavailable, match="another cluster"):
+            # A client checks its addresses at a random time in its first minute, and may then refuse calls.
+            refusals = embedps.ShardUnavailable, embedps.ConnectError
+            with pytest.raises(refusals, match=r"another cluster|two clusters"):
                 table.pull(IDS, timeout=3)
             assert not twin.pull(IDS).any()
         with pytest.raises(embedps.PushError):

@@ -262,3 +262,15 @@ def test_a_server_of_another_version() -> None:
             connection.sendall(b"embedps\0" + struct.pack("<I", 99) + bytes(32))
             with pytest.raises(embedps.ConnectError, match="version 99"):
                 connecting.result()
+
+
+@pytest.mark.parametrize("form", ["{},", ", {} ,,"])
+def test_commands_take_the_addresses_that_python_takes(cluster, form):
+    embedps.connect(form.format(cluster.address)).close()
+    cluster.run("tables", "--address", form.format(cluster.address))
+    assert "HOST:PORT" in cluster.run("tables", "--address", form.format(""), check=False).stderr
+
+
+def test_a_time_of_up_to_a_year_may_be_a_year(cluster):
+    assert cluster.run("token", "--role", "read", "--expires", "1y").stdout
+    assert "up to a year" in cluster.run("token", "--role", "read", "--expires", "367d", check=False).stderr

@@ -225,3 +225,15 @@ def test_a_forked_child_works_whatever_its_process_number(start_cluster: StartCl
     except subprocess.TimeoutExpired as hang:
         pytest.fail(f"it still hung after 30 s, with timeouts of 5 s: {hang.stdout!r}", pytrace=False)
     assert "saved" in done.stdout, done.stdout + done.stderr
+
+
+def test_a_child_reconnects_without_its_parents_descriptors(cluster, name):
+    script = """
+        if not os.fork():
+            os.closerange(3, 1 << 16)
+            table.pull([7])
+            os._exit(0)
+        sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    """
+    status, _, errors = finish(start_worker(cluster, name, script))
+    assert status == 0, errors

@@ -9,12 +9,12 @@ use embedps_admin::Admin;
 use embedps_client::{Client, Config, Limits};
 use embedps_local::{Launch, LocalCluster};
 use embedps_net::Credentials;
+use embedps_net::signals::Signals;
 use embedps_protocol::{Address, Durability, Settings};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::options::{self, ClusterOptions, FaultKind, Workload};
 
@@ -61,7 +61,10 @@ pub(crate) struct Processes {
 
 impl Cluster {
     pub(crate) fn given(addresses: &[String]) -> Result<Cluster> {
-        Cluster::at(addresses.iter().map(|address| address.as_str().into()).collect(), None)
+        Cluster::at(
+            addresses.iter().map(|it| it.trim()).filter(|it| !it.is_empty()).map(Into::into).collect(),
+            None,
+        )
     }
 
     fn at(addresses: Vec<Address>, cores_per_node: Option<usize>) -> Result<Cluster> {
@@ -196,8 +199,7 @@ impl Processes {
 
 /// The nodes end with this process by themselves, but would leave gigabytes behind.
 async fn remove_when_interrupted(folder: PathBuf) -> std::io::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let status = tokio::select! { _ = interrupt.recv() => 130, _ = terminate.recv() => 143 };
+    let status = 128 + Signals::of_stop()?.next().await;
     // A node may make a file while its folder is being emptied.
     if !(0..3).any(|_| std::fs::remove_dir_all(&folder).is_ok()) {
         eprintln!("{} is left behind", folder.display());

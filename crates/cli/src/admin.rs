@@ -6,6 +6,7 @@ use std::io::{self, IsTerminal};
 use bytesize::ByteSize;
 use embedps_admin::RecoveryOptions;
 use embedps_export::SnapshotBackup;
+use embedps_net::signals::{SIGINT, Signals};
 use embedps_net::{Credentials, Terms};
 use embedps_protocol::Role;
 
@@ -73,6 +74,7 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
 pub(crate) async fn split(args: args::Split) -> Outcome {
     Credentials::from_env()?.require_owner()?;
     let admin = args.cluster.admin()?;
+    let mut interrupt = Signals::new(&[SIGINT])?;
     let splitting = async {
         match args.shards {
             Some(shards) => admin.split(shards, tell).await,
@@ -81,7 +83,7 @@ pub(crate) async fn split(args: args::Split) -> Outcome {
     };
     tokio::select! {
         shards = splitting => show(format_args!("The cluster has {} shards.\n", shards?)),
-        _ = tokio::signal::ctrl_c() => {
+        _ = interrupt.next() => {
             Err("interrupted, but the cluster goes on with what it was told; see `embedps status`, or run `embedps split --cancel`".into())
         }
     }

@@ -8,7 +8,7 @@ use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use embedps_admin::Force;
 use embedps_protocol::{Address, Durability, Prefix, Settings, ShardId};
 
-use crate::options::{Cluster, address, duration};
+use crate::options::{AddressList, Cluster, address, address_list, duration};
 
 pub(crate) const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 const MIN_LOG_LIMIT: ByteSize = ByteSize::mib(1);
@@ -186,8 +186,8 @@ pub(crate) struct Serve {
     #[arg(long, hide = true)]
     pub(crate) part: Option<usize>,
     /// Nodes through which to find the cluster, separated by commas; this one may be among them
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
-    pub(crate) join: Vec<Address>,
+    #[arg(long, value_name = "HOST:PORT", value_parser = address_list)]
+    pub(crate) join: Vec<AddressList>,
     /// How others reach this node, and so its name [default: --listen, with the host's name for 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) advertise: Option<Address>,

@@ -9,7 +9,7 @@ use embedps_follow::{Metrics, Options};
 use embedps_protocol::Address;
 use embedps_table::{Storage, Wire};
 
-use crate::options::{address, duration};
+use crate::options::{AddressList, address, address_list, duration};
 use crate::output::Outcome;
 use crate::service::{serve_metrics, stop_signal};
 
@@ -19,11 +19,11 @@ pub(crate) struct Follow {
     #[arg(value_name = "TABLE")]
     tables: Vec<String>,
     /// Any nodes of the cluster that is trained, separated by commas
-    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
-    from: Vec<Address>,
+    #[arg(long, required = true, value_name = "HOST:PORT", value_parser = address_list)]
+    from: Vec<AddressList>,
     /// Any nodes of the cluster that gets the rows
-    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
-    to: Vec<Address>,
+    #[arg(long, required = true, value_name = "HOST:PORT", value_parser = address_list)]
+    to: Vec<AddressList>,
     /// Replace the rows of this table at --to, though it is no follower's copy; repeat it for several
     #[arg(long, value_name = "TABLE")]
     overwrite: Vec<String>,
@@ -50,7 +50,7 @@ pub(crate) struct Follow {
 pub(crate) async fn run(args: Follow) -> Outcome {
     let Follow { tables, from, to, overwrite, from_token_file, to_token_file, wire, storage, interval, http } =
         args;
-    let (from, to) = (config(from, from_token_file), config(to, to_token_file));
+    let (from, to) = (config(from.concat(), from_token_file), config(to.concat(), to_token_file));
     let (metrics, stop) = (Metrics::default(), stop_signal()?);
     let shown = metrics.clone();
     serve_metrics(http, move || shown.text()).await?;

@@ -8,6 +8,7 @@ mod allocator;
 mod args;
 mod follow;
 mod gateway;
+mod log_queue;
 mod logging;
 mod options;
 mod output;
@@ -65,6 +66,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),
         Command::Check(args) => passed(embedps_bench::check(&args)),
     };
+    logging::finish();
     match outcome {
         Ok(()) => 0,
         Err(error) => {

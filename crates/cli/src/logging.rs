@@ -1,15 +1,23 @@
 //! The lines on standard error.
 
 use std::io::{self, Write};
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use embedps_protocol::Address;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::prelude::*;
 
+use crate::log_queue::LogQueue;
+
+static QUEUE: LazyLock<LogQueue> = LazyLock::new(|| {
+    LogQueue::start(io::stderr(), |lines| {
+        tracing::warn!("{lines} lines of this log were dropped, because nothing read it")
+    })
+});
 static SIGNER: OnceLock<Address> = OnceLock::new();
 
 pub(crate) fn start() {
+    LazyLock::force(&QUEUE);
     let level = std::env::var("EMBEDPS_LOG").ok().and_then(|level| level.parse().ok());
     let lines =
         tracing_subscriber::fmt::layer().with_writer(|| Lines).with_target(false).log_internal_errors(false);
@@ -22,6 +30,11 @@ pub(crate) fn start() {
         .with(embedps_node::EventRing.with_filter(LevelFilter::INFO));
     // A program that embeds this one may have a logger already.
     let _ = logger.try_init();
+}
+
+/// Gives the last lines a moment to be written, before the process ends.
+pub(crate) fn finish() {
+    QUEUE.flush();
 }
 
 /// Names the node in each later line, for one that shares its standard error with others.
@@ -41,7 +54,8 @@ impl Write for Lines {
                 (format!(r#"{{"logged_by":{},"#, serde_json::to_string(node)?), fields)
             }
         };
-        io::stderr().write_all(&[start.as_bytes(), rest].concat()).map(|()| line.len())
+        QUEUE.write([start.as_bytes(), rest].concat());
+        Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

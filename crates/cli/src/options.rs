@@ -9,12 +9,12 @@ use embedps_protocol::Address;
 
 use crate::output::Outcome;
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub(crate) struct Cluster {
     /// Any of the cluster's nodes, separated by commas
-    #[arg(long, env = "EMBEDPS_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    #[arg(long, env = "EMBEDPS_ADDRESS", value_name = "HOST:PORT", value_parser = address_list)]
     #[arg(global = true, hide_env_values = true)]
-    pub(crate) address: Vec<Address>,
+    address: Vec<AddressList>,
 }
 
 impl Cluster {
@@ -26,8 +26,17 @@ impl Cluster {
         if self.address.is_empty() {
             return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS".into());
         }
-        Ok(self.address)
+        Ok(self.address.concat())
     }
+}
+
+/// One option's addresses. Under this name, clap takes them for a single value.
+pub(crate) type AddressList = Vec<Address>;
+
+/// Separated by commas, of which a template may leave some too many.
+pub(crate) fn address_list(text: &str) -> Result<AddressList, &'static str> {
+    let mut items = text.split(',').filter(|item| !item.trim().is_empty());
+    [items.next().unwrap_or_default()].into_iter().chain(items).map(address).collect()
 }
 
 pub(crate) fn address(text: &str) -> Result<Address, &'static str> {
@@ -38,7 +47,7 @@ pub(crate) fn address(text: &str) -> Result<Address, &'static str> {
 }
 
 pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {
-    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    const YEAR: Duration = Duration::from_secs(366 * 24 * 3600);
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let span = seconds.or_else(|| humantime::parse_duration(text).ok());
     span.filter(|&span| span <= YEAR).ok_or("expected seconds, or a time such as 500ms or 2m, up to a year")

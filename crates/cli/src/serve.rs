@@ -36,7 +36,7 @@ pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
         listen: args.listen,
         advertise: args.advertise,
         data: args.data.remove(0),
-        join: args.join,
+        join: args.join.concat(),
         zone: args.zone.unwrap_or_default(),
         threads: args.threads.map(usize::from),
         memory_limit_bytes: args.memory_limit,

@@ -1,18 +1,15 @@
 //! What the commands share that run until they are stopped, and are no nodes.
 
+use embedps_net::signals::Signals;
 use embedps_protocol::Address;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Outcome;
 
 /// Is ready after Ctrl-C or SIGTERM, from this call on.
 pub(crate) fn stop_signal() -> Outcome<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut signals = Signals::of_stop()?;
     Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        signals.next().await;
     })
 }
 

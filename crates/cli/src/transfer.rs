@@ -218,7 +218,7 @@ impl Transfer {
         work: impl AsyncFnOnce(&Job) -> Result<String, E>,
     ) -> Outcome {
         let Connection { timeout, cluster } = self.connection;
-        let (config, admin) = (Config::new(cluster.address.clone()), cluster.admin()?);
+        let (config, admin) = (Config::new(cluster.clone().addresses()?), cluster.admin()?);
         let client = Client::connect(config, timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
         let job = Job { client: &client, admin: &admin, location: &self.location, part, patience: timeout };
         let result = work(&job).await;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use embedps_admin::{Admin, Error};
 use embedps_local::{Launch, LocalCluster};
+use embedps_net::signals::{SIGHUP, SIGINT, SIGTERM, Signals};
 use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, Settings};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args;
 use crate::output::{Outcome, show, tell};
@@ -39,9 +39,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     };
 
     // Caught before there is anything to clean up.
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = signal(SignalKind::hangup())?;
+    let (mut interrupt, mut others) = (Signals::new(&[SIGINT])?, Signals::new(&[SIGTERM, SIGHUP])?);
     let keeps_data = args.data.is_some();
     let mut cluster = LocalCluster::start(Launch {
         first_port,
@@ -53,9 +51,8 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     })?;
     tokio::select! {
         outcome = form_and_watch(&mut cluster, settings, credentials, page) => return outcome,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
-        _ = hangup.recv() => {}
+        _ = interrupt.next() => {}
+        _ = others.next() => {}
     }
     if !keeps_data {
         return Ok(());
@@ -63,7 +60,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     // In memory mode, killing the nodes would lose the rows that the folder is meant to keep.
     tokio::select! {
         outcome = stop(&mut cluster) => outcome,
-        _ = interrupt.recv() => Err("the stop was cut short, which counts as a crash of the nodes".into()),
+        _ = interrupt.next() => Err("the stop was cut short, which counts as a crash of the nodes".into()),
     }
 }
 

@@ -83,7 +83,7 @@ impl FromStr for Ticket {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let ticket = serde_json::from_str::<Self>(text).ok();
+        let ticket = serde_json::from_str::<Self>(text.trim_start_matches('\u{feff}')).ok();
         let ticket =
             ticket.filter(|it| it.tables.iter().all(|(_, table)| table.definition.validate().is_ok()));
         ticket.context("that is no ticket; pass on what `embedps cut` or `client.cut()` gave, unchanged")

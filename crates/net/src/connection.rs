@@ -161,10 +161,16 @@ async fn call(
     let result = try_each_secret(address, candidate, purpose, credentials, &held).await;
     if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
         let shared = credentials.clone();
-        let _ = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
+        let reloaded = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
         let newer = credentials.held();
         if !Arc::ptr_eq(&held, &newer) {
             return try_each_secret(address, candidate, purpose, credentials, &newer).await;
+        }
+        if let (Err(Error::WrongSecret), Ok(Ok(reloaded))) = (&result, reloaded)
+            && credentials.has_rejected_secrets()
+            && let Some(fault) = reloaded.errors.into_iter().next()
+        {
+            return Err(Error::Unreplaced(fault));
         }
     }
     result

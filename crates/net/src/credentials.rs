@@ -151,11 +151,13 @@ impl Credentials {
         }
         let secrets = sources.parse_secrets(&text)?;
         let (old, new) = (held[0].role(), secrets[0].role());
-        if new != old {
+        if new != old && self.0.is_node {
             return Err(sources.bad_secrets(format!("it held {old}, and now holds {new}")));
         }
-        if secrets[0].scope() != held[0].scope() {
-            return Err(sources.bad_secrets("it now holds a token for another prefix"));
+        // Its holder would take the tables that it hides for dropped.
+        if secrets[0].scope().1 != held[0].scope().1 {
+            return Err(sources
+                .bad_secrets("it now holds a token for another prefix; give it one for the same prefix, or restart the process"));
         }
         *held = secrets;
         Ok(())
@@ -203,7 +205,11 @@ impl Credentials {
 
     /// Whether the last reading of the files found a fault.
     pub fn has_rejected_files(&self) -> bool {
-        self.0.has_rejected_secrets.load(Relaxed) || self.0.has_rejected_certificates.load(Relaxed)
+        self.has_rejected_secrets() || self.0.has_rejected_certificates.load(Relaxed)
+    }
+
+    pub(crate) fn has_rejected_secrets(&self) -> bool {
+        self.0.has_rejected_secrets.load(Relaxed)
     }
 
     /// Whether there is anything to read again.

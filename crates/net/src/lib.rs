@@ -22,6 +22,7 @@ mod read_ahead;
 mod reader;
 mod route;
 mod secret;
+pub mod signals;
 mod sources;
 pub mod strangers;
 mod striped;
@@ -83,6 +84,8 @@ pub enum Error {
          who started it. If it runs with --insecure, set EMBEDPS_INSECURE=1"
     )]
     WrongSecret,
+    #[error("the secret or token in use is refused, and its file cannot replace it: {0}")]
+    Unreplaced(SettingError),
     #[error("its name leads to another node, {0}; if that lasts, check DNS and that node's --advertise")]
     WrongNode(Address),
     #[error("its name leads to a node of another cluster, {0}")]
@@ -133,6 +136,7 @@ impl Error {
                 Self::Stranger
                     | Self::WrongVersion { .. }
                     | Self::WrongSecret
+                    | Self::Unreplaced(_)
                     | Self::Expired
                     | Self::WrongLevel { .. }
                     | Self::WrongWorkerVersion { .. }

@@ -28,6 +28,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::read_ahead::ReadAhead;
+use crate::sources::lines;
 use crate::{Error, SettingError, Sources};
 
 /// The first byte of every TLS connection.
@@ -66,7 +67,7 @@ pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError
 pub fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
     let chain = certificates(Sources::TLS_CERT, chain)?;
     // The parser's own error may quote the file.
-    let key = PrivateKeyDer::from_pem_slice(key)
+    let key = PrivateKeyDer::from_pem_slice(&plain(key))
         .map_err(|_| SettingError::new(Sources::TLS_KEY, "the file holds no unencrypted key in PEM"))?;
     let config = server_builder().with_single_cert(chain, key);
     let mut config = config.map_err(|error| {
@@ -175,8 +176,13 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }
 
+/// Without byte order marks and indentation, behind which the parser would skip an entry in silence.
+fn plain(pem: &[u8]) -> Vec<u8> {
+    Vec::from_iter(lines(pem)).join(&b'\n')
+}
+
 fn certificates(variable: &'static str, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, SettingError> {
-    let all = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
+    let all = CertificateDer::pem_slice_iter(&plain(pem)).collect::<Result<Vec<_>, _>>().ok();
     all.filter(|all| !all.is_empty())
         .ok_or_else(|| SettingError::new(variable, "the file holds no certificates in PEM"))
 }

@@ -3,15 +3,14 @@
 //! The clock is read anew after each input is taken from its queue. A reading from before a wait, or from
 //! before the process was paused, would let an expired freshness proof pass for a current one.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embedps_net::signals::Signals;
 use embedps_net::{Credentials, now};
 use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, Time};
 use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::huge_pulls::HugePulls;
@@ -95,7 +94,7 @@ impl Driver {
 
             tokio::select! {
                 biased;
-                () = signals.next(), if stop_notice_at.is_none() => {
+                _ = signals.next(), if stop_notice_at.is_none() => {
                     tracing::info!("stopping");
                     stop_notice_at = Some(now() + STOP_NOTICE_PERIOD);
                     self.node.begin_stop(now());
@@ -322,23 +321,4 @@ fn complete(report: &mut NodeReport, watch: &Watch, store: &Store, now: Time) {
     machine::fill_in(&mut report.counters);
     report.counters.disk_written_bytes = store.written_bytes();
     report.activity = watch.activity(now);
-}
-
-/// The two ways of asking a node to stop.
-pub(crate) struct Signals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl Signals {
-    pub(crate) fn new() -> io::Result<Self> {
-        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
-    }
-
-    pub(crate) async fn next(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
-    }
 }

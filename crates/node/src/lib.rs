@@ -48,7 +48,7 @@ use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;
 
-use crate::driver::{Driver, Signals};
+use crate::driver::Driver;
 use crate::express::Express;
 pub use crate::http::serve_metrics;
 use crate::identity::OwnIdentity;
@@ -130,6 +130,8 @@ pub enum Error {
     Fatal(String),
 }
 
+const PANIC_REPORT_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Runs a node until SIGTERM or SIGINT, and stops it gracefully. The process should end when this returns.
 ///
 /// From here on a panic on any thread aborts the process: the others can carry on without a node that is
@@ -137,6 +139,11 @@ pub enum Error {
 pub fn serve(options: Options) -> Result<(), Error> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report blocks if nobody reads standard error.
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_REPORT_PATIENCE);
+            std::process::abort();
+        });
         report_panic(panic);
         std::process::abort();
     }));
@@ -160,7 +167,8 @@ pub fn serve(options: Options) -> Result<(), Error> {
 }
 
 async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) -> Result<(), Error> {
-    let mut signals = Signals::new().map_err(|error| Error::System("catch signals", error))?;
+    let mut signals =
+        embedps_net::signals::Signals::of_stop().map_err(|error| Error::System("catch signals", error))?;
 
     // A bad address must fail before the folder is stamped with it. Until the store is open, though,
     // callers are better off refused than kept waiting.

@@ -56,6 +56,8 @@ pub(super) struct State {
     pub heard_at: Instant,
     /// From the first call after a pause until the wires have been renewed, since that call may be for other tables.
     pub doubts_wires: bool,
+    /// Goes on asking for the wires, after no node has answered in time.
+    pub wires_call: Option<CallId>,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
@@ -210,6 +212,7 @@ impl Driver {
             failures: Failures::default(),
             heard_at: Instant::now(),
             doubts_wires: false,
+            wires_call: None,
             abandoned: Vec::new(),
             links: QuickMap::default(),
             tasks: Vec::new(),

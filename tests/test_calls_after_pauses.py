@@ -2,20 +2,14 @@
 
 import time
 
-import pytest
-
 from cluster import StartCluster
 from token_holders import IDS, Holder, failure, ones
 
 
-@pytest.mark.open_bug("Some calls wait needlessly in an outage", always=False)
-@pytest.mark.parametrize("is_coarse", [False, True], ids=["control", "bfloat16"])
-def test_calls_that_need_not_wait_do_not_wait_for_a_silent_cluster(
-    start_cluster: StartCluster, is_coarse: bool
-) -> None:
+def test_calls_that_need_not_wait_do_not_wait_for_a_silent_cluster(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     with Holder(cluster, None).connect() as client:
-        table = client.table("t", 1, wire="bfloat16" if is_coarse else "float32")
+        table = client.table("t", 1, wire="bfloat16")
         assert failure(table) is None
         for node in cluster.nodes:
             node.pause()

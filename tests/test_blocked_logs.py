@@ -5,18 +5,13 @@ import os
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import embedps
 from cluster import Node, StartCluster
 
 
-@pytest.mark.open_bug("Upkeep can hold up training", always=False)
-@pytest.mark.parametrize("is_full", [False, True], ids=["control", "full pipes"])
-def test_nodes_serve_while_nobody_reads_their_logs(
-    start_cluster: StartCluster, tmp_path: Path, is_full: bool
-) -> None:
-    """A node stops at the next line that it logs, and a drop goes from leader to leader."""
+def test_nodes_serve_while_nobody_reads_their_logs(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """A drop makes each leader log a line."""
     pipes: list[int] = []
 
     def prepare(node: Node) -> None:
@@ -28,7 +23,7 @@ def test_nodes_serve_while_nobody_reads_their_logs(
     client, failure = cluster.connect(), None
     table = client.table("t", dim=1)
     table.load(np.ones((100, 1)))
-    for pipe in pipes * is_full:
+    for pipe in pipes:
         with contextlib.suppress(BlockingIOError):
             while True:
                 os.write(pipe, b"\n")

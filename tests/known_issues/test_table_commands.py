@@ -1,1 +1,0 @@
-"""Altering, cloning, renaming and loading tables, as the guides describe them."""

@@ -42,6 +42,35 @@ def test_a_worker_that_restarts_after_the_drop_gets_no_empty_table(
         assert counts(client.table("t"), ids=ids[::50]) == {1}
 
 
+@pytest.mark.parametrize("then", ["restore", "drop"])
+def test_the_names_stay_reserved_after_a_restore_is_killed(
+    s3: S3, remote: str, start_cluster: StartCluster, then: str
+) -> None:
+    cluster, ids = filled(start_cluster)
+    cluster.run("tables", "rename", "t", "u")
+    cluster.run("snapshot", remote)
+    s3.hang_at("-00000-00000.parquet", 1)
+    with running(cluster, "restore", remote, "--drop-first") as restore:
+        assert s3.hangs.wait(PATIENCE_S)
+        restore.kill()
+        s3.wake.set()
+    # The catalog gives the restore up sooner.
+    cluster.run("repairs", "--grace", "10s")
+    with cluster.connect() as worker:
+        for name in "ut":
+            with pytest.raises(embedps.Error, match="run the restore again"):
+                worker.table(name, 1024, timeout=150)
+        if then == "restore":
+            cluster.run("restore", remote)
+            assert counts(worker.table("u", 1024), ids=ids[::50]) == {1}
+            with pytest.raises(embedps.Error, match="renamed"):
+                worker.table("t", 1024)
+        worker.drop_table("u")
+        with pytest.raises(embedps.TableNotFound):
+            worker.drop_table("u")
+        assert [worker.table(name, 1024, timeout=PATIENCE_S).stats()["rows"] for name in "ut"] == [0, 0]
+
+
 def test_an_interrupted_restore_of_a_converted_table_can_be_run_again(
     s3: S3, remote: str, start_cluster: StartCluster
 ) -> None:

@@ -43,3 +43,17 @@ def test_a_checkpoint_holds_the_models_table_whatever_it_is_now_called(
         expected = trainer.train(3)
         load(trainer.everything(), tmp_path, client)
         assert trainer.train(3) == expected and (rival.pull([7]) == 1).all()
+
+
+def test_a_load_after_a_swap_gives_no_module_the_others_rows(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    tables = [client.table(f"{name}.{it}", 1, seed=0) for it in "ab"]
+    for value, table in enumerate(tables):
+        table.assign([0], np.full((1, 1), value, np.float32)).result(PATIENCE_S)
+    model = torch.nn.ModuleList(Embedding(it) for it in tables)
+    save({"model": model.state_dict()}, tmp_path, client).result(PATIENCE_S)
+    client.rename_table(f"{name}.a", f"{name}.b", swap=True)
+    with pytest.raises(embedps.SnapshotError, match="another table"):
+        load({"model": model.state_dict()}, tmp_path, client)
+    assert [it.pull([0]).item() for it in tables] == [0, 1]

@@ -167,7 +167,13 @@ class Client:
         self, location: str, part: str, of: str | tuple[list[str] | None, str, str | None], timeout: float
     ) -> Transfer: ...
     def restore(
-        self, location: str, part: str, tables: list[str] | None, drop_first: bool, timeout: float
+        self,
+        location: str,
+        part: str,
+        tables: list[str] | None,
+        objects: list[str],
+        drop_first: bool,
+        timeout: float,
     ) -> Transfer: ...
     def is_at_lag_bound(self) -> bool: ...
     def clone_table(

@@ -137,11 +137,13 @@ def restore(
     drop_first: bool,
 ) -> Any:
     index, count = map(operator.index, part)
-    location, names = os.fspath(path), None if tables is None else names_of(tables, timeout)
+    given = tables if tables is None or isinstance(tables, str) else list(tables)
+    location, names = os.fspath(path), None if given is None else names_of(given, timeout)
+    objects = [it.name for it in given or () if isinstance(it, Table)]
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    arguments = location, f"{index}/{count}", names, drop_first, timeout
+    arguments = location, f"{index}/{count}", names, objects, drop_first, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:

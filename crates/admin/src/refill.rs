@@ -29,6 +29,9 @@ pub trait Backup {
     /// The index at which that shard or its ancestor was cut, and the tables of the cut, if it can tell.
     fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<(u64, BTreeSet<TableId>)>;
 
+    /// A version that this cluster's tables had before any shard was cut, or 0 if it cannot tell.
+    fn tables_version(&self, map: &ClusterMap) -> u64;
+
     /// The shard's rows in these tables. An error ends the load.
     fn rows<'a>(
         &'a self,

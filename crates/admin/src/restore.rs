@@ -9,7 +9,7 @@ use embedps_protocol::{
     ClusterMap, HashRange, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap, WriterOp,
     WriterState, load_limit_bytes,
 };
-use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -104,7 +104,8 @@ impl Admin {
                 .tables
                 .iter()
                 .filter(|it| it.staged.is_none() || it.former_names.contains(&it.name));
-            let old = BTreeMap::from_iter(old.map(|it| (&it.name, &it.spec)));
+            let old =
+                BTreeMap::from_iter(staged.map.vacated.iter().chain(old).map(|it| (&it.name, &it.spec)));
             let fit = |(name, spec, rate): &(String, TableSpec, Rate)| {
                 (name.clone(), old.get(name).map_or(*spec, |old| spec.fitted_to(old)), *rate)
             };
@@ -154,7 +155,7 @@ impl Staged<'_> {
     }
 
     async fn drop_version(&self, id: TableId, version: u64) -> Result<(), Error> {
-        match self.ask_catalog(Op::EditTable { id, version, edit: TableEdit::Drop }).await {
+        match self.tell(RestoreStep::Vacate { id, version }).await {
             Err(Error::Refused(refusal)) if refusal.is_for_level() => self.drop_table(id).await,
             other => other,
         }

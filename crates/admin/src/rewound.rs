@@ -20,7 +20,7 @@ use crate::{Admin, Backup, Error, Restart};
 pub(crate) struct Rewound(BTreeSet<(Arc<str>, TableId)>);
 
 impl Rewound {
-    /// Asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
+    /// Goes by the map's tombstones, and asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
     /// If they cannot tell, it waits for the others that are not `lost`, which may only be electing.
     pub(crate) async fn find(
         admin: &Admin,
@@ -53,6 +53,13 @@ impl Rewound {
                 let has_kept = now.get(&key).is_some_and(|now| *now >= position);
                 *is_kept.entry(key).or_insert(false) |= has_kept;
             }
+        }
+        let (forgotten_at, version) = (survey.map.tombstones.forgotten_at(), backup.tables_version(settled));
+        for Restart { shard, .. } in lost {
+            let loaded = positions(backup.writers(settled, tables, *shard)).into_keys();
+            // A table's ID is the version that made it, and a restore brings its positions back on purpose.
+            let void = loaded.filter(|(name, table)| forgotten_at(name) > version.max(table.0));
+            is_kept.extend(void.map(|key| (key, false)));
         }
         Ok(Self(is_kept.into_iter().filter(|(_, is_kept)| !is_kept).map(|(key, _)| key).collect()))
     }

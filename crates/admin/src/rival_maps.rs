@@ -52,7 +52,7 @@ fn rivals<'a>(map: &ClusterMap, others: &'a [Arc<ClusterMap>]) -> Vec<&'a Cluste
 /// The shards' tables that may be of another line than `map`.
 ///
 /// A claim that the map has forgotten may as well be of its own line, and from a replica that has missed the table's drop.
-/// So that counts only if no other replica of the shard has got further.
+/// So that counts only if no other replica of the shard has got further, and the map has no tombstone for the table.
 fn strays<'a>(map: &ClusterMap, reports: &'a Reports) -> Vec<(Claim, &'a Table)> {
     let mut replicas = BTreeMap::<_, Vec<_>>::new();
     for group in groups(map, reports).values().filter(|it| it.id != ShardId::CATALOG) {
@@ -69,7 +69,9 @@ fn strays<'a>(map: &ClusterMap, reports: &'a Reports) -> Vec<(Claim, &'a Table)>
             let lists = |replica: &ReplicaReport| replica.tables.iter().any(|(id, _)| *id == table.id);
             // A report does not say which replica has an empty table.
             let is_held = current.iter().any(|it| lists(it) || !report.replicas.iter().any(lists));
-            is_held && !map.tables.visible().any(|heir| heir.origin == table.id && heir.id != table.id)
+            is_held
+                && !map.tombstones.has_table(table.id)
+                && !map.tables.visible().any(|heir| heir.origin == table.id && heir.id != table.id)
         };
         let open = report.stray_tables.iter().filter(|(claim, _)| !map.succeeds(claim));
         let open = open.filter(|(claim, table)| !map.comes_from(claim) || is_current(table));

@@ -152,6 +152,11 @@ impl Backup for SnapshotBackup {
         Some((*index, Ticket::tables_in(&parts[0].source).collect()))
     }
 
+    fn tables_version(&self, map: &ClusterMap) -> u64 {
+        let catalog = self.snapshot.parts[0].about.catalog.as_ref();
+        catalog.filter(|_| self.snapshot.is_of(map.cluster)).map_or(0, |it| it.tables_version)
+    }
+
     fn rows<'a>(
         &'a self,
         map: &'a ClusterMap,

@@ -20,7 +20,7 @@ use crate::leases::hold;
 use crate::manifest::sha256;
 use crate::notes::Notes;
 use crate::positions::ShardPositions;
-use crate::subject::{Described, ShardRange};
+use crate::subject::{CatalogAtCut, Described, ShardRange};
 
 /// All that the parts of one snapshot have in common. As text it is one line of JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Ticket {
     pub(crate) level: Level,
     /// For each shard, the entry at which it was cut.
     pub(crate) cuts: Vec<(ShardRange, SignedClaim)>,
+    /// From level 2 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) catalog: Option<CatalogAtCut>,
 }
 
 impl Ticket {
@@ -135,8 +138,11 @@ async fn try_cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Resul
     let level = if is_split { Level::SECOND } else { Level::of_tables(&tables) }.max(reached);
     let cuts =
         cuts.into_iter().map(|(owner, cut)| (ShardRange::new(owner.shard, owner.range), cut)).collect();
+    let origins = tables.iter().map(|table| table.origin).collect();
+    let catalog =
+        (level > Level::FIRST).then_some(CatalogAtCut { tables_version: map.tables.version, origins });
     let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
-    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts })
+    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts, catalog })
 }
 
 /// In the order of their IDs, which is that of a cut's cursors.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use embedps_protocol::{ClusterId, HashRange, ShardId, WorkerMap};
+use embedps_table::{Table, TableId};
 
+use crate::cut::Ticket;
 use crate::folder::Folder;
 use crate::load::Source;
 use crate::manifest::{Listed, Manifest};
@@ -46,6 +48,38 @@ impl Finished {
         let known = self.parts[0].about.beside.as_ref().map(|others| BTreeSet::from_iter(own.chain(others)));
         let mut growing = map.tables.visible().filter(|table| !table.has_reserved_room());
         self.is_of(map.cluster) && known.is_none_or(|known| growing.all(|table| known.contains(&table.name)))
+    }
+
+    /// Fails if what it holds under the name of one of these tables is known to be of another, which has had that name.
+    /// A table that was created anew after a drop may take its namesake's rows.
+    pub(crate) fn check_identities<'a>(
+        &self,
+        map: &WorkerMap,
+        tables: impl Iterator<Item = &'a Table>,
+    ) -> Result<()> {
+        let Manifest { source, about: Snapshot { tables: held, catalog, .. }, .. } = &self.parts[0];
+        let origin = |nth: usize| catalog.as_ref()?.origins.get(nth).copied();
+        let ids = Ticket::tables_in(source).filter(|_| self.is_of(map.cluster)).enumerate();
+        let by_name = BTreeMap::from_iter(
+            held.iter().zip(ids).map(|(it, (nth, id))| (&it.table, origin(nth).unwrap_or(id))),
+        );
+        let is_of = |id: TableId, table: &Table| id == table.origin || id == table.id;
+        for table @ Table { name, .. } in tables {
+            let Some(&namesake) = by_name.get(name).filter(|id| !is_of(**id, table)) else { continue };
+            if let Some((then, _)) = by_name.iter().find(|(_, id)| is_of(**id, table)) {
+                bail!(
+                    "table {name:?} was named {then:?} when the snapshot was taken, and the snapshot's {name:?} is another \
+                     table. Give it that name again to restore its own rows, or restore the name {name:?} to load the other's"
+                );
+            }
+            ensure!(
+                catalog.as_ref().is_none_or(|it| table.origin.0 > it.tables_version)
+                    && !map.tables.visible().any(|other| is_of(namesake, other)),
+                "the snapshot's {name:?} is another table than the one that has that name now; restore the name \
+                 {name:?} to load its rows all the same"
+            );
+        }
+        Ok(())
     }
 
     fn files(&self) -> impl Iterator<Item = &Listed> {
@@ -122,6 +156,7 @@ mod tests {
                 cut_indexes: Vec::new(),
                 shared_rows: Vec::new(),
                 beside: None,
+                catalog: None,
             };
             let part = Part { index, count: 2 };
             let manifest = Manifest::new("source".into(), about, part, Vec::new());

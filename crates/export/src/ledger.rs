@@ -119,7 +119,7 @@ pub(crate) async fn run_part(
     };
     // A name that stays takes a little room, until the next restore in parts.
     let _ =
-        job.client.forget_writer(&writer, if placed.is_ok() { job.patience } else { RENEWAL_PERIOD }).await;
+        job.client.release_name(&writer, if placed.is_ok() { job.patience } else { RENEWAL_PERIOD }).await;
     Ok((placed?, warnings))
 }
 

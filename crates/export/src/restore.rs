@@ -43,6 +43,8 @@ pub struct Restored {
 pub struct RestoreOptions {
     /// Those to replace, if not all that the snapshot holds.
     pub tables: Option<Vec<String>>,
+    /// Those of them that stand for the tables which have these names now, and so must get no other table's rows.
+    pub objects: Vec<String>,
     /// If there is no room for both, the old tables are dropped once every file has been read and found sound. It is off by default
     /// because their pulls and pushes fail until the restore ends, and a failure then leaves neither. See journal 2162.
     pub drop_first: bool,
@@ -58,6 +60,11 @@ struct Restoring<'a> {
 pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored> {
     let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
     let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
+    if !options.objects.is_empty() {
+        let tables = job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
+        let objects = tables.iter().filter(|table| options.objects.contains(&table.name));
+        snapshot.check_identities(&job.client.map(), objects).context(NOTHING_RESTORED)?;
+    }
     let (before, names, counts) =
         (job.client.map(), chosen.iter().map(|it| &*it.table), snapshot.count_rows());
     let rows = |table: &Table| counts.get(&*table.name).copied().unwrap_or(0);

@@ -124,8 +124,16 @@ async fn draft(
         map.tables.visible().filter(|it| all.binary_search_by_key(&it.id, |table| table.id).is_err());
     let beside = is_past_level_1.then(|| others.map(|it| it.name.clone()).collect());
     let writers = if is_past_level_1 { writers } else { writers.spelled_out() };
-    let about =
-        Snapshot { notes: ticket.notes.clone(), tables, writers, ranges, cut_indexes, shared_rows, beside };
+    let about = Snapshot {
+        notes: ticket.notes.clone(),
+        tables,
+        writers,
+        ranges,
+        cut_indexes,
+        shared_rows,
+        beside,
+        catalog: ticket.catalog.clone(),
+    };
     Ok(Manifest::new(ticket.source()?, about, job.part, files))
 }
 

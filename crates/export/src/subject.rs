@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use embedps_admin::Owner;
 use embedps_protocol::{HashRange, Level, ShardId, WorkerMap};
-use embedps_table::{Rate, Table, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,17 @@ pub(crate) struct Snapshot {
     /// The names of the cluster's other tables. Format 1 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) beside: Option<Vec<String>>,
+    /// Format 1 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) catalog: Option<CatalogAtCut>,
+}
+
+/// What the catalog had just before the shards were cut.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatalogAtCut {
+    pub(crate) tables_version: u64,
+    /// The [origin](Table::origin) of each of the snapshot's tables.
+    pub(crate) origins: Vec<TableId>,
 }
 
 /// The routing hashes whose rows were read from one shard.

@@ -14,7 +14,9 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         None => format!("the table number {}", id.0),
     };
     Some(match op {
-        Op::DropTable { id } | Op::EditTable { id, edit: TableEdit::Drop, .. } => {
+        Op::DropTable { id }
+        | Op::EditTable { id, edit: TableEdit::Drop, .. }
+        | Op::Restore(RestoreStep::Vacate { id, .. }) => {
             format!("drop {}", table(id))
         }
         Op::EditTable { id, edit: TableEdit::Alter(_), .. } => format!("alter {}", table(id)),

@@ -1,4 +1,4 @@
-//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], and [`Op::DiskSize`].
+//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], [tombstones](crate::Tombstones), and [`Op::DiskSize`].
 //!
 //! A program of level 1 can decode none of them. So a request for a split or such a table is neither sent to such a node nor taken in before the level is
 //! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
@@ -58,10 +58,13 @@ fn level_of_edit(edit: &TableEdit) -> Level {
 
 impl RestoreStep {
     fn level(&self) -> Level {
-        let (Self::Begin { tables, .. } | Self::BeginAlone { tables, .. }) = self else {
-            return Level::FIRST;
-        };
-        Level::of_specs(tables.iter().map(|(_, spec, _)| spec))
+        match self {
+            Self::Begin { tables, .. } | Self::BeginAlone { tables, .. } => {
+                Level::of_specs(tables.iter().map(|(_, spec, _)| spec))
+            }
+            Self::Vacate { .. } | Self::Release { .. } => Level::SECOND,
+            _ => Level::FIRST,
+        }
     }
 }
 
@@ -84,7 +87,7 @@ impl Change {
     pub fn level(&self) -> Level {
         match self {
             Self::Level(level) => *level,
-            Self::Split(_) => Level::SECOND,
+            Self::Split(_) | Self::WriterForgotten(..) => Level::SECOND,
             Self::CreateTable(_, spec) => Level::of_specs([spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),
@@ -117,7 +120,7 @@ impl Op {
     #[inline]
     pub fn level(&self) -> Level {
         match self {
-            Self::SetShards { .. } | Self::Split { .. } => Level::SECOND,
+            Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),

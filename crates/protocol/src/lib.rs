@@ -8,6 +8,7 @@ pub mod codec;
 pub mod disk;
 pub mod disk_need;
 mod entry;
+mod former_nodes;
 mod history;
 pub mod layout;
 mod level;
@@ -28,6 +29,8 @@ mod snapshot;
 pub mod spare;
 mod split;
 mod time;
+mod tombstones;
+mod vacancies;
 mod worker_map;
 mod writer;
 mod zones;
@@ -35,6 +38,7 @@ mod zones;
 pub use access::{Access, Admission, Prefix, Role, Team};
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
+pub use former_nodes::FormerNodes;
 pub use history::{
     Claim, ClaimKeys, History, HistoryAge, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
@@ -55,6 +59,7 @@ pub use routing::{Routing, routing_hash};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};
 pub use time::Time;
+pub use tombstones::Tombstones;
 pub use worker_map::{KnownMap, Location, WorkerMap, WorkerMapUpdate};
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
-    RestoreStep, Routing, ShardId, SplitChange, Splitting, Verdict,
+    RestoreStep, Routing, ShardId, SplitChange, Splitting, Team, Tombstones, Verdict,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -275,6 +275,9 @@ pub struct ClusterMap {
     /// See [`Change::Quota`].
     pub quotas: BTreeMap<Prefix, u64>,
     pub splitting: Splitting,
+    pub tombstones: Arc<Tombstones>,
+    /// See [`RestoreStep::Vacate`].
+    pub vacated: Vec<Table>,
 }
 
 /// One edit of the map.
@@ -312,6 +315,8 @@ pub enum Change {
     /// Sets what the tables under the prefix may [reserve](Prefix::reserved), in bytes, or lifts that bound.
     Quota(Prefix, Option<u64>),
     Split(SplitChange),
+    /// Every shard has forgotten the writer, at this team's request. It gives the tables a new version. Since level 2.
+    WriterForgotten(Team, Arc<str>),
 }
 
 impl Change {
@@ -351,6 +356,8 @@ impl ClusterMap {
             level: Level::FIRST,
             quotas: BTreeMap::new(),
             splitting: Splitting::default(),
+            tombstones: Arc::default(),
+            vacated: Vec::new(),
             nodes: BTreeMap::new(),
             routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
@@ -432,6 +439,25 @@ impl ClusterMap {
 
     /// Makes one change, and leaves the version alone.
     pub fn edit(&mut self, change: &Change) {
+        if self.level == Level::FIRST {
+            return self.carry_out(change);
+        }
+        if let Change::Node(..) = change {
+            Arc::make_mut(&mut self.tombstones).nodes.follow(&self.nodes, change);
+        }
+        if change.is_of_placement() {
+            return self.carry_out(change);
+        }
+        let before = Vec::from_iter(self.tables.visible().map(|table| table.id));
+        self.carry_out(change);
+        self.fill_vacancies();
+        let mut find = self.tables.finder();
+        for dropped in before.into_iter().filter(|id| find(*id).is_none()) {
+            Arc::make_mut(&mut self.tombstones).add_table(dropped);
+        }
+    }
+
+    fn carry_out(&mut self, change: &Change) {
         match change {
             Change::Node(address, Some(info)) => drop(self.nodes.insert(address.clone(), info.clone())),
             Change::Node(address, None) => drop(self.nodes.remove(address)),
@@ -468,6 +494,11 @@ impl ClusterMap {
             Change::Restore(step) => {
                 let id_step = self.table_id_step();
                 step.apply(&mut self.tables, id_step, self.level);
+                self.follow_restore(step);
+            }
+            Change::WriterForgotten(team, name) => {
+                self.tables.version = self.tables.version.saturating_add(1);
+                Arc::make_mut(&mut self.tombstones).add_writer(*team, name, self.tables.version);
             }
             Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
             Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),

@@ -6,14 +6,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use embedps_table::TableSet;
+use embedps_table::{Table, TableSet};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Routing, Settings,
-    Splitting,
+    Splitting, Tombstones,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,8 @@ enum Addition {
     Level(Level),
     Quotas(BTreeMap<Prefix, u64>),
     Splitting(Splitting),
+    Tombstones(Arc<Tombstones>),
+    Vacated(Vec<Table>),
 }
 
 impl Serialize for ClusterMap {
@@ -57,6 +60,8 @@ impl Serialize for ClusterMap {
             level,
             quotas,
             splitting,
+            tombstones,
+            vacated,
             nodes,
             shards,
             routing: Routing { seed, ranges },
@@ -69,6 +74,8 @@ impl Serialize for ClusterMap {
             (*level != Level::FIRST).then_some(Addition::Level(*level)),
             (!quotas.is_empty()).then(|| Addition::Quotas(quotas.clone())),
             (*splitting != Splitting::default()).then(|| Addition::Splitting(splitting.clone())),
+            (**tombstones != Tombstones::default()).then(|| Addition::Tombstones(tombstones.clone())),
+            (!vacated.is_empty()).then(|| Addition::Vacated(vacated.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -110,6 +117,8 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::Level(level) => map.level = level,
                 Addition::Quotas(quotas) => map.quotas = quotas,
                 Addition::Splitting(splitting) => map.splitting = splitting,
+                Addition::Tombstones(tombstones) => map.tombstones = tombstones,
+                Addition::Vacated(tables) => map.vacated = tables,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

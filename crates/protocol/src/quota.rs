@@ -71,8 +71,9 @@ impl ClusterMap {
         let changed = self.after(change);
         self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
         check_renames(&self.tables, &changed.tables, team)?;
-        check_former_names(&self.tables, &changed.tables, change, team)?;
-        check_count(&self.tables, &changed.tables, change, team)
+        let [before, after] = [self, &changed].map(Self::tables_and_vacated);
+        check_former_names(&before, &after, change, team)?;
+        check_count(&before, &after, change, team)
     }
 
     /// The verdict on an entry of level 1, which counts `max_rows` and `candidates` alone.

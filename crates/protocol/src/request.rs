@@ -162,6 +162,8 @@ pub enum Op {
     },
     /// To any node, for [`Answer::DiskSize`]. Since level 2.
     DiskSize,
+    /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::WriterForgotten`].
+    WriterForgotten { name: Arc<str> },
 }
 
 impl Request {
@@ -222,6 +224,8 @@ impl Op {
             | Self::LatestWorkerMap { .. }
             | Self::DropTable { .. }
             | Self::SetRate { .. }
+            | Self::WriterForgotten { .. }
+            | Self::Restore(RestoreStep::Release { .. })
             | Self::EditTable { .. } => Some(ShardId::CATALOG),
             _ => None,
         }

@@ -65,6 +65,10 @@ pub enum RestoreStep {
     FinishAsNew { key: u64 },
     /// Says that the restore goes on, which it must within each [lease](crate::Settings::lease). It is never logged.
     Renew { key: u64 },
+    /// Drops this version of a table to make room. Its names stay reserved until a table takes its place. Since level 2.
+    Vacate { id: TableId, version: u64 },
+    /// Frees such a name, and is refused for any other. Since level 2.
+    Release { name: String },
 }
 
 impl RestoreStep {

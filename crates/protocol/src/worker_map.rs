@@ -111,7 +111,10 @@ impl WorkerMapUpdate {
                 Change::DropTable(_) | Change::Restore(_) | Change::EditTable { .. } => {
                     lists_all_tables = true
                 }
-                Change::Repairs { .. } | Change::Level(_) | Change::Quota(..) => {}
+                Change::Repairs { .. }
+                | Change::Level(_)
+                | Change::Quota(..)
+                | Change::WriterForgotten(..) => {}
             }
         }
         let groups = shards.into_iter().filter_map(|shard| Some((shard, map.placement(shard)?)));

@@ -472,6 +472,7 @@ impl Client {
         location: String,
         part: &str,
         tables: Option<Vec<String>>,
+        objects: Vec<String>,
         drop_first: bool,
         timeout: f64,
     ) -> PyResult<Transfer> {
@@ -479,7 +480,7 @@ impl Client {
         Transfer::restore(
             self.home.config(),
             source,
-            embedps_export::RestoreOptions { tables, drop_first },
+            embedps_export::RestoreOptions { tables, objects, drop_first },
             seconds(timeout),
         )
     }

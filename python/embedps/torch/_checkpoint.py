@@ -124,6 +124,7 @@ def load(
         weights_only: As for `torch.load`. If it is false, whoever can write to the folder can run code here.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
+    given = tables if tables is None or isinstance(tables, str) else list(tables)
 
     def prepare() -> tuple[str, str, Dense, dict[str, _native.SavedTable]]:
         for each in model.clients():
@@ -144,8 +145,8 @@ def load(
         """Rank 0's choice of tables counts."""
         if keeps_rows():
             return set()
-        if tables is not None:
-            named = set(_snapshots.names_of(tables))
+        if given is not None:
+            named = set(_snapshots.names_of(given))
             if lacking := model.lacking(named):
                 raise ValueError(f"nothing was restored, since that would leave out {lacking}")
             return named
@@ -155,7 +156,9 @@ def load(
 
     def restore() -> None:
         if ranks.own == 0 and restored:
-            client.restore(folder, timeout, tables=sorted(restored))
+            # A model that was built on a name means whichever table the checkpoint has under that.
+            objects = {it.name: it for it in [*model.renamed(), *(given or ())] if isinstance(it, Table)}
+            client.restore(folder, timeout, tables=[objects.get(it, it) for it in sorted(restored)])
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]

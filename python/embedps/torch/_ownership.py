@@ -78,6 +78,10 @@ class ModelTables:
     def _tables(self) -> list[Table]:
         return [table for it in self._modules for table in it._link.tables if self._is_here(table)]
 
+    def renamed(self) -> list[Table]:
+        """This rank's tables that have got another name since they were opened."""
+        return [it for it in self._tables() if it.name != it._opened_as]
+
     def clients(self) -> list[Client]:
         """Those through which this rank may have pushed to the tables."""
         others = (it._connection for it in self._tables() if not it._connection._closed)

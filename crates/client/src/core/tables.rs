@@ -8,8 +8,9 @@ mod copies;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
 
-use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
+use embedps_protocol::{Answer, Decline, Op, RestoreStep, ShardId, Time};
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSpec};
 
 use self::copies::{Copies, Fate};
@@ -27,7 +28,7 @@ pub enum TableCall {
     Open(String),
     /// Lists all tables.
     List,
-    /// Deletes the table and its rows, or frees a name that a table has given up.
+    /// Deletes the table and its rows, or frees a reserved name. It gives no table if a restore had left the name reserved.
     Drop(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
     SetRate(Table, Rate),
@@ -35,6 +36,8 @@ pub enum TableCall {
     Edit(Table, TableEdit),
     /// As [`Self::Edit`], but only to this version of the table. It gives no table if another change has come first.
     EditVersion(Table, TableEdit),
+    /// Records that every shard has forgotten this writer. A cluster of level 1 keeps no such record.
+    WriterForgotten(Arc<str>),
 }
 
 impl TableCall {
@@ -83,6 +86,9 @@ enum Stage {
     DropAtFirstLevel(Table),
     /// Fetches the map without the table, so that its handles fail from now on. If it has changed instead, this begins again.
     Dropped(Table),
+    /// No table has the name, but a restore may have left it reserved.
+    Release(String),
+    WriterForgotten(Arc<str>),
     SetRate(Table, Rate),
     /// Fetches the map in which the table has a later version than this. If another client's change came first,
     /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again,
@@ -197,6 +203,11 @@ impl TableCalls {
             (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
                 call.conclude_edit(cx, old, edit)
             }
+            (Stage::Release(_) | Stage::WriterForgotten(_), Ok(Answer::Done)) => Break(Ok(Vec::new())),
+            (Stage::Release(name), Ok(Answer::Refused(_))) => Break(Err(Error::NoSuchTable(name.clone()))),
+            (Stage::WriterForgotten(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
+                Break(Ok(Vec::new()))
+            }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
             _ => return call.asking.declined(cx, attempt),
         };
@@ -276,6 +287,9 @@ impl Call {
                 same => Break(same.map(|table| adopt(cx, table))),
             };
         }
+        if let TableCall::WriterForgotten(name) = &self.what {
+            return Continue(Stage::WriterForgotten(name.clone()));
+        }
         if let TableCall::EditVersion(table, edit) = &self.what {
             return match present(cx, table) {
                 Ok(now) if now.version == table.version => Continue(Stage::Edit(now, edit.clone())),
@@ -304,6 +318,7 @@ impl Call {
             }
             (_, None, Some(table)) => Break(Err(Error::TableRenamed { old: name.clone(), new: table.name })),
             (TableCall::Create(_, spec), None, None) => Continue(Stage::Create(name.clone(), *spec)),
+            (TableCall::Drop(_), None, None) => Continue(Stage::Release(name.clone())),
             (_, None, None) => Break(Err(Error::NoSuchTable(name.clone()))),
         }
     }
@@ -321,6 +336,8 @@ impl Call {
             Stage::Drop(table) => {
                 Op::EditTable { id: table.id, version: table.version, edit: TableEdit::Drop }
             }
+            Stage::Release(name) => Op::Restore(RestoreStep::Release { name: name.clone() }),
+            Stage::WriterForgotten(name) => Op::WriterForgotten { name: name.clone() },
             Stage::DropAtFirstLevel(table) => Op::DropTable { id: table.id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         });

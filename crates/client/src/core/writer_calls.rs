@@ -36,6 +36,8 @@ pub enum WriterCall {
     TakeAside(Arc<str>),
     /// Reads this writer's positions in tables that are [new to it](super::Core::unread_tables).
     Join(Vec<Table>),
+    /// Reads the positions of any writer.
+    Look(Arc<str>),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -130,7 +132,10 @@ impl WriterCalls {
         deadline: Time,
     ) -> Result<(), Error> {
         let name = match &what {
-            WriterCall::Take(name) | WriterCall::TakeAside(name) | WriterCall::Forget(name) => {
+            WriterCall::Take(name)
+            | WriterCall::TakeAside(name)
+            | WriterCall::Forget(name)
+            | WriterCall::Look(name) => {
                 embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
                 name.clone()
             }
@@ -275,7 +280,7 @@ impl WriterCalls {
                 writer.note_tables(&call.tables);
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
-            WriterCall::List | WriterCall::Forget(_) => {}
+            WriterCall::List | WriterCall::Look(_) | WriterCall::Forget(_) => {}
         }
         self.end(cx, id, Ok(round.least()));
     }

@@ -54,11 +54,9 @@ impl Client {
     /// A shard that has yet to hear of it would [vouch](super::names) for the table, so it waits for all that may serve.
     pub async fn drop_table(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         let left = countdown(timeout);
-        let table = self.ask_catalog(TableCall::Drop(name.into()), timeout).await?.remove(0);
+        let table = self.ask_catalog(TableCall::Drop(name.into()), timeout).await?.pop();
         self.renames.forget(name);
-        if table.name != name {
-            return Ok(());
-        }
+        let Some(table) = table.filter(|it| it.name == name) else { return Ok(()) };
         self.await_shards(&Table { version: self.map().tables.version, ..table }, left()).await
     }
 

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Batch, WriterTag};
+use embedps_protocol::{Batch, WriterState, WriterTag};
 use embedps_table::Table;
 use tokio::time::Instant;
 
 use super::driver::Waiter;
+use super::edits::countdown;
 use super::failures::Callers;
 use super::{Ack, Client};
-use crate::{Error, Positions, PushPlan, Skip, WriterCall};
+use crate::{Error, Positions, PushPlan, Skip, TableCall, WriterCall};
 
 /// A caller that never waits for room would otherwise never get its first batch through.
 const MIN_JOIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -77,7 +78,27 @@ impl Client {
     }
 
     /// Frees the name's room, and fences its process. Its batches would count again.
+    ///
+    /// The catalog keeps a [tombstone](embedps_protocol::Tombstones), since `embedps recover` may take a shard back to before this.
     pub async fn forget_writer(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        let left = countdown(timeout);
+        loop {
+            self.release_name(name, left()).await?;
+            // If that name comes back, it only stops writers.
+            if name == WriterState::UNLISTED {
+                return Ok(());
+            }
+            self.ask_catalog(TableCall::WriterForgotten(name.into()), left()).await?;
+            // A shard may have been recovered before there was a tombstone.
+            if self.ask_shards(WriterCall::Look(name.into()), left()).await?.values().all(|it| it.is_empty())
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// As [`Self::forget_writer`] without a tombstone, for a name under which no push had a number.
+    pub async fn release_name(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         self.ask_shards(WriterCall::Forget(name.into()), timeout).await.map(drop)
     }
 

@@ -56,6 +56,7 @@ impl Prefix {
         let named_version = if let Op::Pull { tables_version: version, .. }
         | Op::Push { tables_version: version, .. }
         | Op::SetRate { version, .. }
+        | Op::Restore(RestoreStep::Vacate { version, .. })
         | Op::EditTable { version, .. } = *op
         {
             version
@@ -75,6 +76,7 @@ impl Prefix {
             Op::Writers { op, .. } => within.writers(op),
             Op::Restore(step) => within.restore(step),
             Op::CreateTable { name, .. } => within.name(name),
+            Op::WriterForgotten { name } => within.name(name),
             Op::SetRate { id, .. } => within.table(*id),
             Op::DropTable { id } => {
                 within.table(*id)?;
@@ -251,6 +253,8 @@ impl Within<'_> {
             | RestoreStep::FinishAsNew { key }
             | RestoreStep::Abandon { key }
             | RestoreStep::Renew { key } => self.load(*key),
+            RestoreStep::Vacate { id, .. } => self.table(*id),
+            RestoreStep::Release { name } => self.name(name),
         }
     }
 }

@@ -21,6 +21,8 @@ impl Prefix {
                 let map = Arc::make_mut(map);
                 self.redact_tables(&mut map.tables);
                 map.quotas.retain(|prefix, _| self.overlaps(prefix));
+                map.vacated.retain_mut(|table| self.shows(table));
+                map.tombstones = Arc::default();
             }
             Answer::Table { table, .. } => _ = self.shows(table),
             Answer::Report(report) => self.redact_report(report, &map.tables),

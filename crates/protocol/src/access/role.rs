@@ -61,6 +61,7 @@ impl Op {
             | Self::AwaitTables { .. } => Kind::Manage,
             Self::Push { .. }
             | Self::Writers { .. }
+            | Self::WriterForgotten { .. }
             | Self::Offer { .. }
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }

@@ -2,7 +2,6 @@
 
 mod absent_zones;
 mod first_map;
-mod former_nodes;
 pub(crate) mod placement;
 mod records;
 mod requests;
@@ -13,8 +12,9 @@ mod splits;
 mod steward;
 mod table_room;
 
+pub(crate) use embedps_protocol::FormerNodes;
+
 pub(crate) use self::first_map::first_map;
-pub(crate) use self::former_nodes::FormerNodes;
 pub(crate) use self::records::Records;
 pub(crate) use self::requests::{Checked, Requests};
 pub(crate) use self::splits::Splits;

@@ -101,9 +101,7 @@ impl Requests<'_> {
 
     pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
         if edit == TableEdit::Drop {
-            if self.map.tables.get(id).is_some_and(|table| table.version == version) {
-                self.expect_drop(id);
-            }
+            self.expect_drop_of_version(id, version);
             return Continue(Command::Catalog(vec![Change::EditTable { id, version, edit }]));
         }
         require(edit.other_name().map_or(Ok(()), check_name))?;
@@ -128,6 +126,14 @@ impl Requests<'_> {
             return Break(Ok(Answer::Done));
         }
         require(check_restore(&step))?;
+        if let RestoreStep::Vacate { id, version } = step {
+            self.expect_drop_of_version(id, version);
+            return edit(Change::Restore(step));
+        }
+        if let RestoreStep::Release { name } = &step {
+            let Some(map) = self.applied_map else { return Break(Err(Decline::Busy)) };
+            require(map.vacancy(name).ok_or_else(|| format!("the name {name:?} is not reserved")))?;
+        }
         if let RestoreStep::Finish { key } | RestoreStep::FinishAsNew { key } = step {
             self.reserve_for_staged(key)?;
             return edit(Change::Restore(step));
@@ -180,6 +186,12 @@ impl Requests<'_> {
             }
         }
         edit(Change::Split(SplitChange::Want(shards)))
+    }
+
+    fn expect_drop_of_version(self, id: TableId, version: u64) {
+        if self.map.tables.get(id).is_some_and(|table| table.version == version) {
+            self.expect_drop(id);
+        }
     }
 
     fn expect_drop(self, id: TableId) {

@@ -61,6 +61,12 @@ fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), 
         // The new name may be outside the prefix of the caller's token.
         return Err(format!("it was renamed; open it by its new name, or drop {name:?} to free the old one"));
     }
+    if map.vacancy(name).is_some() {
+        return Err(format!(
+            "a restore has dropped it to make room, and has yet to put it back; run the restore again if it has \
+             failed, or drop {name:?} to start with an empty table"
+        ));
+    }
     let all = &map.tables.tables;
     // A staged table is no second one of its name.
     let others = || all.iter().map(|it| &it.name).filter(|it| *it != name).collect::<BTreeSet<_>>().len();

@@ -375,6 +375,9 @@ impl Replica {
         if let Some(range) = takeover.range(self.machine.tenancy(cx)) {
             self.machine.impose_range(&cx.env, &mut cx.out, range);
         }
+        for map in cx.map.iter().chain([takeover.ordered_map()]) {
+            self.machine.stop_forgotten_writers(map);
+        }
         self.found(cx, id, members, position, map);
     }
 

@@ -1,7 +1,7 @@
 //! Builds a state from a snapshot, or from a checkpoint alone. No log leads to it, so this is only for a replica that has yet to found its history.
 
 use bytes::Bytes;
-use embedps_protocol::{Level, Lineage, Refusal, Tenancy, WriterOp, WriterState};
+use embedps_protocol::{ClusterMap, Level, Lineage, Refusal, Tenancy, WriterOp, WriterState};
 use embedps_table::{TableId, batch};
 
 use super::Machine;
@@ -31,6 +31,12 @@ impl Machine {
     pub(crate) fn lose_rows_from(&mut self, first: TableId) {
         self.state.lineage = Lineage::default();
         self.state.writers.lose_track(|table| table >= first);
+    }
+
+    /// A name that has been forgotten since this state may have a new job, which would skip the batches below the old positions.
+    pub(crate) fn stop_forgotten_writers(&mut self, map: &ClusterMap) {
+        let (forgotten_at, version) = (map.tombstones.forgotten_at(), self.state.tables.version);
+        self.state.writers.stop(|name| forgotten_at(name) > version);
     }
 
     /// Applies a screened batch. Returns false if the rows are still busy with the last, or it may not fit.

@@ -152,6 +152,7 @@ impl Machine {
     ) {
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
+        map.iter().for_each(|map| self.state.former_nodes.catch_up_with(map));
         self.state.map = map.or(self.state.map.take());
         self.state.lineage.extend(position, self.max_reigns(limits));
         (self.state.last_update, self.state.updated_reign) = (None, None);

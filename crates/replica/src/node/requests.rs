@@ -266,6 +266,10 @@ impl Node {
             Op::SetQuota { prefix, max_bytes } => {
                 return self.ask_catalog(map, asker, |it| it.set_quota(prefix, max_bytes));
             }
+            Op::WriterForgotten { name } => match embedps_protocol::check_writer_name(&name) {
+                Ok(()) => edit(vec![Change::WriterForgotten(asker.team, name)]),
+                Err(why) => return refuse(why),
+            },
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
         };

@@ -341,6 +341,13 @@ impl Writers {
         self.stairs.remove(|table, _| is_lost(table));
     }
 
+    /// Makes all positions of these writers unknown.
+    pub(crate) fn stop(&mut self, is_stopped: impl Fn(&str) -> bool) {
+        let stopped = self.by_name.iter_mut().filter(|(name, _)| is_stopped(name));
+        stopped.flat_map(|(_, it)| &mut it.positions).for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
+        self.stairs.remove(|_, name| is_stopped(name));
+    }
+
     /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.
     pub(crate) fn follow_tables(&mut self, tables: &TableSet) {
         self.stairs.remove(|table, _| tables.has_dropped(table));

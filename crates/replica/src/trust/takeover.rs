@@ -98,6 +98,11 @@ impl Takeover {
         }
     }
 
+    /// The newest that the operator has seen.
+    pub(crate) fn ordered_map(&self) -> &Arc<ClusterMap> {
+        &self.order.map
+    }
+
     /// The identity that the replica is to take.
     pub(crate) fn replica(&self) -> ReplicaId {
         self.order.replica

@@ -1,0 +1,89 @@
+//! What has been removed on purpose, so that `embedps recover` does not bring it back with an old replica, checkpoint or snapshot.
+//!
+//! They are part of the map, which every node stores, and so outlive the catalog's disks. Level 1 keeps none.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embedps_table::{TableId, name_hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{FormerNodes, MAX_TABLES, Team};
+
+/// Of all teams together. That is enough for a few of the largest jobs.
+const MAX_WRITERS: usize = 16 << 10;
+
+/// Each list is bounded, and gives up its oldest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tombstones {
+    /// The nodes that have left the map.
+    pub nodes: FormerNodes,
+    /// The tables that were dropped or replaced, oldest first.
+    tables: VecDeque<TableId>,
+    /// By the team that has forgotten them.
+    writers: BTreeMap<Team, ForgottenWriters>,
+}
+
+/// The versions are those of the map's tables. A shard that has that version or a later one had forgotten the name before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ForgottenWriters {
+    /// The hash of each name, with its version, oldest first.
+    listed: VecDeque<(u64, u64)>,
+    /// Up to this version, any of the team's names may have been forgotten.
+    unlisted_through: u64,
+}
+
+impl Tombstones {
+    /// Whether the table is known to have been dropped, or replaced by a restore.
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.tables.contains(&id)
+    }
+
+    pub(crate) fn add_table(&mut self, id: TableId) {
+        self.tables.push_back(id);
+        self.tables.drain(..self.tables.len().saturating_sub(MAX_TABLES));
+    }
+
+    /// Tells the last version of the tables at which a writer may have been forgotten, or 0. Positions from before are void.
+    pub fn forgotten_at(&self) -> impl Fn(&str) -> u64 + use<> {
+        let teams =
+            Vec::from_iter(self.writers.iter().map(|(team, it)| {
+                (*team, BTreeMap::from_iter(it.listed.iter().copied()), it.unlisted_through)
+            }));
+        move |name| {
+            let own =
+                teams.iter().filter(|(team, ..)| *team == Team::UNCONFINED || team.prefix_in(name).is_some());
+            own.map(|(_, listed, unlisted)| *listed.get(&name_hash(name)).unwrap_or(unlisted))
+                .max()
+                .unwrap_or(0)
+        }
+    }
+
+    /// If there is no room, the team that holds most gives way.
+    pub(crate) fn add_writer(&mut self, team: Team, name: &str, tables_version: u64) {
+        let (hash, own) = (name_hash(name), &mut self.writers.entry(team).or_default().listed);
+        own.retain(|(other, _)| *other != hash);
+        own.push_back((hash, tables_version));
+        if self.writers.values().map(|it| it.listed.len()).sum::<usize>() > MAX_WRITERS
+            && let Some(largest) = self.writers.values_mut().max_by_key(|it| it.listed.len())
+            && let Some((_, version)) = largest.listed.pop_front()
+        {
+            largest.unlisted_through = version;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_team_that_forgets_too_many_writers_casts_doubt_only_on_its_own() {
+        let mut tombstones = Tombstones::default();
+        tombstones.add_writer(Team::UNCONFINED, "feed.w", 1);
+        for nth in 0..MAX_WRITERS as u64 + 2 {
+            tombstones.add_writer(Team::of("ads."), &format!("ads.{nth}"), 10 + nth);
+        }
+        let names = ["feed.w", "feed.other", "ads.0", "ads.other", "ads.3"];
+        assert_eq!(names.map(tombstones.forgotten_at()), [1, 0, 12, 12, 13]);
+    }
+}

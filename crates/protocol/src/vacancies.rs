@@ -1,0 +1,58 @@
+//! The tables that a restore has dropped to make room, and has yet to replace.
+//!
+//! Their names stay reserved even if it fails. Otherwise a worker that restarts would create them anew, and train on empty rows.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use embedps_table::{Table, TableEdit, TableSet};
+
+use crate::{ClusterMap, RestoreStep};
+
+impl ClusterMap {
+    /// The [vacated](Self::vacated) table for which this name is reserved.
+    pub fn vacancy(&self, name: &str) -> Option<&Table> {
+        self.vacated.iter().find(|it| it.name == name || it.former_names.iter().any(|former| former == name))
+    }
+
+    /// The vacated tables count towards the bounds on names.
+    pub(crate) fn tables_and_vacated(&self) -> Cow<'_, TableSet> {
+        let mut all = Cow::Borrowed(&self.tables);
+        if !self.vacated.is_empty() {
+            all.to_mut().tables.extend_from_slice(&self.vacated);
+            all.to_mut().tables.sort_by_key(|table| table.id);
+        }
+        all
+    }
+
+    /// Call it once the step has been applied to the tables.
+    pub(crate) fn follow_restore(&mut self, step: &RestoreStep) {
+        match step {
+            &RestoreStep::Vacate { id, version } => {
+                self.vacated.extend(self.tables.in_place(id).filter(|it| it.version == version).cloned());
+                drop(self.tables.edit(id, version, &TableEdit::Drop));
+            }
+            RestoreStep::Release { name } => {
+                self.vacated.retain(|table| table.name != *name);
+                self.vacated.iter_mut().for_each(|table| table.former_names.retain(|former| former != name));
+            }
+            RestoreStep::Begin { key, .. } => {
+                for staged in self.tables.tables.iter_mut().filter(|it| it.staged == Some(*key)) {
+                    if let Some(old) = self.vacated.iter().find(|old| old.name == staged.name) {
+                        staged.former_names = old.former_names.iter().chain([&old.name]).cloned().collect();
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A name that a table has taken is no longer reserved.
+    pub(crate) fn fill_vacancies(&mut self) {
+        if !self.vacated.is_empty() {
+            let taken = BTreeSet::from_iter(self.tables.visible().map(|table| &table.name));
+            self.vacated.retain(|table| !taken.contains(&table.name));
+            self.vacated.iter_mut().for_each(|table| table.former_names.retain(|name| !taken.contains(name)));
+        }
+    }
+}

@@ -477,8 +477,11 @@ class Client:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
         Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
-        tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. It needs the
-        cluster's secret or a token for their prefix, and memory for the old and the restored tables together.
+        tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. Objects of a table
+        that was dropped, or had another definition, raise `TableNotFound`.
+
+        It needs the cluster's secret or a token for their prefix, and memory for the old and the restored
+        tables together.
 
         If the snapshot is of another cluster, and its shards disagree on a writer's position, a warning names
         that writer. Its `resume` and its batches then fail until it is forgotten.

@@ -174,8 +174,8 @@ class Table:
         """Sends `gradients`, float32 `[len(ids), dim]`, to the table's optimizer, and returns at once.
 
         The gradients of a repeated ID are summed. Each shard applies this client's pushes in order and
-        exactly once. The call waits only while some shard is `max_unacknowledged` pushes behind (see
-        `connect`), or 256 MiB. If it raises an error, it has sent nothing.
+        exactly once. The call waits only while some shard is overloaded, or is `max_unacknowledged` pushes
+        (see `connect`) or 256 MiB behind, or all are 2 GiB behind. If it raises, it has sent nothing.
 
         Args:
             batch: For a client that is a `writer`: a number that is greater than its last in this table. Each

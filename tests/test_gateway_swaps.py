@@ -31,3 +31,12 @@ def test_a_call_after_a_swap_gets_the_new_table(start_cluster: StartCluster, is_
             (waking := Timer(0.3, gateway.process.send_signal, [signal.SIGCONT])).start()
             assert ranker.lookup({"users": [0]})[0][0].item() == due
             waking.join()
+
+
+def test_a_lookup_without_ids_has_the_dim_of_the_table_that_now_has_the_name(cluster, client, name):
+    client.table(name, 1)
+    client.table(f"{name}-2", 2)
+    with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker:
+        for _ in range(6):
+            table = client.rename_table(f"{name}-2", name, swap=True)
+            assert ranker.lookup({name: []})[0][0].shape == (0, table.dim)

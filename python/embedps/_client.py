@@ -477,8 +477,8 @@ class Client:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
         Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
-        tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. Objects of a table
-        that was dropped, or had another definition, raise `TableNotFound`.
+        tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. Objects of a
+        table that was dropped, or had another definition, raise `TableNotFound`.
 
         It needs the cluster's secret or a token for their prefix, and memory for the old and the restored
         tables together.

@@ -2,13 +2,13 @@
 //!
 //! One node is sent all of a shard's rows, and begins the new history only then. The other replicas copy them as usual.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{
     Answer, ClusterMap, Decline, Fill, FillContent, NodeState, Op, ReplicaId, ShardId, Source, WriterState,
 };
-use embedps_table::{TableId, TableSet};
+use embedps_table::TableSet;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -26,8 +26,8 @@ pub trait Backup {
     /// The writers' positions that the shard of this map has in these tables.
     fn writers(&self, map: &ClusterMap, tables: &TableSet, shard: ShardId) -> Vec<WriterState>;
 
-    /// The index at which that shard or its ancestor was cut, and the tables of the cut, if it can tell.
-    fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<(u64, BTreeSet<TableId>)>;
+    /// The index at which that shard or its ancestor was cut, or an earlier one, if it is of this cluster.
+    fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<u64>;
 
     /// A version that this cluster's tables had before any shard was cut, or 0 if it cannot tell.
     fn tables_version(&self, map: &ClusterMap) -> u64;

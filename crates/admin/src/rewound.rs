@@ -42,10 +42,10 @@ impl Rewound {
                 continue;
             }
             let (mut now, births) = writers(admin, survey.map.clone(), shard).await?;
-            if let Some((index, tables)) = backup.cut(settled, shard) {
+            if let Some(index) = backup.cut(settled, shard) {
                 // A name that was taken anew may well have passed its old position.
                 for (writer, _) in now.iter_mut().zip(births).filter(|(_, born)| *born > index) {
-                    writer.positions.retain(|(table, _)| !tables.contains(table));
+                    writer.positions.clear();
                 }
             }
             let now = positions(now);

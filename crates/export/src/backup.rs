@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
-use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, ShardId, WriterState};
-use embedps_table::{Aspects, Table, TableId, TableSet, TableSpec};
+use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
+use embedps_table::batch::{Action, sparing_header};
+use embedps_table::{Aspects, Table, TableSet, TableSpec};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -144,12 +145,13 @@ impl Backup for SnapshotBackup {
         map.ranges.of(shard).map_or(Vec::new(), |range| dealer.deal(range, &tables))
     }
 
-    fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<(u64, BTreeSet<TableId>)> {
+    fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<u64> {
         let (range, parts) =
             (map.ranges.of(shard).filter(|_| self.snapshot.is_of(map.cluster))?, &self.snapshot.parts);
         let mut cuts = parts.iter().flat_map(|part| part.about.ranges.iter().zip(&part.about.cut_indexes));
-        let (_, index) = cuts.find(|(it, _)| it.overlaps(HashRange { last: range.first, ..range }))?;
-        Some((*index, Ticket::tables_in(&parts[0].source).collect()))
+        let cut = cuts.find(|(it, _)| it.overlaps(HashRange { last: range.first, ..range }));
+        // A snapshot of release 0.3.0 does not say, and may be older than any writer.
+        Some(cut.map_or(0, |(_, index)| *index))
     }
 
     fn tables_version(&self, map: &ClusterMap) -> u64 {
@@ -176,7 +178,9 @@ impl Backup for SnapshotBackup {
             let chunks = stream::iter(sources.concat()).then(|source| self.chunks(source)).try_flatten();
             anyhow::Ok(chunks.try_filter_map(move |(nth, mut chunk)| {
                 chunk.retain(0, |id| range.contains(map.hash_of(id)));
-                ready(Ok(heirs[nth].filter(|_| !chunk.ids.is_empty()).map(|table| assignment(table, &chunk))))
+                ready(Ok(heirs[nth]
+                    .filter(|_| !chunk.ids.is_empty())
+                    .map(|table| assignment(table, &chunk, map.level))))
             }))
         };
         contents.try_flatten_stream().map_err(|error| format!("{error:#}")).boxed_local()
@@ -188,10 +192,17 @@ fn has_optimizer_of(spec: &TableSpec, other: &TableSpec) -> bool {
     spec.with(Aspects { optimizer: true, ..Aspects::NONE }, other).with_lr(0.0) == spec.with_lr(0.0)
 }
 
-fn assignment(table: &Table, chunk: &Columns) -> FillContent {
+fn assignment(table: &Table, chunk: &Columns, level: Level) -> FillContent {
     let mut buffer = Vec::new();
     let (action, width, values) = chunk.edit(&mut buffer).section(&table.spec);
-    let mut batch = action.header(table.id, width, chunk.ids.len() as u32).to_vec();
+    let count = chunk.ids.len() as u32;
+    // A split, a restore or an `alter` may have left some pools above their share.
+    let spares_rows = level >= Level::SECOND && action == Action::Assign && table.spec.capacity.is_some();
+    let mut batch = Vec::from(if spares_rows {
+        sparing_header(table.id, width, count)
+    } else {
+        action.header(table.id, width, count)
+    });
     batch.extend(chunk.ids.iter().flat_map(|id| id.to_le_bytes()));
     batch.extend(values.iter().flat_map(|value| value.to_le_bytes()));
     FillContent::Rows(batch.into())

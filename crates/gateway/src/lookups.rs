@@ -151,6 +151,10 @@ async fn look_up(
     let keys =
         Vec::from_iter(tables.iter().zip(&request.keys).map(|(table, it)| Keys { table, ids: &it.ids }));
     let skip = if request.skip_unavailable { Skip::Unavailable } else { Skip::Nothing };
+    if keys.iter().all(|it| it.ids.is_empty()) {
+        // No shard is asked, so none would show a newer map.
+        let _ = client.tables(timeout / 2).await;
+    }
     let rows = client.lookup_many(&keys, skip, timeout)?.await?;
     let Some(map) = client.map_as_of(rows.map_version(), MAP_PATIENCE).await? else { return Ok(None) };
     let now = |table: &Table| map.tables.get(table.id).map(|it| (&it.name, it.spec.wire));

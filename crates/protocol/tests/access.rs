@@ -186,3 +186,23 @@ fn a_node_bars_no_table_by_an_older_map_than_the_senders() {
         }
     }
 }
+
+#[test]
+fn a_program_of_level_1_copies_no_table_after_a_split() {
+    let (shard, mut split) = (ShardId(0), ClusterMap::clone(&map()));
+    split.shards.push(split.shards[0].clone());
+    let from = embedps_table::Cursor { table: OWN, hash: 0 };
+    for (mut op, copies) in [
+        (Op::Scan { shard, claims: [].into(), from, then: Vec::new(), cut: None }, true),
+        (Op::Changes { shard, claims: [].into(), queries: Vec::new() }, true),
+        (Op::Cut { shard, step: CutStep::Advance { key: KEY, to: from } }, true),
+        (Op::OpenSession { shard, key: KEY }, false),
+    ] {
+        let mut may = |newest, map| {
+            let access = Access { role: Role::Owner, prefix: None, levels: Levels::new(1, newest) };
+            access.admit(&mut op, || Some(map)).is_continue()
+        };
+        assert!(may(1, map()) && may(2, split.clone().into()));
+        assert_eq!(may(1, split.clone().into()), !copies);
+    }
+}

@@ -1,6 +1,8 @@
 """A client's restores, clones and forks, and a gateway's callers, reach its own cluster and no other."""
 
 import multiprocessing
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -26,7 +28,8 @@ def test_restores_clones_and_forks_follow_a_cluster_whose_first_address_is_anoth
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(1, replicas=1)
-    with cluster.connect() as client:
+    with cluster.connect() as client, ExitStack() as closing:
+        early, began = [closing.enter_context(cluster.connect()) for _ in range(4)], time.monotonic()
         table = client.table("t", 1)
         count(table)
         count(table)
@@ -35,7 +38,8 @@ def test_restores_clones_and_forks_follow_a_cluster_whose_first_address_is_anoth
         heir = cluster.add_node()
         eventually(lambda: len(cluster.status()["nodes"]) == 2, "the new node to join")
         cluster.run("drain", cluster.nodes[0].address)
-        client.tables()
+        for each in client, *early:
+            each.tables()
         # A node exits if its --join leads to another cluster.
         heir.stop()
         heir.join = heir.address
@@ -51,6 +55,9 @@ def test_restores_clones_and_forks_follow_a_cluster_whose_first_address_is_anoth
             (child := multiprocessing.get_context("fork").Process(target=check, daemon=True)).start()
             child.join(PATIENCE_S)
             assert child.exitcode == 0
+            # Each client compares its addresses at a random time in its first minute.
+            time.sleep(max(0, began + 61 - time.monotonic()))
+            assert all(counts(it.table("t")) == {2} for it in early)
 
 
 def test_a_gateway_serves_no_cluster_that_has_taken_its_own_ones_address(start_cluster: StartCluster) -> None:

@@ -9,25 +9,30 @@ from test_recover_from_snapshot import destroy, snapshot
 from test_recover_plans import IDS, counts
 
 
-def train(cluster: Cluster, batches: int, step: float) -> None:
+def train(cluster: Cluster, batches: int, step: float, name: str = "counts") -> None:
     with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
-        table = counts(client)
+        table = counts(client, name)
         for batch in range(client.resume(table), batches):
             table.push(IDS, np.full((len(IDS), 1), -step, np.float32), batch=batch).result(PATIENCE_S)
 
 
-def test_the_next_job_of_a_name_skips_no_batch_of_a_restored_table(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("case", ["restored", "another-restored"])
+def test_the_next_job_of_a_name_skips_no_batch(start_cluster: StartCluster, case: str) -> None:
     cluster = start_cluster(3, shards=3, replicas=1)
     train(cluster, 3, 1)
+    train(cluster, 3, 1, "other")
     path = snapshot(cluster)
-    cluster.run("restore", path)
+    if case == "restored":
+        cluster.run("restore", path)
     with cluster.connect() as client:
         client.forget_writer("w")
+    if case == "another-restored":
+        cluster.run("restore", path, "--table", "other")
     train(cluster, 5, 100)
 
     catalog = cluster.catalog_leader()
     destroy([next(node for node in cluster.nodes if node is not catalog)])
-    cluster.run("recover", "--yes", "--from", path, "--same-table", "counts")
+    cluster.run("recover", "--yes", "--from", path, "--same-table", "counts", "--same-table", "other")
     with cluster.connect() as client:
         assert client.writers()["w"]["counts"] is None, "the writer is not stopped"
 

@@ -8,4 +8,4 @@
 
 **Fix.** It covers every table that takes rows, and a snapshot without indexes counts as older than any name.
 
-**Test.** `test_the_next_job_of_a_name_skips_no_batch_of_a_restored_table`.
+**Test.** `test_the_next_job_of_a_name_skips_no_batch`.

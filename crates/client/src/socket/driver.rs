@@ -80,6 +80,7 @@ struct Link {
     task: AbortHandle,
     outbox: Outbox,
     failure: Option<embedps_net::Error>,
+    has_answered: bool,
     /// Requests that an older node could not decode. They wait for the link's task, which knows the node's levels.
     held: Vec<Request>,
     holds: Arc<Notify>,
@@ -108,6 +109,17 @@ impl<T> Drop for Call<T> {
 }
 
 impl State {
+    pub(super) fn hear(&mut self, node: &Address) {
+        self.heard_at = Instant::now();
+        if let Some(link) = self.links.get_mut(node) {
+            link.has_answered = true;
+        }
+    }
+
+    pub(super) fn has_heard(&self, node: &Address) -> bool {
+        self.links.get(node).is_some_and(|link| link.has_answered)
+    }
+
     /// Why the last connection to the node ended.
     pub(super) fn link_failure(&self, node: &Address) -> Option<&embedps_net::Error> {
         self.links.get(node)?.failure.as_ref()
@@ -437,7 +449,8 @@ impl Driver {
         let (outbox, holds) = (Outbox::new(self.outbox_bytes), Arc::new(Notify::new()));
         let running = link::run(self.clone(), node.clone(), callee, outbox.clone(), holds.clone());
         let (task, held) = (self.spawn_in(state, running), Vec::new());
-        let link = Link { callee, task, outbox: outbox.clone(), failure: None, held, holds };
+        let link =
+            Link { callee, task, outbox: outbox.clone(), failure: None, has_answered: false, held, holds };
         state.links.insert(node, link);
         outbox
     }

@@ -87,7 +87,7 @@ async fn receive(driver: &Arc<Driver>, node: &Address, reader: Reader, outbox: &
             }
         }
         let _ = driver.act(|state, now| {
-            state.heard_at = tokio::time::Instant::now();
+            state.hear(node);
             responses.drain(..).for_each(|it| state.core.handle_response(now, node, it));
         });
         if let Some(Err(error)) = next {

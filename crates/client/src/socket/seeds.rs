@@ -3,7 +3,7 @@
 //! The first node to send a map decides which cluster a client uses. If the list spans two, that is chance, and the
 //! workers of one job would train different tables. So every seed is asked for its cluster until it has named one.
 //! Those that the map names as members will hardly name another, and thousands of workers may be calling them just now,
-//! so they are asked later.
+//! so they are asked later, and only if they have not answered by then.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,14 +27,17 @@ pub(super) fn start(
     seeds: Vec<Address>,
     map: &WorkerMap,
 ) -> oneshot::Receiver<TwoClusters> {
-    let (members, strangers): (Vec<_>, _) = seeds.into_iter().partition(|seed| map.nodes.contains_key(seed));
+    let (mut members, strangers): (Vec<_>, _) =
+        seeds.into_iter().partition(|seed| map.nodes.contains_key(seed));
     let (sender, verdict) = oneshot::channel();
     driver.spawn(compare(driver.clone(), strangers, map.cluster, Some(sender)));
     let delay = Duration::from_millis(embedps_net::random() % MEMBERS_SPREAD.as_millis() as u64);
-    let later = compare(driver.clone(), members, map.cluster, None);
+    let (later, ours) = (driver.clone(), map.cluster);
+    members.retain(|seed| !driver.lock().has_heard(seed));
     driver.spawn(async move {
         sleep(delay).await;
-        later.await;
+        members.retain(|seed| !later.lock().has_heard(seed));
+        compare(later, members, ours, None).await;
     });
     verdict
 }

@@ -240,3 +240,14 @@ def test_a_token_that_expires_loses_its_connections_and_a_worker_takes_the_next(
     (tmp_path / "tokens").write_text(brief)
     with pytest.raises(embedps.ConnectError, match="has expired"):
         cluster.connect()
+
+
+def test_a_team_can_free_the_name_of_a_table_that_has_left_its_prefix(
+    client: embedps.Client, team: Team, name: str
+) -> None:
+    with team.connect() as own:
+        trained(own, old := f"{team.prefix}t")
+        client.rename_table(old, name, timeout=PATIENCE_S)
+        own.drop_table(old, PATIENCE_S)
+        assert own.table(old, 1).stats()["rows"] == 0
+    assert (client.table(name).pull(IDS) == -1).all()

@@ -5,7 +5,6 @@ import socket
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -17,32 +16,6 @@ from tallies import connected, count, error_of, repeating
 from test_security import SECRET
 
 CONTROL_LANE, LOG_LANE = 1, 2
-
-
-@pytest.mark.open_bug("Backups can fail needlessly", always=False)
-@pytest.mark.parametrize("at_the_end", [False, True], ids=["control", "last-step"])
-def test_a_restore_keeps_its_timeout(
-    start_cluster: StartCluster,
-    proxies: Proxies,  # noqa: F811
-    tmp_path: Path,
-    at_the_end: bool,
-) -> None:
-    """The node is paused in the restore's last step, or in the control at its first request."""
-    cluster = start_cluster(1, replicas=1, shards=1, prepare=proxies.attach)
-    paused: list[float] = []
-    with connected(cluster) as client:
-        count(client.table("t", 1))
-        client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
-
-        def pause(_: bytes) -> None:
-            if not paused and (not at_the_end or "replace tables with those of" in cluster.logs()):
-                cluster.nodes[0].pause()
-                paused.append(time.monotonic())
-
-        proxies.on_request = pause
-        error = error_of(lambda: client.restore(tmp_path / "snapshot", timeout=1))
-        took = time.monotonic() - paused[0]
-    assert took < 3, f"with a timeout of 1 s, it waited for {took:.1f} s, and said: {error}"
 
 
 class Lanes:

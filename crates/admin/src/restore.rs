@@ -13,7 +13,6 @@ use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ask::SLOW;
 use crate::caller::{Caller, routes};
 use crate::scan::writer_page;
 use crate::{Admin, Error, Histories, MIN_PATIENCE, Owner, PARALLEL_REQUESTS, ask_every_shard};
@@ -272,8 +271,8 @@ impl Staged<'_> {
     /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error it is not known
     /// whether they are in place.
     pub async fn finish(&mut self) -> Result<Option<Vec<Table>>, Error> {
-        // From here on, giving up leaves the caller in doubt, which is worse than being late.
-        self.patience = self.patience.max(SLOW);
+        // From here on, giving up leaves the caller in doubt, which a cluster that is well must never do.
+        self.patience = self.patience.max(MIN_PATIENCE);
         let step = match self.purpose {
             Purpose::Restore => RestoreStep::Finish { key: self.key },
             Purpose::Clone => RestoreStep::FinishAsNew { key: self.key },

@@ -67,7 +67,7 @@ pub enum RestoreStep {
     Renew { key: u64 },
     /// Drops this version of a table to make room. Its names stay reserved until a table takes its place. Since level 2.
     Vacate { id: TableId, version: u64 },
-    /// Frees such a name, and is refused for any other. Since level 2.
+    /// Frees such a name or a table's former one, and is refused for any other. Since level 2.
     Release { name: String },
 }
 

@@ -10,9 +10,10 @@ use embedps_table::{Table, TableEdit, TableSet};
 use crate::{ClusterMap, RestoreStep};
 
 impl ClusterMap {
-    /// The [vacated](Self::vacated) table for which this name is reserved.
+    /// The [vacated](Self::vacated) or renamed table for which this name is reserved.
     pub fn vacancy(&self, name: &str) -> Option<&Table> {
-        self.vacated.iter().find(|it| it.name == name || it.former_names.iter().any(|former| former == name))
+        let has_had = |it: &&Table| it.name == name || it.former_names.iter().any(|former| former == name);
+        self.vacated.iter().find(has_had).or_else(|| self.tables.formerly_named(name))
     }
 
     /// The vacated tables count towards the bounds on names.
@@ -33,6 +34,10 @@ impl ClusterMap {
                 drop(self.tables.edit(id, version, &TableEdit::Drop));
             }
             RestoreStep::Release { name } => {
+                // A team cannot name a table that was renamed out of its prefix.
+                if let Some(&Table { id, version, .. }) = self.tables.formerly_named(name) {
+                    drop(self.tables.edit(id, version, &TableEdit::Free(name.clone())));
+                }
                 self.vacated.retain(|table| table.name != *name);
                 self.vacated.iter_mut().for_each(|table| table.former_names.retain(|former| former != name));
             }

@@ -28,7 +28,7 @@ pub enum TableCall {
     Open(String),
     /// Lists all tables.
     List,
-    /// Deletes the table and its rows, or frees a reserved name. It gives no table if a restore had left the name reserved.
+    /// Deletes the table and its rows, or frees a reserved name. It gives no table if the client's map has none for that name.
     Drop(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
     SetRate(Table, Rate),
@@ -86,7 +86,7 @@ enum Stage {
     DropAtFirstLevel(Table),
     /// Fetches the map without the table, so that its handles fail from now on. If it has changed instead, this begins again.
     Dropped(Table),
-    /// No table has the name, but a restore may have left it reserved.
+    /// No table has the name, but it may be reserved for one that a restore has dropped, or that is outside the token's prefix.
     Release(String),
     WriterForgotten(Arc<str>),
     SetRate(Table, Rate),

@@ -209,7 +209,7 @@ impl Case<'_> {
         Ok(if needs_facts { check_disks(map, what, bytes, |node| roster.said(node)) } else { Ok(()) })
     }
 
-    /// What each node uses once it is up and has all its rows. It is `None` while it loads a shard whose size nobody knows.
+    /// What each node uses once it is up and has all its rows. It is `None` while it lacks a shard, and nobody knows the size of any.
     fn used_bytes(&self) -> BTreeMap<&Address, Option<u64>> {
         let Self { env, map, roster, .. } = *self;
         let up = BTreeMap::from_iter(roster.up(env, map));
@@ -221,13 +221,21 @@ impl Case<'_> {
                 *best = (up.contains_key(node), *bytes).max(*best);
             }
         }
+        // A shard without a whole replica may wait for `recover` for hours. IDs are spread evenly, so the others tell its size.
+        let in_all = |(shard, (_, bytes)): (&ShardId, &(bool, u64))| {
+            let all_bytes = (u128::from(*bytes) << u64::BITS) / map.ranges.of(*shard)?.width();
+            Some(u64::try_from(all_bytes).unwrap_or(u64::MAX))
+        };
+        let all_bytes = sizes.iter().filter_map(in_all).max();
         let mut used = BTreeMap::from_iter(up.iter().map(|(node, said)| (*node, Some(said.used_bytes))));
         for (shard, node) in
             map.shard_ids().flat_map(|shard| homes(map, shard).map(move |node| (shard, node)))
         {
             let own = up.get(node).map(|said| &said.sizes);
             if own.is_none_or(|own| own.binary_search_by_key(&shard, |(shard, _)| *shard).is_err()) {
-                let size = sizes.get(&shard).map(|(_, bytes)| *bytes).or(own.is_none().then_some(0));
+                let estimate = all_bytes.map(|bytes| map.portion(shard).of(bytes));
+                let size =
+                    sizes.get(&shard).map(|(_, bytes)| *bytes).or(estimate).or(own.is_none().then_some(0));
                 let sum = used.entry(node).or_insert(Some(0));
                 *sum = sum.zip(size).map(|(sum, bytes)| sum.saturating_add(bytes));
             }

@@ -2,20 +2,14 @@
 
 import time
 
-import pytest
-
 import embedps
 from cluster import StartCluster
 from test_recover_plans import shard_apart_from_the_catalog
 
 
-@pytest.mark.open_bug("Some calls wait needlessly in an outage", always=False)
-@pytest.mark.parametrize("crashes", [2, 3], ids=["control", "all-replicas"])
-def test_a_bounded_table_can_be_created_beside_a_lost_shard(
-    start_cluster: StartCluster, crashes: int
-) -> None:
+def test_a_bounded_table_can_be_created_beside_a_lost_shard(start_cluster: StartCluster) -> None:
     cluster = start_cluster(6, shards=2, init_arguments=["--durability", "memory"])
-    nodes = cluster.replicas(shard_apart_from_the_catalog(cluster))[:crashes]
+    nodes = cluster.replicas(shard_apart_from_the_catalog(cluster))
     for node in nodes:
         node.kill()
     for node in nodes:

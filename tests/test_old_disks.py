@@ -254,3 +254,18 @@ def test_a_lone_node_whose_log_is_damaged_does_not_pass_for_a_new_one(start_clus
     status = cluster.status()
     assert not status["healthy"] and "`embedps recover`" in str(status["problems"])
     assert "will be rebuilt" not in node.log.read_text()
+
+
+def test_a_mark_that_is_deleted_comes_back(start_cluster: StartCluster) -> None:
+    """With its default of RemoveIPC=yes, systemd deletes a user's files in /dev/shm when they log out."""
+    cluster = start_cluster()
+    dead, restarted, _ = cluster.nodes
+    for file in restarted.marks.iterdir():
+        file.unlink(missing_ok=True)
+    add(cluster, 5)
+    eventually(lambda: "was deleted, and is put back" in restarted.log.read_text(), "a warning")
+    dead.kill()
+    assert restarted.stop() == 0
+    restarted.start()
+    with cluster.connect() as client:
+        assert set(client.table("counts", timeout=40).pull(IDS, 40).ravel().tolist()) == {5}

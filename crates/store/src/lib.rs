@@ -137,8 +137,8 @@ impl Store {
         let lock = folder::lock(disk, folder)?;
         let identity = folder::identify(disk, folder, address, options.levels)?;
         let disk_id = identity.disk_id;
-        let mark_path = mark::path(&options.mark_folder, address, disk_id);
-        let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
+        let mark = Mark::open(mark::path(&options.mark_folder, address, disk_id), disk_id);
+        let outbox = Arc::new(Outbox::new(events, mark.clone()));
         // Declared before the queues, so that an early return closes them before it waits for the threads.
         let mut threads = Threads(Vec::new());
         let (readers, serve) = Readers::new();
@@ -155,15 +155,14 @@ impl Store {
             identity.upgrade(disk)?;
             identity.announce_floor(disk);
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
-            let mark = Mark::open(mark_path.clone(), disk_id);
             let (writer, found) = log::open(disk, identity, mark.clone(), options.log_file_bytes)?;
             // The log itself now says what the mark did.
             mark.note_life(None);
-            Ok((checkpoints, writer, mark, Found { checkpoints: heads, unreadable, ..found }))
+            Ok((checkpoints, writer, Found { checkpoints: heads, unreadable, ..found }))
         };
-        let (checkpoints, writer, mark, found) = load().inspect_err(|error| {
+        let (checkpoints, writer, found) = load().inspect_err(|error| {
             if matches!(error, OpenError::File(error) if error.is_sync()) {
-                mark::remove(&mark_path);
+                mark.revoke();
             }
         })?;
 

@@ -10,10 +10,12 @@
 //! A mark on a disk could be restored together with the log that it vouches for. So none is kept or read there.
 //! Nor may a copy of a mark count. So its checksums cover the identity of its file, and each change makes a new file:
 //! saved bytes that are written over it belong to an earlier one.
+//!
+//! Others may delete the file, as systemd does when its user logs out. The process still knows the note, and puts it back.
 
 use std::fs;
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::UNIX_EPOCH;
@@ -45,6 +47,10 @@ pub(crate) fn remove(path: &Path) {
     let _ = fs::remove_file(draft_path(path));
 }
 
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
 fn draft_path(path: &Path) -> PathBuf {
     path.with_extension("draft")
 }
@@ -53,7 +59,7 @@ fn draft_path(path: &Path) -> PathBuf {
 #[derive(Clone, Debug)]
 pub(crate) struct Mark(Arc<Mutex<Note>>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Note {
     path: PathBuf,
     /// `None` where the machine has no place for a mark.
@@ -64,11 +70,13 @@ struct Note {
     lives: Vec<MarkedLife>,
     /// Whether some of the lives could not be read.
     lacks_lives: bool,
+    /// Whether the log has said that the file cannot be put back.
+    is_missed: bool,
 }
 
 impl Mark {
     pub(crate) fn open(path: PathBuf, disk_id: u64) -> Self {
-        let mut note = Note { path, file: None, seed: 0, batch: None, lives: Vec::new(), lacks_lives: false };
+        let mut note = Note { path, ..Note::default() };
         if let Err(cause) = note.read(disk_id) {
             tracing::warn!(
                 "cannot keep a mark at {}: {cause}; after each restart this node will wait for all its \
@@ -117,6 +125,30 @@ impl Mark {
         note.save().map_err(|cause| FileError::new(Action::Remove, &note.path, cause))
     }
 
+    /// Puts the mark back if it has been deleted, as [`Self::advance`] does too.
+    pub(crate) fn keep(&self) {
+        let mut note = self.note();
+        let Some(file) = note.file.as_ref().filter(|file| !is_at(file, &note.path)) else { return };
+        match note.replace(file) {
+            Ok(successor) => (note.file, note.is_missed) = (Some(successor), false),
+            Err(_) if note.is_missed => {}
+            Err(cause) => {
+                note.is_missed = true;
+                tracing::warn!(
+                    "the mark {} was deleted, and cannot be put back: {cause}; a restart would count as a reboot",
+                    note.path.display()
+                );
+            }
+        }
+    }
+
+    /// Removes the mark for as long as this process runs.
+    pub(crate) fn revoke(&self) {
+        let mut note = self.note();
+        note.file = None;
+        remove(&note.path);
+    }
+
     fn note(&self) -> MutexGuard<'_, Note> {
         self.0.lock().expect("nothing panics with the lock held")
     }
@@ -156,8 +188,24 @@ impl Note {
         Ok(())
     }
 
-    /// Puts a new file in the place of this one. An exchange brings no mark back that has been removed.
+    /// Puts a new file in the place of this one.
     fn replace(&self, present: &fs::File) -> io::Result<fs::File> {
+        match self.exchange(present) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                fs::DirBuilder::new().recursive(true).mode(0o700).create(folder_of(&self.path))?;
+                open_private(&self.path)?;
+                tracing::warn!(
+                    "the mark {} was deleted, and is put back. If that happens while the node is stopped, its next \
+                     start counts as a reboot. Run it as a system user, or set RemoveIPC=no in logind.conf",
+                    self.path.display()
+                );
+                self.exchange(present)
+            }
+            result => result,
+        }
+    }
+
+    fn exchange(&self, present: &fs::File) -> io::Result<fs::File> {
         let path = draft_path(&self.path);
         let exchange = || {
             let draft = fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?;
@@ -186,6 +234,10 @@ impl Note {
     }
 }
 
+fn is_at(file: &fs::File, path: &Path) -> bool {
+    matches!((file.metadata(), path.symlink_metadata()), (Ok(open), Ok(named)) if open.ino() == named.ino())
+}
+
 /// The seed for this very file. Older kernels keep no time of birth, but number a file system's files in order too.
 fn bind(seed: u64, file: &fs::Metadata) -> u64 {
     let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
@@ -194,7 +246,7 @@ fn bind(seed: u64, file: &fs::Metadata) -> u64 {
 
 /// Anyone may create files in `/dev/shm`, so neither a link nor another user's file is accepted.
 fn open_private(path: &Path) -> io::Result<fs::File> {
-    if !IN_MEMORY.contains(&(rustix::fs::statfs(path.parent().unwrap_or(path))?.f_type as u32)) {
+    if !IN_MEMORY.contains(&(rustix::fs::statfs(folder_of(path))?.f_type as u32)) {
         return Err(io::Error::other("that file system is not in memory"));
     }
     let mut options = fs::File::options();

@@ -1,17 +1,17 @@
 //! What the store's threads share. Once one of them has failed, none reports a success again.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use embedps_protocol::disk::{DiskEvent, DiskRoom};
 
-use crate::{FileError, StoreEvent, mark};
+use crate::mark::Mark;
+use crate::{FileError, StoreEvent};
 
 pub(crate) struct Outbox {
     events: Box<dyn Fn(StoreEvent) + Send + Sync>,
-    mark_path: PathBuf,
+    pub(crate) mark: Mark,
     failed: AtomicBool,
     /// A checkpoint has found the disk full, so the log should give up its spare files.
     pub(crate) room_wanted: AtomicBool,
@@ -20,9 +20,9 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn new(events: Box<dyn Fn(StoreEvent) + Send + Sync>, mark_path: PathBuf) -> Self {
+    pub(crate) fn new(events: Box<dyn Fn(StoreEvent) + Send + Sync>, mark: Mark) -> Self {
         let (failed, room_wanted, room) = Default::default();
-        Self { events, mark_path, failed, room_wanted, room }
+        Self { events, mark, failed, room_wanted, room }
     }
 
     pub(crate) fn send(&self, event: DiskEvent) {
@@ -42,7 +42,7 @@ impl Outbox {
             Ok(Err(error)) => {
                 // After a failed sync nobody knows what the disk holds, so nothing may vouch for it.
                 if error.is_sync() {
-                    mark::remove(&self.mark_path);
+                    self.mark.revoke();
                 }
                 error.to_string()
             }

@@ -41,6 +41,9 @@ pub(crate) fn serve(
     loop {
         queue.measure();
         queue.receive(patience);
+        if queue.waiting.is_empty() {
+            outbox.mark.keep();
+        }
         if outbox.has_failed() || (queue.closed && queue.waiting.is_empty()) {
             return Ok(());
         }

@@ -270,6 +270,29 @@ fn a_copy_of_a_mark_proves_nothing_however_it_is_put_back() {
 }
 
 #[test]
+fn a_mark_that_is_deleted_is_put_back_with_or_without_a_write() {
+    for (writes, keeps_folder) in [(false, false), (false, true), (true, false), (true, true)] {
+        let machine = Machine::new();
+        let old = write_term(&machine, 1);
+        let (running, _) = machine.open();
+        running.write([meta(A, 2)]);
+        // Each is one step, since the store may put the mark back at any moment.
+        if keeps_folder {
+            fs::remove_file(machine.marks().join(image(&machine.marks()).pop_first().unwrap().0)).unwrap();
+        } else {
+            fs::rename(machine.marks(), machine.marks().with_extension("gone")).unwrap();
+        }
+        if writes {
+            running.write([meta(A, 3)]);
+        }
+        drop(running);
+        assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+        restore(&machine.data(), &old);
+        assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
+    }
+}
+
+#[test]
 fn a_mark_is_kept_though_no_new_file_can_be_made() {
     let machine = Machine::new();
     let old = write_term(&machine, 1);

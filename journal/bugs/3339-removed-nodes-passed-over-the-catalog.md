@@ -23,5 +23,5 @@ Or their marks have returned with their disks. Then all is as after a crash of t
 **Tests.** `test_drained_nodes_that_never_held_the_catalog_serve_no_old_rows`, `old_disks_wait_for_a_silent_catalog_even_through_another_restart`, `one_replica_that_has_rebooted_serves_without_the_catalog`.
 `a_shard_that_started_without_the_catalog_is_checked_when_that_returns` had demanded the old answer after a reboot. It now restores the marks too.
 
-**Cost.** A shard whose majority has rebooted serves only once the catalog does. If a replica's process crashes during that wait, it again needs an answer from every other voter.
+**Cost.** A shard whose majority has rebooted serves only once the catalog does. If a replica's process crashed during that wait, it again needed an answer from every other voter, until [3600](3600-an-unchecked-replica-recovered-twice.md).
 The simulator had expected `recover` to name every shard that does not serve. It now expects it to leave such a shard alone, and judges that shard once the catalog is back.

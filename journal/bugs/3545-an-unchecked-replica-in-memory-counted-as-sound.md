@@ -12,7 +12,6 @@ The fault model's second rule forbids a loss beside an unproven disk. It read th
 
 **Test.** `no_voter_may_be_lost_until_the_rebooted_ones_are_checked`, in both modes. It also demands that the loss is admitted once the catalog has answered.
 
-**What remains.** The product is unchanged: this shard refuses until `recover`. That is the cost which 3339 records, and the guarantees now list it.
-Before 3339 a replica that had recovered needed no second proof. A stored state "recovered, but unchecked" would bring that back. It needs a new record at level 2, and has not been tried.
+**Since.** That left the product unchanged, and eased the fault model. [3600](3600-an-unchecked-replica-recovered-twice.md) has mended the product, and reversed that test.
 
 Seed 170 of `--alterations` failed likewise. It was studied independently, with the same cause and fix.

@@ -86,7 +86,7 @@ BUGS = [
         [
             Edit(
                 f"{GROUP}/mod.rs",
-                "meta.trust != disk::Trust::Current",
+                "meta.trust >= disk::Trust::Unproven",
                 "meta.trust == disk::Trust::RolledBack",
             )
         ],

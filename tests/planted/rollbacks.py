@@ -60,7 +60,7 @@ BUGS = [
     Bug(
         "serves-before-catalog",
         "A replica that has restarted serves before the catalog has answered.",
-        [Edit(f"{GROUP}/catching_up.rs", "replica.trust.begin_probation();", "")],
+        [Edit(f"{GROUP}/catching_up.rs", "replica.trust.begin_probation(replica.meta.trust);", "")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(

@@ -21,16 +21,18 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
-/// Whether a disk holds all that was ever synced to it.
+/// Whether a disk holds all that was ever synced to it. The numbers order the variants by doubt, and are not stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trust {
     /// It does: the mark in the machine's memory says so.
-    Current,
+    Current = 0,
     /// There is no mark, as after a reboot.
     #[default]
-    Unproven,
+    Unproven = 2,
     /// It does not: the mark is ahead of it.
-    RolledBack,
+    RolledBack = 3,
+    /// Only of a replica, from level 2 on. It has caught up with the voters that it knows, but they may all be former ones.
+    Unchecked = 1,
 }
 
 /// What a replica must remember besides its entries and rows.
@@ -44,7 +46,7 @@ pub struct Meta {
     pub vote: Option<ReplicaId>,
     /// The log is committed at least this far.
     pub commit: u64,
-    /// Anything but [`Trust::Current`] until it has asked the other voters and caught up with them.
+    /// At least [`Trust::Unproven`] until it has asked the other voters and caught up with them.
     pub trust: Trust,
     /// The newest membership that it knows to be committed.
     pub members: Membership,

@@ -7,7 +7,7 @@
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
 //!    end of a process loses a shard's data, except an orderly stop that is not cut short.
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
-//!    of the lost one. A disk is unproven until its replica is checked, since a restart before that begins the proof anew.
+//!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!    With more than one replica a shard that time comes only after `recover`, so `regrowth` deals this fault.
 //! 4. Those back at stale marks are no majority of the voters of that time, even if some have been removed since.
@@ -128,13 +128,8 @@ impl FaultModel {
         member: &Member,
         on_node: Option<&ReplicaReport>,
     ) -> Standing {
-        let machine = &world.machines[world.numbers[&member.node]];
-        let (mut seen, image) = (world.standing(shard, member, on_node), &machine.disk.image);
-        // In memory mode the disk shows this only after an orderly stop.
-        if !world.is_on_disk(shard) && machine.process.as_ref().is_some_and(|it| it.node.may_be_former(shard))
-        {
-            seen = seen.max(Standing::Unproven);
-        }
+        let seen = world.standing(shard, member, on_node);
+        let image = &world.machines[world.numbers[&member.node]].disk.image;
         let is_repaired = |hurt: &Standing| {
             let is_durable = *hurt == Standing::RolledBack || image.checkpoints.contains_key(&shard);
             seen == Standing::Sound && is_durable && on_node.is_some_and(|replica| replica.fresh)
@@ -218,8 +213,10 @@ impl World {
         let machine = &self.machines[self.numbers[&member.node]];
         let (disk, is_held) = (&machine.disk, on_node.is_some_and(|replica| replica.id == member.id));
         if !self.is_on_disk(shard) && !disk.image.holds(shard, member.id) {
+            let would_store = machine.process.as_ref().and_then(|it| it.node.stored_trust(shard));
             return match on_node.filter(|_| is_held) {
                 Some(replica) if replica.phase == Phase::Recovering => Standing::Unproven,
+                Some(_) if would_store >= Some(Trust::Unproven) => Standing::Unproven,
                 Some(_) => Standing::Sound,
                 None => Standing::Lost,
             };
@@ -231,7 +228,7 @@ impl World {
             return Standing::Lost;
         }
         match meta.trust.max(disk.trust()) {
-            Trust::Current => Standing::Sound,
+            Trust::Current | Trust::Unchecked => Standing::Sound,
             Trust::Unproven => Standing::Unproven,
             Trust::RolledBack => Standing::RolledBack,
         }
@@ -245,7 +242,7 @@ mod tests {
     use crate::dice::ms;
 
     #[test]
-    fn no_voter_may_be_lost_until_the_rebooted_ones_are_checked() {
+    fn a_voter_may_be_lost_once_the_rebooted_ones_have_recovered() {
         for durability in [Durability::Disk, Durability::Memory] {
             let mut plan = Plan::calm(0);
             (plan.nodes, plan.settings.shards, plan.settings.durability) = (12, 4, durability);
@@ -260,10 +257,8 @@ mod tests {
             assert!(world.run_until(ms(60_000), |world| nodes.iter().all(|node| world.pid(*node).is_none())));
             nodes.iter().for_each(|node| world.power_off(*node));
             nodes.iter().for_each(|node| world.start(*node));
-            world.run_for(ms(3000));
             assert!(!admits_loss(&world), "{durability:?}");
-            catalog.iter().for_each(|node| world.resume(*node));
-            world.settle();
+            world.run_for(ms(3000));
             assert!(admits_loss(&world), "{durability:?}");
         }
     }

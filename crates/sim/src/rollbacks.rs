@@ -214,7 +214,8 @@ impl World {
     /// Whether the shard has a leader, and a voter that has recovered from a reboot but is yet to be checked.
     pub(crate) fn awaits_catalog(&self, shard: ShardId) -> bool {
         let is_unchecked = |node: usize| {
-            self.machines[node].disk.image.meta(shard).is_some_and(|it| it.trust == Trust::Unproven)
+            let stored = self.machines[node].disk.image.meta(shard);
+            stored.is_some_and(|it| matches!(it.trust, Trust::Unchecked | Trust::Unproven))
                 && self.replica(node, shard).is_some_and(|it| it.phase != Phase::Recovering)
         };
         shard != ShardId::CATALOG

@@ -31,7 +31,7 @@ impl Replica {
         let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
         replica.storage.make_durable();
         if shard != ShardId::CATALOG {
-            replica.trust.begin_probation();
+            replica.trust.begin_probation(replica.meta.trust);
         }
         cx.given_up.rereads.keep_outlines(shard, outlines);
         match pairing {

@@ -96,7 +96,7 @@ impl Replica {
         peers.meet_all(&meta.members);
         let may_return = meta.halted.is_none() && !matches!(meta.origin, Origin::Retiring(_));
         let mut trust = Trust::new(cx.now, &cx.links);
-        if meta.trust != disk::Trust::Current && may_return {
+        if meta.trust >= disk::Trust::Unproven && may_return {
             trust.begin_recovery(cx.now, cx.nonce());
         }
         Self {

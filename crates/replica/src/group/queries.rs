@@ -351,8 +351,8 @@ impl Replica {
         (self.is_in_office() && self.is_fresh(cx)).then_some(&self.machine.state().records)
     }
 
-    pub(crate) fn may_be_former(&self) -> bool {
-        self.trust.may_be_former()
+    pub(crate) fn stored_trust(&self) -> crate::disk::Trust {
+        self.meta.trust
     }
 
     /// Whether something waits for the catalog's answer.

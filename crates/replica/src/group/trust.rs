@@ -34,7 +34,7 @@ impl Replica {
         self.save_meta(cx);
         self.trust.begin_recovery(cx.now, cx.nonce());
         if self.shard != embedps_protocol::ShardId::CATALOG {
-            self.trust.begin_probation();
+            self.trust.begin_probation(self.meta.trust);
         }
     }
 
@@ -57,8 +57,7 @@ impl Replica {
             tracing::debug!(shard = %self.shard, ?floor, "recovered");
             *started_at = floor.max(*started_at);
             cx.out.counters.full_recoveries += 1;
-            self.meta.trust =
-                if self.trust.may_be_former() { disk::Trust::Unproven } else { disk::Trust::Current };
+            self.meta.trust = self.trust.after_recovery(cx.levels.active);
             self.save_meta(cx);
             return self.stand_if_wanted(cx);
         }

@@ -49,9 +49,9 @@ impl Node {
         self.shown_replicas().map(|replica| replica.report(&self.cx)).collect()
     }
 
-    /// Whether its replica of the shard has come from a disk that may be old, and is yet to be checked.
-    pub fn may_be_former(&self, shard: ShardId) -> bool {
-        self.replicas.get(&shard).is_some_and(Replica::may_be_former)
+    /// What the record of its replica says, or in memory mode would say after a stop.
+    pub fn stored_trust(&self, shard: ShardId) -> Option<crate::disk::Trust> {
+        self.replicas.get(&shard).map(Replica::stored_trust)
     }
 
     /// Only [`NodeReport::relics`].

@@ -27,7 +27,7 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Claim, HistoryAge, Loss, Position, ReplicaId, Time};
+use embedps_protocol::{Claim, HistoryAge, Level, Loss, Position, ReplicaId, Time};
 
 pub(crate) use self::appends::end_at_promotion;
 pub(crate) use self::arrival::Arrival;
@@ -43,6 +43,7 @@ pub(crate) use self::tails::TailUse;
 pub(crate) use self::takeover::Takeover;
 pub(crate) use self::witnesses::Question;
 use crate::context::Outbox;
+use crate::disk;
 use crate::link::Links;
 use crate::stage::Stage;
 use crate::view::View;
@@ -88,12 +89,21 @@ impl Trust {
     }
 
     /// Call it after [`Self::begin_recovery`].
-    pub(crate) fn begin_probation(&mut self) {
+    pub(crate) fn begin_probation(&mut self, stored: disk::Trust) {
         self.probation = Probation::START;
-        self.vouchers = self.recovery.as_ref().map(|_| Vouchers::default());
+        self.vouchers = (self.is_recovering() || stored == disk::Trust::Unchecked).then(Vouchers::default);
     }
 
-    /// Whether it may be a former member on an old disk. It then helps to acknowledge nothing, and its disk stays unproven.
+    /// What a restart must find once the replica has recovered. Level 1 can keep the doubt only by having it recover again.
+    pub(crate) fn after_recovery(&self, level: Level) -> disk::Trust {
+        match level {
+            _ if !self.may_be_former() => disk::Trust::Current,
+            Level::FIRST => disk::Trust::Unproven,
+            _ => disk::Trust::Unchecked,
+        }
+    }
+
+    /// Whether it may be a former member on an old disk. It then helps to acknowledge nothing, also after a restart.
     pub(crate) fn may_be_former(&self) -> bool {
         self.vouchers.is_some()
     }

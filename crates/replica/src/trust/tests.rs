@@ -28,7 +28,7 @@ fn a_recovering_replica_neither_votes_nor_stands_nor_serves() {
 #[test]
 fn after_a_restart_it_serves_only_once_it_has_applied_what_the_catalog_recorded() {
     let (mut scene, mut trust) = trusted();
-    trust.begin_probation();
+    trust.begin_probation(disk::Trust::Current);
     trust.hear_record(scene.view().claim_at(position(3)));
     let serves = [2, 3].map(|_| {
         scene.apply(Command::Noop, Bytes::new());

@@ -122,6 +122,38 @@ fn old_disks_wait_for_a_silent_catalog_even_through_another_restart() {
 }
 
 #[test]
+fn a_replica_that_restarts_before_it_is_checked_needs_no_lost_voter() {
+    for durability in [embedps_protocol::Durability::Disk, embedps_protocol::Durability::Memory] {
+        let plan = |plan: &mut Plan| {
+            twelve_nodes(plan);
+            plan.settings.durability = durability;
+        };
+        tell(plan, |world| {
+            let (shard, nodes, catalog) = apart(world);
+            let stop = |world: &mut World, nodes: &[usize]| {
+                nodes.iter().for_each(|node| world.stop(*node));
+                assert!(
+                    world.run_until(ms(60_000), |world| world.running().iter().all(|it| !nodes.contains(it)))
+                );
+            };
+            catalog.iter().for_each(|node| world.pause(*node));
+            stop(world, &nodes);
+            nodes.iter().for_each(|node| world.power_off(*node));
+            nodes.iter().for_each(|node| world.start(*node));
+            world.run_for(ms(3000));
+            world.wipe(nodes[0]);
+            stop(world, &nodes[1..2]);
+            nodes[..2].iter().for_each(|node| world.start(*node));
+            world.run_for(ms(8000));
+            assert!(!world.read_from(nodes[1], shard), "the restart has passed for a check");
+            catalog.iter().for_each(|node| world.resume(*node));
+            world.run_for(ms(10_000));
+            assert!(world.read_from(nodes[1], shard), "it waits for the lost voter");
+        });
+    }
+}
+
+#[test]
 fn one_replica_that_has_rebooted_serves_without_the_catalog() {
     tell(twelve_nodes, |world| {
         let (shard, nodes, catalog) = apart(world);

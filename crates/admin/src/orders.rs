@@ -61,6 +61,8 @@ pub(crate) struct Orders<'a> {
     pub(crate) settled: &'a ClusterMap,
     /// The one that is to begin, for each group.
     pub(crate) histories: &'a BTreeMap<ShardId, HistoryId>,
+    /// The time for [their leap](embedps_protocol::History::leap), if the disks may have gone back on purpose.
+    pub(crate) leap_at: Option<Duration>,
     pub(crate) backup: Option<&'a dyn Backup>,
     /// It is put off by the time that a snapshot takes to load.
     pub(crate) deadline: &'a Cell<Instant>,
@@ -203,7 +205,9 @@ impl Orders<'_> {
     /// Repeats the order until its node has taken that step.
     async fn tell(&self, restart: &Restart, step: OrderStep, map: &Arc<ClusterMap>) -> Result<(), Error> {
         let random = self.histories.get(&restart.shard).map_or_else(embedps_net::random, |history| history.0);
-        let (op, mut heard) = (restart.step(step, random, map.clone()), Instant::now());
+        let leaping = self.leap_at.map(|time| restart.leaping(time));
+        let (op, mut heard) =
+            (leaping.as_ref().unwrap_or(restart).step(step, random, map.clone()), Instant::now());
         loop {
             let reply = self.admin.links.ask(&restart.node, Some(self.map.cluster), op.clone(), SLOW).await;
             match reply {

@@ -3,21 +3,22 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use embedps_net::Callee;
 use embedps_protocol::{
-    Address, ClusterMap, HistoryId, MAX_STALENESS, NodeState, Op, ShardId, Source, WorkerMap,
+    Address, ClusterMap, HistoryId, MAX_STALENESS, NodeState, Op, Phase, ShardId, Source, WorkerMap,
 };
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::SLOW;
 use crate::caller::Caller;
-use crate::group::groups;
+use crate::group::{Group, groups};
 use crate::orders::{AGAIN, Orders, announce_choice};
 use crate::ownership::settle;
 use crate::plan::has_failed_since;
+use crate::restart::STURDY_VOTERS;
 use crate::text::group_names;
 use crate::{
     Admin, Backup, Error, Force, GroupStatus, PARALLEL_REQUESTS, RETRY_PAUSE, RecoveryOptions, RecoveryPlan,
@@ -29,6 +30,14 @@ const WATCH_SURVEYS: usize = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(750);
 /// A group that has needed `recover` again for so long is not just electing. Nor is one that was left alone.
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
+
+/// Orders that have been carried out.
+struct Run<'a> {
+    restarts: &'a [Restart],
+    begun: BTreeMap<ShardId, HistoryId>,
+    /// The time allowed for one, until it has been made.
+    second_try: Option<Duration>,
+}
 
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
@@ -102,8 +111,8 @@ impl Admin {
             self.in_turn(plan, self.give_orders(plan, options, backup, &deadline, &mut progress)).await?;
         let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
         let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
-        let result =
-            self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline.get(), &mut progress).await;
+        let run = Run { restarts: &restarts, begun, second_try: Some(timeout) };
+        let result = self.see_through(map.clone(), run, dead, &plan.waiting, &deadline, &mut progress).await;
         // Even after a failure, since the map that had them may be gone by the next run.
         for (prefix, bytes) in &plan.quotas {
             if let Err(error) = self.set_quota(prefix.clone(), Some(*bytes)).await {
@@ -131,7 +140,8 @@ impl Admin {
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
         let settled = &settle(&map, &reports).into_owned();
-        let orders = Orders { admin: self, map: &map, settled, histories: &begun, backup, deadline };
+        let leap_at = (options.force == Force::All).then(|| UNIX_EPOCH.elapsed().unwrap_or_default());
+        let orders = Orders { admin: self, map: &map, settled, histories: &begun, leap_at, backup, deadline };
         let restarts = orders.give(restarts, plan, progress).await?;
         Ok((map, restarts, begun))
     }
@@ -166,19 +176,54 @@ impl Admin {
         Ok((survey, present.restarts))
     }
 
-    /// Gives up the `dead`, and waits until each group serves in the history that has been `begun` for it.
+    /// Starts groups anew that have lost a node while they regrew, if that loses nothing more. Returns whether it has.
+    async fn try_again(
+        &self,
+        run: &mut Run<'_>,
+        (stuck, map): (&[ShardId], &ClusterMap),
+        deadline: &Cell<Instant>,
+        mut progress: impl FnMut(&str),
+    ) -> Result<bool, Error> {
+        let failed = |id| run.restarts.iter().find(|it| it.shard == id && it.weakens());
+        let Some(timeout) = run.second_try.take().filter(|_| stuck.iter().all(|id| failed(*id).is_some()))
+        else {
+            return Ok(false);
+        };
+        let options = &RecoveryOptions::default();
+        let plan = self.plan_recovery(options).await?;
+        let is_repeat = |it: &Restart| {
+            let before = failed(it.shard).zip(map.placement(it.shard));
+            before.is_some_and(|(failed, placement)| it.repeats(failed, &placement.target))
+        };
+        let is_plain = plan.closed.is_empty() && plan.kept_tables.is_empty() && plan.quotas.is_empty();
+        if plan.restarts.is_empty() || !is_plain || !plan.restarts.iter().all(is_repeat) {
+            return Ok(false);
+        }
+        progress(&format!("a node of {} has failed, but the others still have the rows", group_names(stuck)));
+        deadline.set(Instant::now() + timeout);
+        let (.., begun) =
+            self.in_turn(&plan, self.give_orders(&plan, options, None, deadline, progress)).await?;
+        run.begun.extend(begun);
+        Ok(true)
+    }
+
+    /// Gives up the `dead`, and waits until each group serves in the history that has been begun for it.
+    ///
+    /// While there is time, it also stays with the groups that it has [weakened](Restart::weakens), as long as they regrow.
     async fn see_through(
         &self,
         mut map: Arc<ClusterMap>,
-        begun: &BTreeMap<ShardId, HistoryId>,
+        mut run: Run<'_>,
         mut dead: Vec<&Address>,
         left_alone: &[ShardId],
-        deadline: Instant,
+        deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
         let (mut last_sound, mut last_busy) = (Instant::now(), Instant::now());
+        let mut last_copy = Instant::now();
         loop {
-            let survey = self.survey_from(map).await;
+            let (survey, begun) = (self.survey_from(map).await, &run.begun);
+            map = survey.map.clone();
             let (status, groups) = (survey.status(), groups(&survey.map, &survey.reports));
             let works = |group: &GroupStatus| group.serving && group.leader.is_some();
             let is_begun = |id: ShardId| {
@@ -201,6 +246,10 @@ impl Admin {
             if stuck.is_empty() {
                 last_sound = Instant::now();
             } else if last_sound.elapsed() >= MAX_STANDSTILL {
+                if self.try_again(&mut run, (&stuck, &map), deadline, &mut progress).await? {
+                    (last_sound, last_busy) = (Instant::now(), Instant::now());
+                    continue;
+                }
                 return Err(Error::Invalid(format!(
                     "{} was started anew, but a node has failed since. Bring it back if you can, and {AGAIN}",
                     group_names(&stuck)
@@ -217,6 +266,25 @@ impl Admin {
                 last_busy = Instant::now();
                 progress(&format!("waiting for {}", group_names(&idle)));
             } else if others.is_empty() && dead.is_empty() {
+                let weakened =
+                    run.restarts.iter().filter(|it| it.weakens()).filter_map(|it| groups.get(&it.shard));
+                let frail: Vec<_> = weakened.filter(|group| !is_sturdy(group)).collect();
+                if frail
+                    .iter()
+                    .flat_map(|it| &it.replicas)
+                    .any(|(_, it)| it.phase == Phase::Copying || it.retiring)
+                {
+                    last_copy = Instant::now();
+                }
+                if !frail.is_empty() {
+                    let names = group_names(&Vec::from_iter(frail.iter().map(|group| group.id)));
+                    if Instant::now() < deadline.get().min(last_copy.max(last_busy) + MAX_STANDSTILL) {
+                        progress(&format!("waiting for the other replicas of {names}"));
+                        sleep(RETRY_PAUSE).await;
+                        continue;
+                    }
+                    progress(&format!("the rebuild of {names} is not finished; see `embedps status`"));
+                }
                 if begun.contains_key(&ShardId::CATALOG) {
                     self.spread_tables(&survey.map, &status).await;
                 }
@@ -228,10 +296,9 @@ impl Admin {
                     "the plan's groups were started anew, but there is still no service from {others}; see `embedps status`"
                 )));
             }
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline.get() {
                 return Err(Error::TimedOut { what: "the shards to serve", why: status.problems.join("; ") });
             }
-            map = survey.map.clone();
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -283,4 +350,9 @@ fn spare_the_living(plan: &RecoveryPlan, silences: &Silences) -> Result<(), Erro
             silence.why
         ))),
     }
+}
+
+/// Whether it would go on without any one of its voters.
+fn is_sturdy(group: &Group) -> bool {
+    group.voters().filter(|(_, it)| it.members.voters.len() >= STURDY_VOTERS).count() >= STURDY_VOTERS
 }

@@ -1,6 +1,7 @@
 //! What `embedps recover` starts one group from, what that gives up, and the order that says so.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_protocol::{
     Address, ClusterMap, FoundShards, HashRange, History, HistoryId, NodeState, Op, Order, OrderStep,
@@ -13,6 +14,9 @@ use crate::Reports;
 use crate::group::{Group, sorted};
 use crate::plan::is_alive;
 use crate::remains::{Remains, remains};
+
+/// The fewest voters that outlast the loss of one.
+pub(crate) const STURDY_VOTERS: usize = 3;
 
 /// One group that is started anew, with a single voter.
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +98,12 @@ impl Restart {
         )
     }
 
+    /// The same, with a [leap](History::leap).
+    pub(crate) fn leaping(&self, since_epoch: Duration) -> Self {
+        let (above, forgotten) = History::leap(self.above, since_epoch);
+        Self { above, replaces: self.replaces.iter().copied().chain([forgotten]).collect(), ..self.clone() }
+    }
+
     /// That of the plan, unless the node must see from a newer one that its child has been abandoned.
     pub fn map_for_order<'a>(
         &self,
@@ -117,6 +127,29 @@ impl Restart {
                 && pushes(self) >= pushes(accepted)
                 && self.given_up.iter().all(|node| accepted.given_up.contains(node));
         self == accepted || (self.forced && has_only_gone_on)
+    }
+
+    /// Whether only the operator's force makes the group depend on one node, until it has regrown.
+    pub(crate) fn weakens(&self) -> bool {
+        let whole = self.remains.iter().filter(|it| matches!(it.source, Source::Replica(_)));
+        self.forced && whole.count() >= STURDY_VOTERS
+    }
+
+    /// Whether it loses nothing beyond the `failed` one, which has lost a node while it regrew onto the `target`.
+    ///
+    /// Whatever was saved before or since is on two of that one's nodes, and all of those but one still have their rows.
+    pub(crate) fn repeats(&self, failed: &Self, target: &[Address]) -> bool {
+        let is_left = |old: &&Remains| {
+            let new = self.remains.iter().find(|it| it.node == old.node);
+            new.is_some_and(|it| {
+                it.source.whole_through().is_some() && !it.is_partial && it.pushes >= old.pushes
+            })
+        };
+        failed.weakens()
+            && failed.remains.iter().filter(is_left).count() + 1 >= failed.remains.len()
+            && target.iter().chain(&self.voters).all(|node| failed.remains.iter().any(|it| it.node == *node))
+            && self.given_up.iter().all(|node| failed.given_up.contains(node))
+            && !(self.halted || self.forked || self.undoes.is_some())
     }
 }
 

@@ -6,7 +6,8 @@
 //! state of the group whether it still contains that entry: its [`Lineage`] knows.
 //!
 //! `embedps recover` accepts a loss. It begins a new [`History`], which lists those that it replaces, so that
-//! their claims count against it no more. Nothing here depends on a clock.
+//! their claims count against it no more. It can also [disown](History::disowns) those that no disk remembers. No verdict
+//! depends on a clock.
 
 use std::fmt;
 use std::time::Duration;
@@ -29,7 +30,7 @@ pub struct History {
     /// Where `recover` started its log: far beyond every index of the histories that it replaces.
     /// It is odd if the history [began in doubt](Self::began_in_doubt).
     pub first_index: u64,
-    /// The histories whose losses the operator has accepted, oldest first.
+    /// The histories whose losses the operator has accepted, oldest first. Some [stand for many](Self::leap).
     pub replaced: Vec<HistoryId>,
 }
 
@@ -38,6 +39,13 @@ impl History {
     pub const MAX_REPLACED: usize = 256;
     /// A replica that `recover` does not see has not gone this far beyond the others.
     const LEAD: u64 = 1 << 40;
+    /// A [leap](Self::leap) passes so many runs of `recover` that the disks have forgotten.
+    const LEAPED_RUNS: u64 = 8;
+    /// The ID that stands for all histories below an index is the complement of that, in these units. No group logs as many
+    /// entries in a millisecond.
+    const LEAP_UNIT: u64 = 1 << 7;
+    /// The complement of an ID that is drawn at random is above this, but for one in a million.
+    const MAX_LEAP_UNITS: u64 = 1 << 44;
 
     /// The history that follows all of `earlier`, of which nothing beyond the index `above` is known.
     pub fn after(id: HistoryId, above: u64, earlier: impl IntoIterator<Item = HistoryId>) -> Self {
@@ -45,6 +53,25 @@ impl History {
             Self { id, first_index: above.saturating_add(Self::LEAD) & !1, replaced: Vec::new() };
         history.replace(earlier);
         history
+    }
+
+    /// For disks that have gone back on purpose, and know of nothing `above` this index. Returns an index beyond the histories that
+    /// they have forgotten, and an ID that stands for all of those. Both are for [`Self::after`].
+    ///
+    /// Only the time, `since_epoch`, tells two returns to the same disks apart. If it is wrong, a client may halt the group once more.
+    pub fn leap(above: u64, since_epoch: Duration) -> (u64, HistoryId) {
+        // It wraps every 13 months, so that indexes last.
+        let units = since_epoch.as_millis() as u64 % (1 << 35)
+            + above.saturating_add((Self::LEAPED_RUNS + 1) * Self::LEAD) / Self::LEAP_UNIT;
+        (units.saturating_mul(Self::LEAP_UNIT) - Self::LEAD, HistoryId(!units))
+    }
+
+    /// Whether a client's claim is of a history that it does not know, but has [leaped](Self::leap) over.
+    ///
+    /// That excuses no node, whose rows the operator has not seen, and may yet prefer.
+    pub fn disowns(&self, claim: &Claim) -> bool {
+        let leaps = claim.position.index / Self::LEAP_UNIT + 1..Self::MAX_LEAP_UNITS;
+        !self.includes(claim.history) && self.replaced.iter().any(|id| leaps.contains(&!id.0))
     }
 
     /// Whether `recover` has begun a history between these indexes. A child's indexes go on from its parent's, so this holds across splits.
@@ -346,6 +373,24 @@ mod tests {
         assert_eq!(recovered.judge(&history, &claim(0, 7, 5)), Verdict::Held);
         assert_eq!(recovered.judge(&history, &claim(0, 7, 6)), Verdict::Replaced);
         assert_eq!(recovered.judge(&history, &claim(1, 8, 6)), Verdict::Contradicted);
+    }
+
+    #[test]
+    fn a_leap_disowns_the_histories_before_it_and_none_after_it() {
+        let go_back = |id, ms| {
+            let (above, all) = History::leap(5, Duration::from_millis(ms));
+            History::after(HistoryId(id), above, [HistoryId(0), all])
+        };
+        let recover = |id, from: &History| History::after(HistoryId(id), from.first_index + 9, from.ids());
+        let of = |it: &History| claim(it.id.0, 7, it.first_index + 1000);
+        let forgotten = (1..=8).fold(History::default(), |from, id| recover(id, &from));
+        let (first, second) = (go_back(10, 0), go_back(11, 1000));
+        assert!(first.disowns(&of(&forgotten)) && !forgotten.disowns(&claim(20, 7, 6)));
+        assert!(second.disowns(&of(&first)) && !first.disowns(&of(&second)));
+        let (later, rival) = (recover(12, &first), recover(13, &first));
+        assert!(later.disowns(&of(&forgotten)));
+        assert!(!first.disowns(&of(&later)) && !recover(14, &later).disowns(&of(&rival)));
+        assert!(!first.disowns(&claim(0, 7, 5)), "a push that is held counts as lost");
     }
 
     #[test]

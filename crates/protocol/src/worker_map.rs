@@ -244,9 +244,9 @@ impl WorkerMap {
         Claim { history: self.history.id, position: self.lineage.last() }
     }
 
-    /// See [`ClusterMap::judge`].
+    /// See [`ClusterMap::judge`] and [`History::disowns`].
     pub fn judge(&self, claim: &Claim) -> Verdict {
-        self.lineage.judge(&self.history, claim)
+        if self.history.disowns(claim) { Verdict::Replaced } else { self.lineage.judge(&self.history, claim) }
     }
 
     /// What to ask for an update with.

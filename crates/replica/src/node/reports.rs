@@ -58,8 +58,8 @@ impl Reports {
     }
 
     pub(super) fn hear_claims(&mut self, env: &Env, map: &ClusterMap, claims: &[SignedClaim]) {
-        let open =
-            claims.iter().find(|it| matches!(map.judge(&it.claim), Verdict::Ahead | Verdict::Contradicted));
+        let mut claims = claims.iter().filter(|it| !map.catalog.members.history.disowns(&it.claim));
+        let open = claims.find(|it| matches!(map.judge(&it.claim), Verdict::Ahead | Verdict::Contradicted));
         if let Some(signed) = open.filter(|signed| env.is_genuine(ShardId::CATALOG, signed)) {
             self.shown_map = Some(signed.claim);
         }

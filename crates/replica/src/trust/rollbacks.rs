@@ -52,6 +52,8 @@ pub(crate) fn judge_claims(
         let outdated = |fate| decline(Decline::Outdated(*claim, fate));
         let verdict = if *signed == SignedClaim::inherited() {
             view.machine.state().lineage.judge_heritage(view.history())
+        } else if view.history().disowns(claim) {
+            Verdict::Replaced
         } else {
             view.judge(claim)
         };

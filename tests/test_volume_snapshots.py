@@ -1,11 +1,10 @@
 """Workers go on after the cluster has gone back to volume snapshots on purpose."""
 
-from contextlib import suppress
+import shutil
 from pathlib import Path
 
 import pytest
 
-import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster
 from test_recover_plans import IDS, counts
 from test_regrowth import MINUS_ONES, impatient
@@ -24,30 +23,32 @@ def go_back(cluster: Cluster, volumes: dict[Node, Path]) -> None:
     cluster.wait_healthy()
 
 
-@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
-@pytest.mark.parametrize("since", ["a_recover", "control"])
+@pytest.mark.parametrize("since", ["a_recover", "a_return"])
 def test_no_worker_halts_a_cluster_that_has_gone_back_on_purpose(
     start_cluster: StartCluster, since: str
 ) -> None:
     """Since the volume snapshots were taken, two disks were lost and `recover` was run.
-    In the control one disk was lost, which needs no `recover`."""
+    Or the cluster has gone back to the same snapshots once before."""
     cluster = start_cluster(shards=2)
     with impatient(cluster) as client:
         table = counts(client)
         table.push(IDS, MINUS_ONES).result(PATIENCE_S)
         volumes = save(cluster.nodes)
-        lost = cluster.nodes[: 1 if since == "control" else 2]
-        for node in lost:
-            node.wipe()
-        for node in lost:
-            node.start()
-        if since != "control":
+        if since == "a_return":
+            go_back(cluster, {node: shutil.copytree(it, Path(f"{it}-copy")) for node, it in volumes.items()})
+        else:
+            for node in cluster.nodes[:2]:
+                node.wipe()
+            for node in cluster.nodes[:2]:
+                node.start()
             cluster.run("recover", "--yes")
         cluster.wait_healthy()
         table.push(IDS, MINUS_ONES, PATIENCE_S).result(PATIENCE_S)
 
         go_back(cluster, volumes)
-        with suppress(embedps.Error):
-            assert set(table.pull(IDS, 20).flat) == {1}
+        assert set(table.pull(IDS, PATIENCE_S).flat) == {1}
+        table.push(IDS, MINUS_ONES, PATIENCE_S).result(PATIENCE_S)
+        assert set(table.pull(IDS, PATIENCE_S).flat) == {2}
+        client.table("new", 1, timeout=PATIENCE_S)
     status = cluster.status()
     assert not any(it["halted"] for it in [*status["shards"], status["catalog"]]), status["problems"]

@@ -15,4 +15,4 @@ In that trace A's disk is copied with a stop file. A restarts, and A and B save 
 Nobody can tell that from the first case. Today the shard refuses, and with the rule it would serve old rows in silence.
 
 **Choice.** The rule is left out, since one harmed disk could then lose a push unnoticed. It would take proof that A's stop file is its last, such as a voucher that C keeps in memory.
-That was not modelled together with a crash.
+[3606](3606-no-token-for-an-orderly-stop.md) models that.

@@ -20,3 +20,8 @@ Whatever can be read does halt the shard: a checkpoint ([941](941-a-checkpoints-
 Only the reign of C's last entry differs, and A and B have forgotten theirs. If C kept its log, it would never catch up in the first. A longer list only moves the bound. It is the same for a replica with room.
 
 **Test.** `former_members_that_can_read_nothing_of_their_pushes_halt_the_shard` and `a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, expected to fail.
+
+**Looked at again.** Both stay open.
+
+- Former members would have to note their pushes where the damage does not reach. But a replica that saves pushes does not know that it is a former one, so every replica would, and the next fault damages that place too. With nothing readable, the two histories above are the same.
+- The list of reigns now has a million places. Its story shortens it to show the bound, and any state of bounded size has one. To keep only reigns that saved a push would move it, but a lagging replica's last entry may be of any reign.

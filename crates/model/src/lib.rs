@@ -2,6 +2,8 @@
 
 #![cfg(test)]
 
+mod last_voter;
 mod probation;
 mod search;
 mod split;
+mod stop_tokens;

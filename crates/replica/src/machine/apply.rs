@@ -104,7 +104,7 @@ impl Machine {
     /// Of an entry that has yet to be applied.
     pub(crate) fn is_update(&self, command: &Command) -> bool {
         match command {
-            Command::Members { voters, .. } if self.shard == ShardId::CATALOG => {
+            Command::Members { voters, .. } => {
                 voters.iter().any(|voter| !self.state.members.is_voter(voter.id))
             }
             _ => command.is_update(),

@@ -6,9 +6,10 @@
 //!
 //! - A replica that holds the last update of one that is no member does not halt for its other entries. It *dismisses* it.
 //! - The other ends only if that is still its last update, and the members are newer than its own. So no two dismiss each other.
-//! - For the catalog a new voter is an update, and the present one has had some. So it is never dismissed, and former members
+//! - A new voter is an update, and the present members have had some. So they are never dismissed, and the catalog's former ones
 //!   end because they lack that update, even if they have been busier.
 //! - A shard's busier ones end if their map lists the others, and those have applied more pushes. Whoever has the most stays.
+//!   As many will do if the others have an update that they lack.
 //!
 //! With an update that the present members lack, or with any doubt of that, both sides halt.
 //!
@@ -93,10 +94,14 @@ impl Parting {
             return Reaction::Read;
         }
         if let Body::Dismissed { members, last_update: named, is_sure, pushes } = body {
+            // Then nobody on this side can dismiss the sender.
+            let lacks_update = view.lacks_entry(&last_update.map_or(committed, |it| view.claim_at(it)));
             let has_more = if view.shard() == ShardId::CATALOG {
-                view.lacks_entry(&last_update.map_or(committed, |it| view.claim_at(it)))
+                lacks_update
             } else {
-                *is_sure && *pushes > view.machine.state().updates && is_mapped_to_other_branch(view, members)
+                let own = view.machine.state().updates;
+                let is_ahead = *pushes > own || (*pushes == own && lacks_update);
+                *is_sure && is_ahead && is_mapped_to_other_branch(view, members)
             };
             let is_former =
                 (members.is_newer_than(&view.meta.members) || has_more) && !members.contains(view.meta.id);

@@ -255,9 +255,7 @@ fn former_members_that_have_outgrown_a_shards_log_give_way() {
     elect_leaders_apart(130, return_without_a_job);
 }
 
-/// Open bug: Removed nodes that return on old disks can halt an idle shard.
 #[test]
-#[should_panic(expected = "a sound group halts")]
 fn former_members_that_have_outgrown_an_idle_shards_log_give_way() {
     elect_leaders_apart(30, |world| return_to_an_idle_shard(world).0);
 }

@@ -52,4 +52,4 @@ We weighed two cures that store nothing, and built neither.
 - A worker could show its claim to the parent before it reads from the child. A parent without a majority would then stop a sound child, inside the fault model. With a timeout instead, the hole stays.
 - The catalog could halt a halted parent's children. The worker whose claim halts the parent reads the child in the same step, so that comes too late. It would also halt sound children of a parent that went back after the split.
 
-The better cure is for the child to inherit the parent's lineage, and to judge claims that were signed for its ancestors. That changes the stored state, and is not built.
+The better cure is for the child to inherit the parent's lineage, and to judge claims that were signed for its ancestors. That changes the stored state, and came later ([3604](bugs/3604-a-split-passed-a-rollback-on.md)).

@@ -154,7 +154,8 @@ pub struct SignedClaim {
 }
 
 impl SignedClaim {
-    /// What a client shows to a new shard in place of its parent's claims. It names no entry, so it needs no signature.
+    /// What a client shows to a new shard in place of its parent's claims, if those may be from after the split. It names no entry,
+    /// so it needs no signature.
     pub fn inherited() -> Self {
         Self { claim: Claim::default(), signature: *b"before the split" }
     }
@@ -232,6 +233,15 @@ impl Lineage {
         self.ends.push(position);
         if let Some(dropped) = self.ends.drain(..self.ends.len().saturating_sub(max_reigns)).next_back() {
             self.forgotten_through = dropped.index;
+        }
+    }
+
+    /// A copy that has forgotten all but so many reigns.
+    pub fn newest(&self, max_reigns: usize) -> Self {
+        let (dropped, ends) = self.ends.split_at(self.ends.len().saturating_sub(max_reigns));
+        Self {
+            ends: ends.into(),
+            forgotten_through: dropped.last().map_or(self.forgotten_through, |it| it.index),
         }
     }
 

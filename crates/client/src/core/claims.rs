@@ -10,6 +10,8 @@ pub(super) struct HeldClaims {
     /// Each with the serial number at which it was taken.
     held: Vec<(SignedClaim, u64)>,
     list: Claims,
+    /// Those taken up to this serial number may be from after a split that the client's map lacks.
+    unplaced_through: u64,
 }
 
 impl HeldClaims {
@@ -26,10 +28,20 @@ impl HeldClaims {
         self.publish();
     }
 
-    /// The shard has taken over rows from one that has acknowledged pushes.
-    pub(super) fn inherit(&mut self, serial: u64) {
+    /// What a shard that has taken over some of these rows must hold.
+    pub(super) fn for_child(&self) -> Claims {
+        let is_before_split = self.held.iter().all(|(_, taken)| *taken > self.unplaced_through);
+        if is_before_split { self.list() } else { [SignedClaim::inherited()].into() }
+    }
+
+    /// A map of `embedps recover` has taken a split back, which a later one may find again.
+    pub(super) fn note_widening(&mut self, serial: u64) {
+        self.unplaced_through = serial;
+    }
+
+    pub(super) fn inherit(&mut self, claims: &Claims, serial: u64) {
         if self.held.is_empty() {
-            self.held.push((SignedClaim::inherited(), serial));
+            self.held.extend(claims.iter().map(|claim| (*claim, serial)));
             self.publish();
         }
     }
@@ -38,6 +50,8 @@ impl HeldClaims {
     pub(super) fn retire(&mut self, claim: &Claim, fate: ClaimFate, serial: u64) -> bool {
         let was_held = self.held.extract_if(.., |(held, _)| held.claim == *claim).count() > 0;
         if let (true, ClaimFate::Renewed(new)) = (was_held, fate) {
+            // A replica renews a claim before it looks at the request's epoch.
+            self.unplaced_through = serial;
             self.held.push((new, serial));
         }
         self.publish();

@@ -150,10 +150,13 @@ impl Context {
             // Only `recover` takes a whole range away, and what the shard had saved goes with it.
             if new.of(shard).is_none() && !std::mem::take(&mut self.route(shard).claims).list().is_empty() {
                 self.outputs.extend(new.shares(hashes).map(|(owner, _)| Output::Lost(owner)));
-            } else if !self.route(shard).claims.list().is_empty() {
+            } else {
+                let (claims, serial) = (self.route(shard).claims.for_child(), self.serial());
+                if new.of(shard).is_some_and(|range| range.last > hashes.last) {
+                    self.route(shard).claims.note_widening(serial);
+                }
                 for (child, _) in new.shares(hashes).filter(|(owner, _)| old.of(*owner).is_none()) {
-                    let serial = self.serial();
-                    self.route(child).claims.inherit(serial);
+                    self.route(child).claims.inherit(&claims, serial);
                 }
             }
         }

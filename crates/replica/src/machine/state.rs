@@ -8,6 +8,7 @@ use embedps_table::{Shrinkings, Table, TableSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::ancestors::Ancestors;
 use super::expiry::Holds;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
@@ -58,6 +59,9 @@ pub(crate) struct State {
     /// Likewise.
     #[serde(skip)]
     pub(super) holds: Holds,
+    /// Likewise. Only a child has any.
+    #[serde(skip)]
+    pub(crate) ancestors: Ancestors,
 }
 
 /// Comes before a tenancy, or the sessions' teams. Without those a varint follows, and none is written with a needless zero.
@@ -95,6 +99,7 @@ enum Extension {
     Shrinking(Level, Option<Claim>, Shrinkings),
     Holding(Level, Option<Claim>, Shrinkings, Holds),
     Writers(Level, Option<Claim>, Shrinkings, Holds, Additions),
+    Child(Level, Option<Claim>, Shrinkings, Holds, Option<Additions>, Ancestors),
 }
 
 impl State {
@@ -122,25 +127,18 @@ impl State {
 
     /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
-        let extension = match (self.level, self.tables_claim) {
-            (level, claim) if !self.holds.is_empty() => {
-                Extension::Holding(level, claim, self.shrinkings.clone(), self.holds.clone())
+        let (shrinkings, holds, additions) =
+            (self.shrinkings.clone(), self.holds.clone(), self.writers.additions());
+        let extension = match (self.level, self.tables_claim, additions) {
+            (level, claim, additions) if !self.ancestors.is_empty() => {
+                Extension::Child(level, claim, shrinkings, holds, additions, self.ancestors.clone())
             }
-            (level, claim) if !self.shrinkings.is_empty() => {
-                Extension::Shrinking(level, claim, self.shrinkings.clone())
-            }
-            (Level::FIRST, claim) => claim.map_or(Extension::None, Extension::TablesClaim),
-            (level, claim) => Extension::AtLevel(level, claim),
+            (level, claim, Some(additions)) => Extension::Writers(level, claim, shrinkings, holds, additions),
+            (level, claim, _) if !holds.is_empty() => Extension::Holding(level, claim, shrinkings, holds),
+            (level, claim, _) if !shrinkings.is_empty() => Extension::Shrinking(level, claim, shrinkings),
+            (Level::FIRST, claim, _) => claim.map_or(Extension::None, Extension::TablesClaim),
+            (level, claim, _) => Extension::AtLevel(level, claim),
         };
-        let extension = self.writers.additions().map_or(extension, |additions| {
-            Extension::Writers(
-                self.level,
-                self.tables_claim,
-                self.shrinkings.clone(),
-                self.holds.clone(),
-                additions,
-            )
-        });
         let all = (marked(self.tenancy), self, marked(self.sessions.teams()), extension, self.kept_until_s);
         postcard::to_stdvec(&all).expect("a Vec accepts every state")
     }
@@ -164,6 +162,11 @@ impl State {
                 }
                 Extension::Shrinking(level, claim, shrinkings) => {
                     state.shrinkings = shrinkings;
+                    (level, claim)
+                }
+                Extension::Child(level, claim, shrinkings, holds, additions, ancestors) => {
+                    (state.shrinkings, state.holds, state.ancestors) = (shrinkings, holds, ancestors);
+                    additions.into_iter().for_each(|it| state.writers.set_additions(it));
                     (level, claim)
                 }
                 Extension::Writers(level, claim, shrinkings, holds, additions) => {
@@ -252,7 +255,9 @@ mod tests {
         for (index, team) in [(1, Team::UNCONFINED), (2, Team::of("ads."))] {
             state.sessions.open(SessionId { index, key: 7 }, team, 9);
         }
-        child.inherit(&state.encode_heritage()).unwrap();
+        child.inherit(&state.encode_heritage(ShardId(3))).unwrap();
+        assert_eq!(State::decode(&child.encode()).as_ref(), Some(&child));
+        assert!(std::mem::take(&mut child.ancestors).shards().eq([ShardId(3)]));
         assert_eq!([&State::decode(&state.encode()).unwrap(), &child], [&state; 2]);
     }
 

@@ -16,7 +16,7 @@ use crate::{RowJob, SplitJob};
 
 impl State {
     /// All that a child inherits besides the tables and the rows.
-    pub(crate) fn encode_heritage(&self) -> Bytes {
+    pub(crate) fn encode_heritage(&self, parent: ShardId) -> Bytes {
         let heritage = (
             marked(self.sessions.teams()),
             self.level,
@@ -25,12 +25,10 @@ impl State {
             self.age_s,
             self.kept_until_s,
             &self.holds,
+            self.writers.additions(),
+            self.ancestors.with(parent, &self.members.history, &self.lineage),
         );
-        let bytes = match self.writers.additions() {
-            None => postcard::to_stdvec(&heritage),
-            Some(additions) => postcard::to_stdvec(&(heritage, additions)),
-        };
-        bytes.expect("a Vec accepts every state").into()
+        postcard::to_stdvec(&heritage).expect("a Vec accepts every state").into()
     }
 
     pub(super) fn inherit(&mut self, heritage: &[u8]) -> Option<()> {
@@ -44,7 +42,9 @@ impl State {
             (self.holds, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            self.writers.set_additions(postcard::from_bytes(rest).ok()?);
+            let additions: Option<_>;
+            (additions, self.ancestors) = postcard::from_bytes(rest).ok()?;
+            additions.into_iter().for_each(|it| self.writers.set_additions(it));
         }
         self.level = self.level.max(level);
         self.sessions.set_teams(teams);
@@ -75,6 +75,9 @@ impl Machine {
     /// has, even ceded ones. It renounces every child so far, since the catalog may have its lost word for that.
     pub(crate) fn impose_range(&mut self, env: &Env, out: &mut Outbox, range: HashRange) {
         let next_child = ShardId(env.map.as_ref().map_or(0, |map| map.shards.len() as u32));
+        if matches!(self.tenancy(env), Some(Tenancy::Filling { ready: None, .. })) {
+            self.state.ancestors = Default::default();
+        }
         let ceded = match self.tenancy(env) {
             Some(Tenancy::Owns { range: own, ceded, .. }) if own == range => ceded,
             _ => {

@@ -82,7 +82,7 @@ impl Run {
         courier: &mut Courier,
         seal: Option<Position>,
     ) {
-        self.send(out, courier, Bequest::State { seal }, view.machine.state().encode_heritage());
+        self.send(out, courier, Bequest::State { seal }, view.machine.state().encode_heritage(view.shard()));
     }
 
     pub(super) fn end_roll_call(&mut self, env: &Env, has_passed: bool) {

@@ -15,7 +15,7 @@
 //! pushes, so only an operator may choose, with `embedps recover`.
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Claim, ClaimFate, Decline, Loss, SignedClaim, Verdict};
+use embedps_protocol::{Claim, ClaimFate, Decline, Loss, SignedClaim, Tenancy, Verdict};
 
 use super::Trust;
 use crate::context::Outbox;
@@ -50,24 +50,43 @@ pub(crate) fn judge_claims(
         let is_old = view.machine.state().lineage.reigns_since(claim.position)
             > Some(view.machine.max_reigns(&view.env.limits) / 2);
         let outdated = |fate| decline(Decline::Outdated(*claim, fate));
-        let verdict = if *signed == SignedClaim::inherited() {
-            view.machine.state().lineage.judge_heritage(view.history())
-        } else if view.history().disowns(claim) {
-            Verdict::Replaced
-        } else {
-            view.judge(claim)
-        };
-        match verdict {
+        match judge_shown(view, signed) {
             Verdict::Held if is_old => outdated(ClaimFate::Renewed(view.sign_applied())),
             Verdict::Replaced => outdated(ClaimFate::Lost),
             Verdict::Forgotten => outdated(ClaimFate::Unknown),
             _ if !view.leads() || !view.lacks_entry(claim) => None,
-            _ if view.env.is_genuine(view.shard(), signed) => {
-                Some(Objection { decline: Decline::Behind, loss: Some(*claim) })
-            }
+            // Its parent has yet to send the lineage that counts.
+            _ if matches!(view.tenancy(), Some(Tenancy::Filling { .. })) => decline(Decline::Behind),
+            _ if view.tenancy() == Some(Tenancy::Cancelled) => None,
+            _ if is_genuine(view, signed) => Some(Objection { decline: Decline::Behind, loss: Some(*claim) }),
             _ => decline(if is_fresh { Decline::LacksPush } else { Decline::Behind }),
         }
     })
+}
+
+fn judge_shown(view: &View, signed @ SignedClaim { claim, .. }: &SignedClaim) -> Verdict {
+    let (state, history) = (view.machine.state(), view.history());
+    if *signed == SignedClaim::inherited() {
+        return state.lineage.judge_heritage(history);
+    }
+    // `recover` has started this child or an ancestor without its rows, and so without the ancestors before that.
+    let is_of_lost_ancestor = || {
+        view.env.settings().is_some_and(|it| view.shard().0 >= it.shards)
+            && !(history.includes(claim.history) || state.ancestors.know_history_of(claim))
+            && !is_genuine(view, signed)
+    };
+    match view.judge(claim) {
+        Verdict::Contradicted if view.tenancy().is_some_and(|it| it.range().is_none()) => {
+            Verdict::Contradicted
+        }
+        Verdict::Contradicted if history.disowns(claim) || is_of_lost_ancestor() => Verdict::Replaced,
+        verdict => verdict,
+    }
+}
+
+fn is_genuine(view: &View, signed: &SignedClaim) -> bool {
+    let mut signers = [view.shard()].into_iter().chain(view.machine.state().ancestors.shards());
+    signers.any(|shard| view.env.is_genuine(shard, signed))
 }
 
 /// Whether a note of the same history, with this claim, proves that its sender has gone another way.

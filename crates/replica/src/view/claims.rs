@@ -16,10 +16,11 @@ impl<'a> View<'a> {
     /// By the applied state. The default claim names no entry, and says nothing.
     pub(crate) fn judge(&self, claim: &Claim) -> Verdict {
         if claim.position.index == 0 {
-            Verdict::Held
-        } else {
-            self.machine.state().lineage.judge(self.history(), claim)
+            return Verdict::Held;
         }
+        let state = self.machine.state();
+        let inherited = (claim.history != self.history().id).then(|| state.ancestors.excuse(claim));
+        inherited.flatten().unwrap_or_else(|| state.lineage.judge(self.history(), claim))
     }
 
     pub(crate) fn holds(&self, claim: &Claim) -> bool {

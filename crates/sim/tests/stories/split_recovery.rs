@@ -228,9 +228,7 @@ fn a_child_that_goes_back_to_its_fill_stays_closed_until_a_snapshot_is_given() {
     });
 }
 
-/// Open bug: A shard that is split before its rollback is noticed passes the loss on.
 #[test]
-#[should_panic(expected = "a worker misses its own pushes after a rollback")]
 fn a_child_of_a_parent_that_went_back_serves_nobody_who_lost_a_push() {
     tell(one_shard_on(9), |world| {
         let old = save_disks(world, PARENT);

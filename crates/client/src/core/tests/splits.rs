@@ -107,10 +107,7 @@ fn a_parents_word_divides_a_push_under_its_old_tag_and_a_late_answer_to_the_whol
     assert_eq!(halves.each_ref().map(tag), [tag(&whole); 2]);
     let claims = |it: &Sent| if let Op::Push { claims, .. } = &it.1.op { claims.to_vec() } else { panic!() };
     assert_eq!(claims(&whole).len(), 1);
-    assert_eq!(
-        halves.each_ref().map(claims),
-        [claims(&whole), vec![embedps_protocol::SignedClaim::inherited()]]
-    );
+    assert_eq!(halves.each_ref().map(claims), [claims(&whole), claims(&whole)]);
 
     story.reply(&whole, saved());
     story.reply(&halves[0], saved());

@@ -274,3 +274,9 @@ def test_commands_take_the_addresses_that_python_takes(cluster, form):
 def test_a_time_of_up_to_a_year_may_be_a_year(cluster):
     assert cluster.run("token", "--role", "read", "--expires", "1y").stdout
     assert "up to a year" in cluster.run("token", "--role", "read", "--expires", "367d", check=False).stderr
+
+
+def test_a_clone_needs_a_row_for_each_shard(client, name):
+    client.table(name, 1)
+    with pytest.raises(embedps.SnapshotError, match="max_rows must allow each"):
+        client.clone_table(name, f"{name}-2", lifetime=embedps.Lifetime(max_rows=1))

@@ -90,6 +90,12 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
 /// Returns about how many rows the source has, and its cut.
 async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Target) -> Result<(u64, Ticket)> {
     spec.validate().map_err(|why| Error::Invalid(format!("table {name:?}: {why}")))?;
+    let shards = job.client.map().shard_ids().count() as u64;
+    if spec.capacity.is_some_and(|it| it.max_rows < shards) {
+        bail!(Error::Invalid(format!(
+            "table {name:?}: max_rows must allow each of the {shards} shards a row"
+        )));
+    }
     if job.client.tables(job.patience).await?.iter().any(|table| table.name == *name) {
         bail!(Error::TableExists(name.clone()));
     }

@@ -24,6 +24,7 @@ use embedps_net::{
 use embedps_protocol::codec::decode;
 use embedps_protocol::peer::{Frame, Hello, Lane, Stripe};
 use embedps_protocol::{Address, Time};
+use futures_util::future::try_join_all;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -43,6 +44,9 @@ const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 /// Nodes never start at quite the same moment, so a shorter silence is not worth a line in the log.
 const WARN_AFTER: Duration = Duration::from_secs(2);
 const HELLO_PATIENCE: Duration = Duration::from_secs(5);
+/// For a call's further connections. It outlasts the caller's own timeouts for the greeting, a connection and a handshake
+/// together, so that several connections reach as far as one does.
+const STRIPES_PATIENCE: Duration = Duration::from_secs(15);
 /// In the place of a process.
 const NOBODY: u64 = 0;
 
@@ -104,7 +108,7 @@ impl Exchange {
         }
         let gathering = self.calls.begin(stripe);
         writer.write(self.hello.clone()).await?;
-        let whole = timeout(HELLO_PATIENCE, gathering.finish((reader, writer)))
+        let whole = timeout(STRIPES_PATIENCE, gathering.finish((reader, writer)))
             .await
             .map_err(|_| Error::TimedOut)??;
         let accepted = Accepted { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
@@ -315,12 +319,9 @@ async fn keep_calling(
             let Connection { mut reader, writer, pass, .. } = exchange.dial(&to, lane, first).await?;
             let theirs: Hello =
                 timeout(HELLO_PATIENCE, reader.read()).await.map_err(|_| Error::TimedOut)??;
+            let others = (1..first.of).map(|nth| exchange.dial(&to, lane, Stripe { nth, ..first }));
             let mut all = vec![(reader, writer)];
-            for nth in 1..first.of {
-                let Connection { reader, writer, .. } =
-                    exchange.dial(&to, lane, Stripe { nth, ..first }).await?;
-                all.push((reader, writer));
-            }
+            all.extend(try_join_all(others).await?.into_iter().map(|it| (it.reader, it.writer)));
             reached.store(theirs.process, Relaxed);
             trouble.ended();
             backoff = MIN_BACKOFF;

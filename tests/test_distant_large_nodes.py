@@ -1,4 +1,4 @@
-"""A node with eight threads opens four connections in turn, and all must fit one deadline of 5 s."""
+"""A node with eight threads spreads its entries over four connections, and reaches as far as a smaller one."""
 
 import contextlib
 import queue
@@ -48,14 +48,12 @@ def pass_on(source: socket.socket, sink: socket.socket, delay_s: float) -> None:
         sink.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
-@pytest.mark.parametrize("threads", [7, 8], ids=["control", "eight_threads"])
-def test_pushes_are_saved_over_round_trips_of_700_ms(start_cluster: StartCluster, threads: int) -> None:
+def test_pushes_are_saved_over_round_trips_of_700_ms(start_cluster: StartCluster) -> None:
     """`docs/limits.md` puts the limit at about 1.6 s."""
     distance = Distance()
 
     def prepare(node: Node) -> None:
-        node.threads = threads
+        node.threads = 8
         distance.attach(node)
 
     with distance.closing:

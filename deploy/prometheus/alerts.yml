@@ -150,11 +150,13 @@ groups:
           summary: "A shard of {{ $labels.job }} has over four times the usual load"
 
       - alert: EmbedpsOverloaded
-        expr: rate(embedps_declines_total{reason="busy"}[2m]) > 1
+        expr: |
+          rate(embedps_overloaded_seconds_total[2m]) > 0.25
+            or sum without (reason) (rate(embedps_declines_total{reason="busy"}[2m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has full queues, and slows workers down"
+          summary: "{{ $labels.instance }} keeps requests waiting, and slows workers down"
 
       - alert: EmbedpsLeadersUnstable
         expr: |

@@ -89,6 +89,16 @@ tests:
           - {labels: '{alertname="EmbedpsLeadersUnstable", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsHotShard", job="bad"}', value: 1}
 
+  - name: pushes that wait are an overload though none is declined, and a short burst is not
+    interval: 1m
+    input_series:
+      - {series: 'embedps_overloaded_seconds_total{job="lasting"}', values: 0+50x10}
+      - {series: 'embedps_overloaded_seconds_total{job="burst"}', values: 0x7 60 120 120}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="EmbedpsOverloaded", job="lasting"}', value: 1}]
+
   - name: rows that keep coming are noticed hours ahead, and one large load is not
     interval: 1m
     input_series:

@@ -254,6 +254,7 @@ impl Driver {
         if now >= due {
             self.node.note_cpu_times(machine::cpu_times());
             self.node.note_disk_room(self.store.room());
+            self.watch.backlog(now, self.node.oldest_unanswered());
             self.count_permitted_pulls(now);
             self.node.map().into_iter().for_each(|map| self.watch.follow_ranges(&map.ranges));
         }

@@ -8,6 +8,7 @@ mod hot;
 mod round_trips;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use embedps_protocol::peer::Frame;
@@ -34,6 +35,8 @@ const MIN_SAMPLES: u32 = 10;
 const STOPWATCHES: usize = 4096;
 /// Not every request gets a response, so a stopwatch that has run this long may be taken for another.
 const STOPWATCH_PATIENCE: Duration = Duration::from_secs(30);
+/// A leader that keeps a request for this long is overloaded. One that is not takes milliseconds.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
 
 /// What is timed; an index into [`Totals::times`].
 #[derive(Clone, Copy)]
@@ -49,6 +52,7 @@ pub(crate) enum Timed {
 pub(crate) struct Totals {
     pub(crate) times: [Histogram; 4],
     pub(crate) hedges: Counter,
+    pub(crate) overloaded_s: Counter<f64, AtomicU64>,
     pub(crate) declines: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -72,6 +76,7 @@ pub(crate) struct Watch {
     windows: [Window; 2],
     stopwatches: Vec<Option<Stopwatch>>,
     syncing: Option<(Ticket, Time)>,
+    last_tick: Time,
     round_trips: RoundTrips,
     hot: HotIds,
     /// Those that the rows were counted for.
@@ -82,7 +87,8 @@ impl Watch {
     pub(crate) fn new(now: Time) -> Self {
         // From 125 µs to 8 s.
         let times = std::array::from_fn(|_| Histogram::new(exponential_buckets(125e-6, 2.0, 17)));
-        let totals = Totals { times, hedges: Counter::default(), declines: Family::default() };
+        let (hedges, overloaded_s, declines) = Default::default();
+        let totals = Totals { times, hedges, overloaded_s, declines };
         // Prometheus sees no rise in a series that begins with its first event.
         REASONS.iter().for_each(|&reason| drop(totals.declines.get_or_create(&[("reason", reason)])));
         Self {
@@ -90,6 +96,7 @@ impl Watch {
             windows: std::array::from_fn(|_| Window { began: now, ..Window::default() }),
             stopwatches: vec![None; STOPWATCHES],
             syncing: None,
+            last_tick: now,
             round_trips: RoundTrips::default(),
             hot: HotIds::default(),
             ranges: None,
@@ -108,6 +115,14 @@ impl Watch {
         }
         self.took(Timed::Stall, now - due);
         self.hot.tick(now);
+    }
+
+    /// At each tick, with the arrival of the oldest request that the node's leaders have yet to answer.
+    pub(crate) fn backlog(&mut self, now: Time, oldest: Option<Time>) {
+        let passed = now - std::mem::replace(&mut self.last_tick, now);
+        if oldest.is_some_and(|since| now - since >= OVERLOAD_WAIT) {
+            self.totals.overloaded_s.inc_by(passed.as_secs_f64());
+        }
     }
 
     /// A shard that has been split keeps only its share of the rows counted. With all, it would seem hot.

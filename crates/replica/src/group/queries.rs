@@ -207,10 +207,13 @@ impl Replica {
         self.view(cx).leader_hint().filter(|_| !self.detours.cannot_relay(view!(self, cx), &cx.links))
     }
 
+    pub(crate) fn oldest_unanswered(&self) -> Option<Time> {
+        self.leader.as_ref()?.oldest_unanswered()
+    }
+
     /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.
     pub(crate) fn hold_up(&self, cx: &Context) -> Option<&'static str> {
-        let oldest = self.leader.as_ref().and_then(|leader| leader.oldest_unanswered());
-        let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
+        let is_late = self.oldest_unanswered().is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if self.machine.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
             _ if self.is_unjudged() => {

@@ -30,6 +30,11 @@ impl Node {
         self.cx.out.outputs.len()
     }
 
+    /// Since when the oldest request or offer has been waiting at any of its leaders.
+    pub fn oldest_unanswered(&self) -> Option<Time> {
+        self.replicas.values().filter_map(Replica::oldest_unanswered).min()
+    }
+
     /// How often each rare path has been taken.
     pub fn coverage(&self) -> &BTreeMap<&'static str, u64> {
         &self.cx.out.coverage

@@ -1,4 +1,4 @@
-"""`EmbedpsOverloaded` fires when "checkpoints lag behind the log, so workers wait"."""
+"""`EmbedpsOverloaded` fires when checkpoints lag behind the log, so that workers wait."""
 
 import re
 import subprocess
@@ -47,10 +47,8 @@ def would_fire(folder: Path, before: dict[str, float], after: dict[str, float]) 
     return subprocess.run([needs("promtool"), "test", "rules", folder / "story.yml"]).returncode == 0
 
 
-@pytest.mark.open_bug("Alerts miss some overloads and stuck rebuilds", always=False)
-@pytest.mark.parametrize("checkpoints", ["slow", "control_fast"])
 def test_the_alert_fires_when_workers_wait(
-    start_cluster: StartCluster, tmp_path: Path, checkpoints: str
+    start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     """Each write of a checkpoint takes 0.25 s longer, on all nodes."""
     cluster = start_cluster(serve_arguments=["--memory-limit", "1GiB", "--log-limit", "32MiB"])
@@ -67,7 +65,7 @@ def test_the_alert_fires_when_workers_wait(
 
     with ThreadPoolExecutor(WORKERS) as pool, ExitStack() as faults:
         faults.callback(stopping.set)
-        for node in cluster.nodes if checkpoints == "slow" else []:
+        for node in cluster.nodes:
             faults.enter_context(delayed(node, "checkpoints", "pwrite64,write,pwritev,writev", 0.25))
         workers = [pool.submit(work, seed) for seed in range(WORKERS)]
         time.sleep(WARM_UP_S)

@@ -15,8 +15,7 @@
 //! No node is full, since its shards would rightly refuse pushes. But in some seeds pushes must ask for room all the same.
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
-//! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing. The
-//! answers to relayed pushes rely on that too, so a node that a worker cannot reach has its connections for small notes replaced.
+//! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,8 +97,7 @@ impl Lasting {
             return;
         }
         self.minority.push(node);
-        let needs_relays = self.dice.chance(0.25);
-        if needs_relays {
+        if self.dice.chance(0.25) {
             let mut sides = [[Host::Node(node)], [Host::Worker(self.dice.below(self.world.workers.len()))]];
             sides.rotate_left(self.dice.below(2));
             self.world.cut(&sides[0], &sides[1], self.dice.chance(0.5), None);
@@ -123,11 +121,11 @@ impl Lasting {
             self.world.run_for(self.dice.span(ms(1)..=ms(1000)));
         }
         for _ in 0..self.dice.pick(&[1, 1, 1, 2, 3]) {
-            self.deal_lasting_fault(node, needs_relays);
+            self.deal_lasting_fault(node);
         }
     }
 
-    fn deal_lasting_fault(&mut self, node: usize, needs_relays: bool) {
+    fn deal_lasting_fault(&mut self, node: usize) {
         let lost_in_a_crash = self.losses_of_two(node, false);
         let Self { world, dice, mute, lost_of_two, rebooted, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
@@ -156,12 +154,7 @@ impl Lasting {
                     [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
                 let lanes = dice.pick(&lanes);
                 mute.extend((lanes != [Lane::Log]).then_some(node));
-                for (from, to) in links {
-                    match lanes {
-                        [Lane::Control] if needs_relays && from == node => world.stall_connection(from, to),
-                        _ => lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)),
-                    }
-                }
+                links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
             }
         }
     }

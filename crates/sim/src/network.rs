@@ -101,8 +101,7 @@ pub(crate) struct Network {
     cuts_made: u64,
     /// When the last message that kept its place arrives.
     lane_tails: BTreeMap<(Host, Host, Lane), Duration>,
-    /// Each with the time at which that ends.
-    cut_lanes: BTreeMap<(Host, Host, Lane), Duration>,
+    cut_lanes: BTreeSet<(Host, Host, Lane)>,
     /// Of the ways that carry only so many bytes of entries and copies a second: that number, and when they are
     /// next idle. A way leads to one host, or to all.
     narrow: BTreeMap<(Host, Option<Host>), (f64, Duration)>,
@@ -117,8 +116,8 @@ impl Network {
         self.narrow.insert((from, to), (bytes_per_s, Duration::ZERO));
     }
 
-    pub(crate) fn cut_lane(&mut self, from: Host, to: Host, lane: Lane, ends: Duration) {
-        self.cut_lanes.insert((from, to, lane), ends);
+    pub(crate) fn cut_lane(&mut self, from: Host, to: Host, lane: Lane) {
+        self.cut_lanes.insert((from, to, lane));
     }
 
     pub(crate) fn delay(&mut self, from: Host, to: Host, span: Duration) {
@@ -179,8 +178,7 @@ impl Network {
         for partition in self.partitions.values().filter(|partition| partition.links.contains(&(from, to))) {
             leaves = leaves.max(partition.ends?);
         }
-        if self.cut_lanes.get(&(from, to, lane)).is_some_and(|ends| now < *ends) || dice.chance(weather.loss)
-        {
+        if self.cut_lanes.contains(&(from, to, lane)) || dice.chance(weather.loss) {
             return None;
         }
         let mut arrives =

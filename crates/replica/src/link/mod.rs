@@ -6,6 +6,7 @@
 //! - What is rare, such as a vote, or paid for by its size, such as a piece of a copy, leaves at once.
 //!
 //! Entries have a lane of their own, because they may be slow to cross it. While they are not, the rest rides along.
+//! Answers to relayed requests also take that lane while their own [loses them](pings).
 
 mod batches;
 mod delay;
@@ -13,6 +14,7 @@ mod effort;
 pub(crate) mod forwarding;
 mod fragments;
 mod kept;
+mod pings;
 mod probes;
 mod rounds;
 mod turns;
@@ -29,6 +31,7 @@ pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub use self::effort::CpuTimes;
 use self::fragments::Fragments;
 use self::kept::Kept;
+use self::pings::Pings;
 use self::probes::Probes;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
@@ -89,6 +92,7 @@ struct Link {
     /// The newest of this node's rounds that the peer has echoed.
     echoed: Option<u64>,
     batches: Batches,
+    pings: Pings,
     probes: Probes,
     fragments: Fragments,
     /// Whether this node is in a hurry for the peer's statuses, and the peer for this node's.
@@ -261,7 +265,14 @@ impl Links {
             }
             let is_clear = link.batches.check_clear(&self.rounds);
             let mut small = take(&mut link.queue);
-            let mut bulk: Vec<_> = small.extract_if(.., |(note, _)| note.lane() == Lane::Log).collect();
+            if small.iter().any(|(note, _)| is_answer(note))
+                && let Some(ping) = link.pings.poll(&self.rounds)
+            {
+                pack(&mut self.ready, (to, Lane::Control), link.header(round), vec![(ping, 0)]);
+            }
+            let is_diverted = link.pings.are_lost(&self.rounds) && !link.batches.is_blocked(&self.rounds);
+            let is_bulk = |note: &Note| note.lane() == Lane::Log || (is_diverted && is_answer(note));
+            let mut bulk: Vec<_> = small.extract_if(.., |(note, _)| is_bulk(note)).collect();
             let bulk_bytes: usize = bulk.iter().map(|(_, bytes)| bytes).sum();
             if (1..=MAX_RIDE_BYTES).contains(&bulk_bytes) && is_clear {
                 bulk.append(&mut small);
@@ -330,6 +341,10 @@ impl Links {
         }
     }
 
+    pub(crate) fn handle_pong(&mut self, from: &Address) {
+        self.links.get_mut(from).into_iter().for_each(|link| link.pings.hear_pong());
+    }
+
     pub(crate) fn loses_large_packets(&self, to: &Address) -> bool {
         self.links.get(to).is_some_and(|link| link.probes.are_lost())
     }
@@ -390,6 +405,10 @@ impl Link {
     fn header(&self, round: u64) -> LinkHeader {
         LinkHeader { round, echo: self.heard, hurry: false, batch: None, heard_batch: self.heard_batch }
     }
+}
+
+fn is_answer(note: &Note) -> bool {
+    matches!(note, Note::Relayed { .. })
 }
 
 fn is_tail(note: &Note) -> bool {

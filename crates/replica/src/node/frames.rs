@@ -80,7 +80,7 @@ impl Node {
             }
             Note::Probe { .. } => self.cx.send(sender.node, Note::Probed),
             Note::Ping => self.cx.send(sender.node, Note::Pong),
-            Note::Pong => {}
+            Note::Pong => self.cx.links.handle_pong(sender.node),
             Note::Probed => self.cx.links.handle_probed(sender.node),
             Note::Fragment(fragment) => {
                 if let Some(note) = self.cx.links.handle_fragment(sender.node, &fragment) {

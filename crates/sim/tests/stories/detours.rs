@@ -85,7 +85,7 @@ fn a_paused_relay_brings_no_dropped_table_back() {
 }
 
 /// The second follower passes the pushes on, and so seems a way. But it gets only the answers that leave with another
-/// worker's entries, until its connection is replaced.
+/// worker's entries.
 #[test]
 fn a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers() {
     tell(
@@ -94,18 +94,15 @@ fn a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers()
             let [leader, mute, deaf] = cast(world);
             world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
             world.cut_lane(mute, leader, Lane::Log);
-            world.stall_connection(leader, deaf);
-            let stalled = world.now();
+            world.cut_lane(leader, deaf, Lane::Control);
+            let cut_at = world.now();
             world.run_for(ms(20_000));
-            let slowest = world.acknowledgements(0, stalled).pop().expect("no push is saved");
-            // The stall, and the longest pause before the client sends again.
-            assert!(
-                slowest < ms(12_000 + 4000),
-                "a push waits long after the replacement: {slowest:?} in all"
-            );
+            let slowest = world.acknowledgements(0, cut_at).pop().expect("no push is saved");
+            assert!(slowest < ms(16_000), "a push waits for {slowest:?}");
             let since = world.now();
             world.run_for(ms(30_000));
             let saved = world.acknowledgements(0, since).len();
+            println!("the slowest took {slowest:?}, and then {saved} were saved");
             assert!(saved > 100, "the worker is kept waiting: {saved} pushes of 300 are saved");
         },
     );

@@ -14,8 +14,11 @@ use embedps_protocol::Time;
 const MIN_PARTS: usize = 2;
 /// A push is late after so many times the target. A worker stands still while its window shrinks, which a lesser gain is not worth.
 const LATE_FACTOR: u32 = 2;
-/// The limit ends with an answer that is so many times quicker than the target.
+/// The limit ends with answers that are so many times quicker than the target. In a short window, they must have been so for as long
+/// as the target: a full log takes a burst of pushes after each checkpoint, and then as few as before.
 const PROMPT_DIVISOR: u32 = 8;
+/// For the same reason, a limit grows at most by this factor with each answer.
+const MAX_GROWTH: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) enum Pace {
@@ -23,31 +26,41 @@ pub(super) enum Pace {
     Free,
     /// Every answer has been late since then.
     Late(Time),
-    /// To so many parts.
-    Limited(usize),
+    /// To so many parts. The shard last seemed overloaded at `slow_at`.
+    Limited { parts: usize, slow_at: Time },
 }
 
 impl Pace {
     /// The leader has said that pushes have queued there for so long. It has been serving all that time.
-    pub(super) fn note_queue(&mut self, queue_time: Duration, target: Duration) {
-        if queue_time > target && !matches!(self, Self::Limited(_)) {
-            *self = Self::Limited(MIN_PARTS);
-        }
+    pub(super) fn note_queue(&mut self, now: Time, queue_time: Duration, target: Duration) {
+        let parts = match *self {
+            _ if queue_time <= target => return,
+            // The queue keeps the shard busy, and a second part would wait for two turns.
+            _ if queue_time > target * LATE_FACTOR => 1,
+            Self::Limited { parts, .. } => parts,
+            _ => MIN_PARTS,
+        };
+        *self = Self::Limited { parts, slow_at: now };
     }
 
     /// A part is answered after this `wait`. With it, the window had `depth` parts.
     pub(super) fn note_answer(&mut self, now: Time, wait: Duration, depth: usize, target: Duration) {
+        let is_prompt = wait * PROMPT_DIVISOR <= target;
+        let parts = MIN_PARTS.max((depth as f64 * target.div_duration_f64(wait).min(MAX_GROWTH)) as usize);
         *self = match *self {
-            _ if wait * PROMPT_DIVISOR <= target => Self::Free,
+            Self::Limited { slow_at, .. } if is_prompt && depth <= MIN_PARTS && now - slow_at < target => {
+                Self::Limited { parts: MIN_PARTS, slow_at }
+            }
+            _ if is_prompt => Self::Free,
             Self::Free | Self::Late(_) if wait <= target * LATE_FACTOR => Self::Free,
             Self::Free => Self::Late(now),
             Self::Late(since) if now - since < target => return,
-            _ => Self::Limited(MIN_PARTS.max((depth as f64 * target.div_duration_f64(wait)) as usize)),
+            _ => Self::Limited { parts, slow_at: now },
         };
     }
 
     pub(super) fn holds_back(self, parts: usize) -> bool {
-        matches!(self, Self::Limited(most) if parts >= most)
+        matches!(self, Self::Limited { parts: most, .. } if parts >= most)
     }
 }
 
@@ -78,6 +91,17 @@ mod tests {
         let waits = waits([400; 60].into_iter().chain([5; 10]));
         assert!(waits[40..60].iter().all(|(wait, _)| *wait <= TARGET), "{waits:?}");
         assert_eq!(waits[69].1, Pace::Free);
+    }
+
+    #[test]
+    fn a_burst_of_prompt_answers_ends_the_limit_only_if_it_lasts() {
+        let (mut pace, began, prompt) = (Pace::Free, Time::default(), Duration::from_millis(5));
+        pace.note_queue(began, 10 * TARGET, TARGET);
+        assert!(pace.holds_back(1));
+        pace.note_answer(began + TARGET / 2, prompt, 1, TARGET);
+        assert!(pace.holds_back(MIN_PARTS));
+        pace.note_answer(began + TARGET, prompt, 1, TARGET);
+        assert_eq!(pace, Pace::Free);
     }
 
     #[test]

@@ -308,7 +308,7 @@ impl Window {
 
     pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
-        self.pace.note_queue(cx.queue_time(self.shard), cx.limits.push_target);
+        self.pace.note_queue(cx.now, cx.queue_time(self.shard), cx.limits.push_target);
         let Some(way) = cx.way_to_leader(self.shard) else {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };

@@ -29,6 +29,8 @@ const MIN_CREDIT_BYTES: usize = 4 << 10;
 const MAX_PAIR_BYTES: usize = 64 << 10;
 /// Among so many, a client that is slow to use its grant holds up nobody.
 const SEVERAL_GRANTS: usize = 8;
+/// Smaller offers pass a larger one only for this long. At a slow shard, equal bytes would keep it waiting for many rounds.
+const OVERDUE_AFTER: Duration = Duration::from_secs(8);
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
@@ -257,6 +259,7 @@ impl<A: Copy, R> Inbox<A, R> {
         if now - self.period_began >= period {
             (self.period_began, self.earlier_pushers) = (now, std::mem::take(&mut self.pushers).len());
         }
+        self.offers.promote(now, OVERDUE_AFTER);
         let kept_bytes: usize = self.grants.values().map(|grant| grant.bytes).sum();
         let lapsed = self.grants.extract_if(.., |_, grant| now >= grant.until);
         let lapsed_bytes: usize = lapsed.map(|(_, grant)| grant.bytes).sum();

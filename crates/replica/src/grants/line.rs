@@ -5,6 +5,7 @@
 //! askers take turns, a small item passes large ones, and none starves.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use embedps_protocol::Time;
 
@@ -17,13 +18,15 @@ pub(super) struct Line<K, T> {
     tails: BTreeMap<K, (u128, u64)>,
     clock: u128,
     serial: u64,
+    /// The items up to this serial number go first, in their order of arrival.
+    promoted: u64,
     bytes: usize,
 }
 
 impl<K, T> Default for Line<K, T> {
     fn default() -> Self {
         let (items, arrivals, tails) = Default::default();
-        Self { items, arrivals, tails, clock: 0, serial: 0, bytes: 0 }
+        Self { items, arrivals, tails, clock: 0, serial: 0, promoted: 0, bytes: 0 }
     }
 }
 
@@ -45,7 +48,7 @@ impl<K: Copy + Ord, T> Line<K, T> {
     pub(super) fn pop(&mut self) -> Option<T> {
         let (place, (asker, bytes, item)) = self.items.pop_first()?;
         let shared = self.clock + (bytes / self.askers()) as u128;
-        self.clock = self.clock.max(shared.clamp(place.0 - bytes as u128, place.0));
+        self.clock = self.clock.max(shared.clamp(place.0.saturating_sub(bytes as u128), place.0));
         self.bytes -= bytes;
         self.arrivals.remove(&place.1);
         if self.tails.get(&asker) == Some(&place) {
@@ -61,6 +64,22 @@ impl<K: Copy + Ord, T> Line<K, T> {
         self.bytes -= bytes;
         self.arrivals.remove(&place.1);
         Some(item)
+    }
+
+    /// Lets no item pass those that have had such a `wait`. For askers that have one item each.
+    pub(super) fn promote(&mut self, now: Time, wait: Duration) {
+        let overdue = self.arrivals.range(self.promoted + 1..).take_while(|(_, at)| now - **at >= wait);
+        let Some((&last, _)) = overdue.last() else { return };
+        self.promoted = last;
+        let moved = Vec::from_iter(self.items.extract_if((1, 0).., |(_, serial), _| *serial <= last));
+        for (place @ (_, serial), item) in moved {
+            self.tails
+                .get_mut(&item.0)
+                .filter(|tail| **tail == place)
+                .into_iter()
+                .for_each(|tail| tail.0 = 0);
+            self.items.insert((0, serial), item);
+        }
     }
 
     pub(super) fn has(&self, asker: K) -> bool {
@@ -101,6 +120,15 @@ mod tests {
         let served: Vec<_> = (0..8).flat_map(|_| line.pop()).collect();
         assert_eq!(served, ["c0", "c1", "a0", "b0", "c2", "a1", "b1", "a2"]);
         assert_eq!((line.askers(), line.bytes()), (1, 47_000));
+    }
+
+    #[test]
+    fn nothing_passes_the_items_that_have_waited_long() {
+        let (mut line, at) = (Line::default(), |s| Time::default() + Duration::from_secs(s));
+        (0..4).for_each(|nth| line.join(at(nth), nth, 4000 >> nth, nth));
+        line.promote(at(3), Duration::from_secs(2));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| line.pop())), [0, 1, 3, 2]);
+        assert_eq!(line.askers(), 0);
     }
 
     #[test]

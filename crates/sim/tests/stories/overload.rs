@@ -137,11 +137,8 @@ fn assert_new_pushes_are_saved_within_40_s(max_unacknowledged: usize, seed: u64)
     assert!(slowest < ms(40_000), "a push has waited for {slowest:?}");
 }
 
-/// Open bug: A shard that saves far less than it is offered can keep a push waiting for over 40 s.
 #[test]
-#[should_panic(expected = "a push has waited for")]
 fn a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed() {
-    // It shows with about three seeds in four.
     for seed in 0..12 {
         assert_new_pushes_are_saved_within_40_s(16, seed);
     }

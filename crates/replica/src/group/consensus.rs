@@ -350,7 +350,7 @@ impl Replica {
         let Some(delay) = upheld else { return };
         if complaint.leader == self.meta.id {
             tracing::warn!(shard = %self.shard, ?delay, "this node is much slower than its peers, and loses the lead");
-            cx.delays.remember(cx.now, delay);
+            cx.delays.remember(cx.env.now, &cx.env.limits, delay);
         }
         if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
             cx.cover("slow leader voted out");

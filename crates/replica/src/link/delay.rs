@@ -19,6 +19,8 @@ use crate::Limits;
 const MEMORY: Duration = Duration::from_secs(2);
 /// A longer round trip is taken for the echo of a stamp from an earlier process.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
+/// No delay is remembered for more than so many [`Limits::slow_memory`]. That often, a shard may try another leader in vain.
+const MAX_MEMORIES: u32 = 4;
 
 /// The age of some work that is unfinished, or of the oldest.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,11 +68,26 @@ pub(crate) struct Delays {
     /// Its recent delay, if it leads anything.
     as_leader: Duration,
     waits_for_disk: bool,
-    /// The most that its delay has been for some time. It fades within seconds once no leader around it is busy.
-    peak: Duration,
-    /// The delay for which it was last voted out, and when.
-    voted_out: Option<(Duration, Time)>,
+    peak: Peak,
+    voted_out: VotedOut,
     peers: BTreeMap<Address, Peer>,
+}
+
+/// The most that a node's delay has been for some time. It fades within seconds once no leader around it is busy.
+#[derive(Default)]
+struct Peak {
+    delay: Duration,
+    /// From then on it fades in any case. Otherwise it would excuse a slow leader for as long as that stays slow.
+    kept_until: Time,
+}
+
+/// The delay for which a node was last voted out.
+#[derive(Default)]
+struct VotedOut {
+    delay: Duration,
+    /// For how long that is remembered, and until when.
+    memory: Duration,
+    until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -101,8 +118,7 @@ impl Delays {
         self.samples.push_back(Sample { at: now, delay, disk: ages.disk, weight });
         while self.samples.pop_front_if(|sample| now - sample.at > span * 8).is_some() {}
 
-        self.voted_out.take_if(|(_, at)| now - *at >= limits.slow_memory);
-        let remembered = self.voted_out.map_or(Duration::ZERO, |(delay, _)| delay);
+        let remembered = if now < self.voted_out.until { self.voted_out.delay } else { Duration::ZERO };
         let recent = self.reached(now, span, span * 5 / 2, |it| it.delay);
         let of_disk = self.reached(now, span, span * 5 / 2, |it| it.disk);
         self.waits_for_disk = of_disk + limits.slow_margin >= recent;
@@ -112,15 +128,21 @@ impl Delays {
         // But a follower's disk has the same work as its leader's, so a slow disk hides nothing.
         let is_busy =
             |peer: &Peer| peer.said.recent_us > micros(limits.slow_margin) && !peer.said.waits_for_disk;
-        if self.as_leader <= limits.slow_margin && !self.peers.values().any(is_busy) {
-            self.peak = self.peak.mul_f64(1.0 - weight.div_duration_f64(span * 16));
+        let is_calm = self.as_leader <= limits.slow_margin && !self.peers.values().any(is_busy);
+        if is_calm || now >= self.peak.kept_until {
+            self.peak.delay = self.peak.delay.mul_f64(1.0 - weight.div_duration_f64(span * 16));
         }
-        self.peak = self.reached(now, span * 2, span * 8, |it| it.delay).max(self.peak);
+        let lasting = self.reached(now, span * 2, span * 8, |it| it.delay);
+        if lasting > self.peak.delay {
+            let is_of_disk = self.reached(now, span * 2, span * 8, |it| it.disk) * 2 > lasting;
+            let kept_until = now + limits.slow_memory * if is_of_disk { 1 } else { MAX_MEMORIES };
+            self.peak = Peak { delay: lasting, kept_until };
+        }
         self.effort.tick(now, span, cpu);
         self.own = Health {
             local,
             recent,
-            usual: self.peak.max(remembered).max(self.as_leader).max(delay),
+            usual: self.peak.delay.max(remembered).max(self.as_leader).max(delay),
             is_saturated: self.effort.is_saturated(span),
             millicores: self.effort.millicores(span),
             ..Health::default()
@@ -147,11 +169,19 @@ impl Delays {
     }
 
     /// The one damper on handovers. A node that leads nothing may have no delay, and yet be as slow as ever. So it
-    /// goes on naming the delay for which it was voted out as its usual one, for [`Limits::slow_memory`].
-    pub(crate) fn remember(&mut self, now: Time, delay: Duration) {
+    /// goes on naming the delay for which it was voted out as its usual one, for [`Limits::slow_memory`]. That time doubles
+    /// whenever it is voted out again soon afterwards.
+    pub(crate) fn remember(&mut self, now: Time, limits: &Limits, delay: Duration) {
         // The vote came as soon as the delay had crossed the bar, and it was probably still growing.
         self.own.usual = self.own.usual.max(2 * delay);
-        self.voted_out = Some((self.own.usual, now));
+        let memory = match self.voted_out {
+            VotedOut { memory, until, .. } if now < until => memory,
+            VotedOut { memory, until, .. } if now < until + memory => {
+                (2 * memory).min(limits.slow_memory * MAX_MEMORIES)
+            }
+            _ => limits.slow_memory,
+        };
+        self.voted_out = VotedOut { delay: self.own.usual, memory, until: now + memory };
     }
 
     /// For a frame that leaves now.
@@ -305,10 +335,21 @@ mod tests {
     #[test]
     fn a_node_that_was_voted_out_names_that_delay_for_a_while() {
         let mut node = Node::default();
-        node.delays.remember(node.now, ms(150));
+        node.delays.remember(node.now, &Limits::default(), ms(150));
         let health = node.run(29_000, 0);
         assert_eq!((health.recent, health.usual), (ms(0), ms(300)));
         assert_eq!(node.run(1000, 0).usual, ms(0));
+    }
+
+    #[test]
+    fn a_node_that_keeps_being_voted_out_is_tried_ever_more_rarely() {
+        let mut node = Node::default();
+        let remembered_s = [0, 1000, 1000, 1000, 121_000].map(|well_ms| {
+            node.run(well_ms, 0);
+            (0..3).for_each(|_| node.delays.remember(node.now, &Limits::default(), ms(150)));
+            (1..).find(|_| node.run(1000, 0).usual.is_zero()).unwrap()
+        });
+        assert_eq!(remembered_s, [30, 60, 120, 120, 30]);
     }
 
     #[test]

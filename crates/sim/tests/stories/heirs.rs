@@ -1,5 +1,7 @@
 //! Who is taken for a better leader, and for how long the past counts.
 
+use std::time::Duration;
+
 use embedps_protocol::peer::Lane;
 use embedps_protocol::{Durability, ShardId};
 use embedps_sim::{DiskHealth, Plan, World, ms};
@@ -32,6 +34,45 @@ fn a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slowe
     tell(one_shard, |world| {
         let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_disk(node, ms(500)));
         assert_replaced_for_good(world, leader);
+    });
+}
+
+fn assert_prompt_within(world: &mut World, slow: usize, patience: Duration) {
+    let is_replaced = |world: &World| world.leader(SHARD).is_some_and(|it| it != slow);
+    assert!(world.run_until(patience, is_replaced), "the slow leader keeps its shard");
+    world.run_for(ms(1000));
+    let since = world.now();
+    world.run_for(ms(20_000));
+    let service = world.service(SHARD, since);
+    assert!(service.pushes_saved > 0 && service.slowest_push < ms(1000), "{service:?}");
+}
+
+fn one_busy_shard(plan: &mut Plan) {
+    one_shard(plan);
+    plan.limits.working_push_bytes = 32 << 10;
+}
+
+#[test]
+fn a_shard_leaves_a_leader_with_a_narrow_uplink_though_its_followers_disks_once_hung() {
+    tell(one_busy_shard, |world| {
+        let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.narrow_uplink(node, 20e3));
+        assert_prompt_within(world, leader, ms(50_000));
+    });
+}
+
+/// Each has led in its turn, and cannot find out as a follower that its uplink is well again.
+#[test]
+fn a_shard_leaves_a_leader_with_a_narrow_uplink_though_its_followers_once_had_one_too() {
+    tell(one_busy_shard, |world| {
+        for _ in 0..3 {
+            let [leader, ..] = cast(world);
+            world.narrow_uplink(leader, 20e3);
+            world.run_for(ms(5000));
+        }
+        world.run_for(ms(60_000));
+        let [leader, followers @ ..] = cast(world);
+        followers.into_iter().for_each(|node| world.narrow_uplink(node, f64::INFINITY));
+        assert_prompt_within(world, leader, ms(140_000));
     });
 }
 

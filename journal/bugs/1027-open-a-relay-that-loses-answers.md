@@ -1,5 +1,7 @@
 # 1027: Open: a relay that loses answers passes for a way to the leader
 
+Since fixed: see [3642](3642-a-relay-lost-its-answers.md).
+
 **How it showed.** `embedps-sim --lasting --seed 41001025` fails with "a sound majority does not serve". It takes three cuts around one leader: from a worker, from one follower on the lane for entries, and to the other on the lane for small notes.
 The worker's pushes are saved through the second follower, but their answers reach it only when they happen to leave with another worker's entries. The other worker is served.
 

@@ -1,5 +1,7 @@
 # 1028: Open: old peaks excuse a slowed leader
 
+Since fixed: see [3644](3644-old-delays-excused-a-slow-leader.md).
+
 **How it showed.** In a variant of the story of [953](953-a-slow-leader-kept-its-shard.md). Both followers' disks hang for 3 s while the leader's CPU is slowed forty times. The disks recover, and the leader stays. Pushes take up to 3 s.
 Slowed further, or with more shards, it lost the lead after 1 to 14 s.
 

@@ -1,6 +1,6 @@
 # 1042: Open: under overload a push waits behind its worker's backlog
 
-Since shortened, but still open: see [1753](../1753-overload-slows-the-workers.md).
+Since shortened: see [1753](../1753-overload-slows-the-workers.md) and [3643](3643-pushes-waited-for-many-rounds.md).
 
 **How it showed.** As [840](840-memory-pressure-on-a-starved-machine.md), which had no test that fails. A story now has eight workers, a log that is nearly always full, and slow rows. The shard goes on saving, and pushes wait for over 40 s.
 

@@ -1,4 +1,4 @@
-"""A node with eight threads spreads its entries over four connections, and reaches as far as a smaller one."""
+"""A node with eight threads spreads its entries over four connections, and reaches as far as any."""
 
 import contextlib
 import queue
@@ -7,7 +7,6 @@ import threading
 import time
 
 import numpy as np
-import pytest
 
 from cluster import Node, StartCluster
 from proxies import CLIENTS, GREETING_BYTES, Proxies

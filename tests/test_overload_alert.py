@@ -9,7 +9,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
-import pytest
 import yaml
 
 from cluster import PATIENCE_S, ROOT, StartCluster
@@ -47,9 +46,7 @@ def would_fire(folder: Path, before: dict[str, float], after: dict[str, float]) 
     return subprocess.run([needs("promtool"), "test", "rules", folder / "story.yml"]).returncode == 0
 
 
-def test_the_alert_fires_when_workers_wait(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
+def test_the_alert_fires_when_workers_wait(start_cluster: StartCluster, tmp_path: Path) -> None:
     """Each write of a checkpoint takes 0.25 s longer, on all nodes."""
     cluster = start_cluster(serve_arguments=["--memory-limit", "1GiB", "--log-limit", "32MiB"])
     urls, stopping, steps = open_http(cluster), threading.Event(), list[None]()

@@ -5,7 +5,6 @@ import time
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster
-from network import Network
 from tallies import IDS, connected, count, error_of, tally
 
 
@@ -59,36 +58,3 @@ def test_in_memory_mode_one_crash_beside_an_orderly_reboot_needs_no_operator(
         error = error_of(lambda: table.pull(IDS, 30))
         assert error is None, f"all nodes are up, and two have every push: {cluster.status()['problems']}"
         assert tally(table.pull(IDS)) == {1: len(IDS)}
-
-
-@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
-@pytest.mark.isolated
-@pytest.mark.parametrize("hides_leader", [False, True], ids=["control", "leader"])
-def test_a_table_is_created_though_the_client_does_not_reach_one_node(
-    start_cluster: StartCluster, hides_leader: bool
-) -> None:
-    """That node leads the catalog, or in the control follows it."""
-    network = Network()
-    cluster = start_cluster(prepare=network.attach)
-    with connected(cluster) as client:
-        table, leader = client.table("t", 1), cluster.catalog_leader()
-        network.hide([next(node for node in cluster.nodes if (node is leader) == hides_leader)])
-        count(table).result(PATIENCE_S)
-        error = error_of(lambda: client.table("new", 1))
-        assert error is None, f"pushes are saved, but creating a table says: {error}"
-
-
-@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
-@pytest.mark.isolated
-@pytest.mark.parametrize("from_leader", [False, True], ids=["control", "leader"])
-def test_a_node_with_one_cut_link_is_not_given_up(start_cluster: StartCluster, from_leader: bool) -> None:
-    """It has no replica of the catalog, and is cut from the catalog's leader, or from a follower."""
-    network = Network()
-    cluster = start_cluster(6, init_arguments=["--grace", "4s"], prepare=network.attach)
-    voters, leader = cluster.wait_settled()["catalog"]["replicas"], cluster.catalog_leader()
-    sound = next(node for node in cluster.nodes if node.address not in voters)
-    before = sound.status()["replicas"]
-    network.cut([sound], [next(it for it in map(cluster.node, voters) if (it is leader) == from_leader)])
-    time.sleep(15)
-    after = sum(sound.address in shard["replicas"] for shard in cluster.status()["shards"])
-    assert before and after, f"a sound node had {before} replicas, and has none"

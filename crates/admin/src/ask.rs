@@ -46,6 +46,11 @@ impl Question {
         Self { epoch: ranges.epoch_for(&op), op, map_version: 0 }
     }
 
+    /// For a follower of the catalog to pass on. See [`Op::needs_fence`].
+    pub(crate) fn fenced(op: Op, map_version: u64) -> Self {
+        Self { epoch: if op.needs_fence() { Epoch(map_version) } else { Epoch::NONE }, ..op.into() }
+    }
+
     /// For tables that the asker has from this map. A node with an older one is behind, whatever it says against them.
     pub(crate) fn with_map_version(self, map_version: u64) -> Self {
         Self { map_version, ..self }

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op, Prefix, ShardId};
+use embedps_protocol::{
+    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeState, Op, Prefix, ShardId,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::ask::{SLOW, excuse};
+use crate::ask::{Question, Reply, SLOW, excuse};
 use crate::caller::{Caller, routes};
 use crate::text::listed;
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
@@ -160,7 +162,7 @@ impl Admin {
         whole_map(self.ask_catalog(known, Op::LatestMap { have: 0 }, Instant::now() + patience).await?)
     }
 
-    /// Asks only a node that has just shown that it leads, so that no copy of a change lies in wait at a paused one.
+    /// Asks only a node that has just answered as the leader or for it, so that no copy of a change lies in wait at a paused one.
     pub(crate) async fn ask_catalog(
         &self,
         mut map: Arc<ClusterMap>,
@@ -173,7 +175,7 @@ impl Admin {
             let why = match timeout_at(end, self.catalog_leader(&mut map)).await {
                 Ok(Some(node)) => {
                     let timeout = end.saturating_duration_since(Instant::now()).clamp(MIN_PATIENCE, SLOW);
-                    match self.links.ask(&node, Some(map.cluster), op.clone(), timeout).await {
+                    match self.ask_leader_at(&node, map.cluster, &op, timeout).await {
                         Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                         Ok(Ok(answer)) => return Ok(answer),
                         other => excuse(&node, other),
@@ -186,6 +188,17 @@ impl Admin {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// The node may be a follower that has passed a request on, since the leader is out of this caller's reach.
+    async fn ask_leader_at(&self, node: &Address, cluster: ClusterId, op: &Op, timeout: Duration) -> Reply {
+        let reply = self.links.ask(node, Some(cluster), op.clone(), timeout).await;
+        if !matches!(reply, Ok(Err(Decline::NotLeader))) || op.relayable_to().is_none() {
+            return reply;
+        }
+        let latest = self.links.ask_through(node, cluster, Op::LatestMap { have: 0 }, timeout).await?;
+        let Ok(Answer::Map(MapUpdate::Whole(map))) = latest else { return reply };
+        self.links.ask_through(node, cluster, Question::fenced(op.clone(), map.version), timeout).await
     }
 
     /// A survey works however old the map is, and through a `recover`. But it waits for every node that hangs, so the

@@ -324,6 +324,18 @@ impl Change {
     pub fn is_of_placement(&self) -> bool {
         matches!(self, Self::Node(..) | Self::Target(..) | Self::Members(..))
     }
+
+    /// Whether an earlier request that [needs a fence](crate::Op::needs_fence) could undo it.
+    pub fn overtakes_requests(&self) -> bool {
+        !matches!(
+            self,
+            Self::Target(..)
+                | Self::Members(..)
+                | Self::CreateTable(..)
+                | Self::SetRate { .. }
+                | Self::EditTable { edit: TableEdit::Alter(_), .. }
+        )
+    }
 }
 
 /// The changes that turn one version of the map into the next.

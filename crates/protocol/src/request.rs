@@ -35,7 +35,8 @@ pub struct Request {
     /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. Pushes that come together in this
     /// way are acknowledged together.
     pub relay: bool,
-    /// Of the range that the client believes the [shard](Op::shard) to own.
+    /// Of the range that the client believes the [shard](Op::shard) to own. For a request that is
+    /// relayed and [needs a fence](Op::needs_fence), the version of the client's map.
     pub epoch: Epoch,
     /// What is asked.
     pub op: Op,
@@ -208,8 +209,21 @@ impl Op {
         }
     }
 
-    /// The group to whose leader it may be relayed. A relay may deliver it at any later time, so a creation is not
-    /// among these: it could bring back a table that was dropped meanwhile.
+    /// Whether a late copy could undo a later change, as a creation could bring back a dropped table. A relay may deliver a
+    /// request at any later time, so it must then name its sender's map. See [`crate::Change::overtakes_requests`].
+    pub fn needs_fence(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateTable { .. }
+                | Self::Restore(_)
+                | Self::SetNodeState { .. }
+                | Self::SetRepairs { .. }
+                | Self::SetQuota { .. }
+                | Self::SetShards { .. }
+        )
+    }
+
+    /// The group to whose leader it may be relayed.
     pub fn relayable_to(&self) -> Option<ShardId> {
         match self {
             Self::Push { shard, .. }
@@ -227,7 +241,7 @@ impl Op {
             | Self::WriterForgotten { .. }
             | Self::Restore(RestoreStep::Release { .. })
             | Self::EditTable { .. } => Some(ShardId::CATALOG),
-            _ => None,
+            _ => self.needs_fence().then_some(ShardId::CATALOG),
         }
     }
 }

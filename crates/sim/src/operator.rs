@@ -155,6 +155,12 @@ impl World {
         self.request(Host::Operator, node, Request { cluster: None, relay, id: 0, epoch, op });
     }
 
+    /// Asks the node to pass on a request that [needs a fence](Op::needs_fence), and was made for this version of the map.
+    pub fn tell_fenced(&mut self, node: usize, map_version: u64, op: Op) {
+        let epoch = Epoch(map_version);
+        self.request(Host::Operator, node, Request { cluster: None, relay: true, id: 0, epoch, op });
+    }
+
     fn epoch_for(&self, op: &Op) -> Epoch {
         self.map().map_or(Epoch::NONE, |map| map.ranges.epoch_for(op))
     }

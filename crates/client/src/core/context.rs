@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Op, Request, ShardId, Time};
+use embedps_protocol::{Address, Epoch, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -104,7 +104,11 @@ impl Context {
             self.stats.bytes_sent += payload.len() as u64;
         }
         let cluster = self.map.current.as_ref().map(|map| map.cluster);
-        Request { cluster, id, relay, epoch: self.map.epoch_for(&op), op }
+        let epoch = match &self.map.current {
+            Some(map) if relay && op.needs_fence() => Epoch(map.version),
+            _ => self.map.epoch_for(&op),
+        };
+        Request { cluster, id, relay, epoch, op }
     }
 
     /// Has the task run in the next poll.

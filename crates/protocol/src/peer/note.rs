@@ -108,7 +108,7 @@ pub enum Note {
         id: u64,
         offset: u64,
     },
-    /// An encoded note that holds an `Ask` or a `Tell`, on its way round a cut link.
+    /// An encoded note of a recovery, or between a node and the catalog, on its way round a cut link.
     Forward {
         from: Address,
         to: Address,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
-use embedps_protocol::{Claim, ClusterMap, KnownMap, MapDelta, MapUpdate, WorkerMapUpdate};
+use embedps_protocol::{Change, Claim, ClusterMap, KnownMap, MapDelta, MapUpdate, WorkerMapUpdate};
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
@@ -39,6 +39,13 @@ impl MapUpdates {
             Some(first) => MapUpdate::Deltas(self.deltas.range(first..).cloned().collect()),
             None => MapUpdate::Whole(map.clone()),
         }
+    }
+
+    /// Whether a request that was made for this `version` of the node's map is known to undo no later change.
+    pub(crate) fn is_timely(&self, map: &ClusterMap, version: u64) -> bool {
+        let newest_first = self.deltas.iter().rev();
+        let mut harmless = newest_first.take_while(|it| !it.changes.iter().any(Change::overtakes_requests));
+        version == map.version || harmless.any(|delta| delta.from.index == version)
     }
 
     /// What a worker lacks of `map`, which is the node's or that of its replica of the catalog.

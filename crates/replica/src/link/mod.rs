@@ -384,6 +384,10 @@ impl Links {
         self.rounds.ticks_since(round) >= OVERDUE_TICKS
     }
 
+    pub(crate) fn ticks_since(&self, round: u64) -> u64 {
+        self.rounds.ticks_since(round)
+    }
+
     pub(crate) fn take_ready(&mut self) -> Vec<Outgoing> {
         take(&mut self.ready)
     }

@@ -3,11 +3,13 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use embedps_protocol::peer::{Announcement, MapBasis, Note};
-use embedps_protocol::{Address, Answer, Claim, ClusterMap, Decline, Loss, MapUpdate, Progress, ShardId};
+use embedps_protocol::{Answer, Claim, ClusterMap, Decline, Loss, MapUpdate, Progress, ShardId};
 
 use super::Node;
 use crate::asker::Asker;
 use crate::catalog::{Checked, Requests, Steward};
+use crate::group::Sender;
+use crate::link::forwarding;
 use crate::push::Proposal;
 
 /// So many replicas tell how large a table is. A restore may ask that of thousands of tables.
@@ -43,12 +45,31 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_announce(&mut self, node: &Address, said: Announcement) {
+    pub(super) fn handle_announce(&mut self, sender: &Sender, said: Announcement) {
         let Some(map) = self.cx.map.clone() else { return };
-        self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
+        self.reply(sender, Note::Welcome { leads: self.steward.is_some() });
         if let Some(steward) = &mut self.steward {
-            steward.hear(&self.cx.env, &mut self.cx.out, &map, node, said);
+            steward.hear(&self.cx.env, &mut self.cx.out, &map, sender.node, said);
         }
+    }
+
+    /// An answer goes back the way that its question came.
+    fn reply(&mut self, sender: &Sender, note: Note) {
+        match sender.via {
+            Some(via) => self.cx.send(via, forwarding::wrap(&self.cx.address, sender.node, note)),
+            None => self.cx.send(sender.node, note),
+        }
+    }
+
+    /// For a [relayed request](embedps_protocol::Op::needs_fence) that was made for this version of the map. A client that still
+    /// waits sends it again with a newer one.
+    pub(super) fn check_fence(&self, map: &ClusterMap, version: u64) -> Result<(), Decline> {
+        let leader =
+            self.replicas.get(&ShardId::CATALOG).filter(|it| it.is_leader()).ok_or(Decline::NotLeader)?;
+        if leader.has_waiting_requests() || leader.settled_map().is_none_or(|it| it.claim() != map.claim()) {
+            return Err(Decline::Busy);
+        }
+        if self.cx.map_updates.is_timely(map, version) { Ok(()) } else { Err(Decline::Behind) }
     }
 
     /// `None` if the catalog's replica will respond.
@@ -87,14 +108,14 @@ impl Node {
 
     pub(super) fn handle_report(
         &mut self,
-        from: &Address,
+        sender: &Sender,
         process: u64,
         shards: Vec<(ShardId, Option<Progress>)>,
         (maps, basis): (Vec<Loss>, MapBasis),
     ) {
         if let Some(map) = self.cx.map.clone().filter(|map| basis.gives_way_to(map)) {
             self.cx.cover("map of former members gives way");
-            return self.cx.send(from, Note::Map(MapUpdate::Whole(map)));
+            return self.cx.send(sender.node, Note::Map(MapUpdate::Whole(map)));
         }
         self.with(ShardId::CATALOG, |catalog, cx| {
             maps.iter().for_each(|map| catalog.challenge(cx, map.clone()))
@@ -119,7 +140,7 @@ impl Node {
         if !recorded.is_empty() {
             let earlier_maps =
                 maps.iter().map(|it| it.claim).filter(|it| catalog.view(&self.cx).has_reached(it)).collect();
-            self.cx.send(from, Note::Recorded { process, shards: recorded, map: map.claim(), earlier_maps });
+            self.reply(sender, Note::Recorded { process, shards: recorded, map: map.claim(), earlier_maps });
         }
     }
 

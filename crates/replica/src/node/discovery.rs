@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Identity, Membership, Time};
+use embedps_protocol::{Address, ClusterMap, Identity, Level, Membership, Time};
 use embedps_table::TableId;
 
 use super::Node;
@@ -13,7 +13,8 @@ use super::lobby::Lobby;
 use super::seeds::Seeds;
 use crate::context::Context;
 use crate::disk::Pledge;
-use crate::link::tick_of;
+use crate::group::Sender;
+use crate::link::{forwarding, tick_of};
 use crate::{Config, Output};
 
 /// For this many announcements after its start, a node exits if its seeds are of another cluster.
@@ -34,6 +35,8 @@ pub(super) struct Discovery {
     announced_bytes: u64,
     announcements: u64,
     catalog_leader: Option<(Address, Time)>,
+    /// This node's tick at the start of its last round trip to the catalog's leader over their own link.
+    answered_tick: u64,
     /// See [`Announcement::working_for`].
     working_since: Option<Time>,
     /// See [`Announcement::relief`].
@@ -58,6 +61,7 @@ impl Discovery {
             announced_bytes: 0,
             announcements: 0,
             catalog_leader: None,
+            answered_tick: 0,
             working_since: None,
             relief: 0,
             silences: Vec::new(),
@@ -75,7 +79,8 @@ impl Discovery {
     }
 
     /// The node has its first map, so the catalog should hear of it at once.
-    pub(super) fn joined(&mut self) {
+    pub(super) fn joined(&mut self, tick: u64) {
+        self.answered_tick = tick;
         self.lobby.close();
         self.last_announcement = None;
     }
@@ -87,8 +92,33 @@ impl Discovery {
         members.filter(|_| leader.is_none()).chain(leader).collect::<BTreeSet<_>>().into_iter()
     }
 
-    pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
+    /// While the catalog's leader does not answer over its own link, a note for it also goes by way of the catalog's voters.
+    /// While no leader is known they take turns, since every node is then calling all of them.
+    pub(super) fn send_round_cut(&self, cx: &mut Context, map: &ClusterMap, note: impl Fn() -> Note) {
+        let period_ticks = cx.announce_period(map.nodes.len()).div_duration_f64(cx.limits.tick);
+        if cx.levels.active < Level::SECOND
+            || cx.ticks.saturating_sub(self.answered_tick) as f64 <= 2.0 * period_ticks
+        {
+            return;
+        }
+        let me = cx.address.clone();
+        for to in self.catalog_nodes(map).filter(|it| **it != me) {
+            let voters = map.catalog.members.voters.iter().map(|voter| &voter.node);
+            let ways = Vec::from_iter(voters.filter(|it| *it != to && **it != me));
+            for (nth, via) in ways.iter().enumerate() {
+                if self.catalog_leader.is_some() || nth == self.announcements as usize % ways.len() {
+                    cx.send(via, forwarding::wrap(&me, to, note()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn welcomed(&mut self, sender: &Sender, leads: bool, cx: &Context) {
+        let (by, now) = (sender.node, cx.now);
         if leads {
+            let asked_tick =
+                sender.echo.map_or(0, |round| cx.ticks.saturating_sub(cx.links.ticks_since(round)));
+            self.answered_tick = self.answered_tick.max(asked_tick);
             self.catalog_leader = Some((by.clone(), now));
             self.working_since.get_or_insert(now);
         } else {
@@ -195,7 +225,7 @@ impl Node {
         cx.out
             .outputs
             .extend(discovery.seeds.to_meet(seeds_are_due, cx.map.is_none()).cloned().map(Output::Meet));
-        let Some(map) = &cx.map else {
+        let Some(map) = &cx.map.clone() else {
             discovery.lobby.announce(cx, &discovery.seeds);
             return true;
         };
@@ -212,6 +242,7 @@ impl Node {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));
         }
+        self.discovery.send_round_cut(&mut self.cx, map, || Note::Announce(Box::new(said.clone())));
         true
     }
 

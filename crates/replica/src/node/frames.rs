@@ -51,7 +51,7 @@ impl Node {
                 self.deliver(sender, shard, (from, to), (&lives, claim, last_update), body)
             }
             Note::Report { process, shards, maps, basis } => {
-                self.handle_report(sender.node, process, shards, (maps, basis))
+                self.handle_report(sender, process, shards, (maps, basis))
             }
             Note::Recorded { process, shards, map, earlier_maps } => {
                 self.handle_recorded(process, shards, map, &earlier_maps)
@@ -59,11 +59,11 @@ impl Node {
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
-            Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
+            Note::Announce(announcement) => self.handle_announce(sender, *announcement),
             Note::Silences(silences) => self.discovery.silences = silences,
             Note::Relief(steps) => self.discovery.set_relief(steps),
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
-            Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
+            Note::Welcome { leads } => self.discovery.welcomed(sender, leads, &self.cx),
             Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
             Note::Relay(request) => self.handle_relay(sender.node, request, None),

@@ -158,7 +158,7 @@ impl Node {
         self.map_changed();
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");
-            self.discovery.joined();
+            self.discovery.joined(self.cx.ticks);
             self.create_first_replicas(&map);
         }
     }

@@ -54,6 +54,7 @@ impl Reports {
         let maps = own.chain(shown).collect();
         let note = Note::Report { process: cx.process, shards, maps, basis };
         discovery.catalog_nodes(&map).for_each(|node| cx.send(node, note.clone()));
+        discovery.send_round_cut(cx, &map, || note.clone());
         self.last_sent = Some(cx.now);
     }
 

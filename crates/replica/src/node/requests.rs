@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, CutStep, Decline, Level, Op, Refusal, Request, Settings, ShardId,
-    SplitChange, SplitStep, TURN_LEASE, Team, Time, WriterOp,
+    Answer, Change, ClusterMap, Command, CutStep, Decline, Epoch, Level, Op, Refusal, Request, Settings,
+    ShardId, SplitChange, SplitStep, TURN_LEASE, Team, Time, WriterOp,
 };
 
 use super::Node;
@@ -101,7 +101,7 @@ impl Node {
     pub(super) fn route(
         &mut self,
         map: &Arc<ClusterMap>,
-        asker: Asker,
+        mut asker: Asker,
         op: Op,
         screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
@@ -112,13 +112,21 @@ impl Node {
         // A relay of level 1 would pass a team's restore off as an operator's, whose writers have no bound.
         let needs_team =
             asker.team != Team::UNCONFINED && matches!(op, Op::Writers { op: WriterOp::Raise { .. }, .. });
+        let is_fenced = op.needs_fence() && asker.epoch != Epoch::NONE;
         if !matches!(op, Op::Push { .. })
-            && (!needs_team || self.cx.levels.active >= Level::SECOND)
+            && is_fenced == op.needs_fence()
+            && (!(needs_team || is_fenced) || self.cx.levels.active >= Level::SECOND)
             && let Some(leader) = op.relayable_to().and_then(|shard| self.next_stop(asker, shard))
         {
             self.cx.cover("a command is relayed");
             self.relay(asker, &leader, op);
             return None;
+        }
+        if is_fenced {
+            let Epoch(version) = std::mem::replace(&mut asker.epoch, Epoch::NONE);
+            if let Err(decline) = self.check_fence(map, version) {
+                return Some(Err(decline));
+            }
         }
         let refuse = |why: String| Some(Ok(Answer::Refused(Refusal::Invalid(why))));
         let command = |shard, command| (shard, Proposal::Command(command));

@@ -78,6 +78,27 @@ fn the_lead_goes_to_the_voter_that_reaches_both_others_and_stays_there() {
     }
 }
 
+#[test]
+fn a_node_that_only_the_catalogs_leader_cannot_reach_is_not_given_up_and_serves_after_a_reboot() {
+    let stage = |plan: &mut Plan| (plan.nodes, plan.settings.shards, plan.settings.grace) = (6, 4, ms(3000));
+    for cut in CUTS {
+        tell(stage, |world| {
+            let (leader, voters) = (world.leader(ShardId::CATALOG).unwrap(), world.voters(ShardId::CATALOG));
+            let shard = world.shards().into_iter().find(|it| !world.voters(*it).contains(&leader)).unwrap();
+            let far = world.voters(shard).into_iter().find(|it| !voters.contains(it)).unwrap();
+            cut(world, leader, far);
+            let gives_up = |world: &World| world.map().unwrap().nodes.values().any(|it| it.is_given_up());
+            assert!(!world.run_until(ms(10_000), gives_up), "a sound node is given up");
+            world.power_off(far);
+            world.start(far);
+            assert!(!world.run_until(ms(10_000), gives_up), "a rebooted node is given up");
+            assert!(world.replica(far, shard).is_some_and(|it| it.fresh));
+            world.crash(far);
+            assert!(world.run_until(ms(5000), gives_up), "a dead node is kept");
+        });
+    }
+}
+
 /// The voter that is still heard by one other hears nobody, so no leader could do better.
 #[test]
 fn the_lead_stays_beside_a_voter_that_is_dead_or_deaf() {

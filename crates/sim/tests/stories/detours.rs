@@ -59,6 +59,7 @@ fn late_creation(at_relay: bool) {
             let paused = if at_relay { relay } else { leader };
             world.pause(paused);
             world.tell_as(paused, at_relay, create.clone());
+            world.tell_fenced(paused, world.map().unwrap().version, create.clone());
             world.run_for(ms(2500));
             let leader = world.leader(ShardId::CATALOG).unwrap();
             let Some(Ok(Answer::Table { table, .. })) = world.ask(leader, create) else {
@@ -82,6 +83,19 @@ fn a_paused_leader_brings_no_dropped_table_back() {
 #[test]
 fn a_paused_relay_brings_no_dropped_table_back() {
     late_creation(true);
+}
+
+#[test]
+fn a_table_is_created_through_a_follower_while_others_are_created() {
+    tell(one_worker, |world| {
+        let leader = world.leader(ShardId::CATALOG).unwrap();
+        let relay = world.voters(ShardId::CATALOG).into_iter().find(|it| *it != leader).unwrap();
+        let (version, spec) = world.map().map(|map| (map.version, map.tables.tables[0].spec)).unwrap();
+        let create = |name: &str| Op::CreateTable { name: name.into(), spec: Box::new(spec) };
+        assert!(matches!(world.ask(leader, create("direct")), Some(Ok(Answer::Table { .. }))));
+        world.tell_fenced(relay, version, create("relayed"));
+        assert!(world.run_until(ms(1000), |world| world.map().unwrap().tables.named("relayed").is_some()));
+    });
 }
 
 /// The second follower passes the pushes on, and so seems a way. But it gets only the answers that leave with another

@@ -21,6 +21,7 @@ pub struct Aspects {
 impl Aspects {
     /// Of a table that is as it was created.
     pub const NONE: Self = Self { optimizer: false, lifetime: false, wire: false };
+    pub(crate) const LIFETIME: Self = Self { lifetime: true, ..Self::NONE };
 
     pub(crate) fn is_none(&self) -> bool {
         *self == Self::NONE
@@ -57,7 +58,7 @@ impl Alteration {
         let changes = |only: Aspects| spec.with(only, &new) != *spec;
         let changed = Aspects {
             optimizer: changes(Aspects { optimizer: true, ..Aspects::NONE }),
-            lifetime: changes(Aspects { lifetime: true, ..Aspects::NONE }),
+            lifetime: changes(Aspects::LIFETIME),
             wire: changes(Aspects { wire: true, ..Aspects::NONE }),
         };
         Ok(TableSpec { altered: spec.altered.union(changed), ..new })

@@ -21,6 +21,11 @@ impl Cursor {
     pub const START: Self = Self { table: TableId(0), hash: 0 };
     /// Every row comes before this.
     pub const END: Self = Self { table: TableId(u64::MAX), hash: 0 };
+
+    /// The table that has hashes on both sides of it, if any.
+    pub fn parted_table(self) -> Option<TableId> {
+        (self.hash > 0).then_some(self.table)
+    }
 }
 
 /// All the rows in `from..to` as they were at one log index, each with its optimizer state.

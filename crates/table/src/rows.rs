@@ -3,6 +3,8 @@
 //! A copy is fed the log and the pieces together. Each piece already holds the entries up to its stamp, so
 //! an entry is applied only to the ranges whose pieces are older than it: every row gets every entry exactly
 //! once. Stamps never fall along the cursor order, so those ranges are always a prefix of it.
+//!
+//! A table takes its layout from its first piece, and keeps that until the log has passed the piece's stamp.
 
 mod census;
 mod chores;
@@ -31,8 +33,8 @@ use crate::stripes::{Stripes, Striping};
 use crate::table_map::{Finger, TableMap};
 use crate::work::{Share, Sieve};
 use crate::{
-    BadPiece, Cursor, Grace, Loss, PageDraft, Piece, Portion, Reprieve, ShrinkStep, Shrinkings, Spool, Sweep,
-    Table, TableChanges, TableId, TableSet, TableSpec, Tally,
+    Aspects, BadPiece, Cursor, Grace, Loss, PageDraft, Piece, Portion, Reprieve, ShrinkStep, Shrinkings,
+    Spool, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, Tally,
 };
 
 /// The rows of one shard. No argument can make it panic.
@@ -66,6 +68,8 @@ pub struct Rows {
     live_to: Cursor,
     /// The stamp and end of each piece that the log has not passed yet. At most one for each piece of a copy.
     ahead: VecDeque<(u64, Cursor)>,
+    /// Of each table's first piece, until the log has passed all pieces.
+    first_stamps: BTreeMap<TableId, u64>,
     /// The greatest index or stamp so far. An older piece could lack entries that have been skipped.
     newest_index: u64,
     /// The shard's, as of the last entry.
@@ -127,6 +131,7 @@ impl Rows {
             installed_to: Cursor::START,
             live_to: Cursor::START,
             ahead: VecDeque::new(),
+            first_stamps: BTreeMap::new(),
             newest_index: 0,
             age_s: 0,
             changes: ChangeLog::default(),
@@ -146,13 +151,14 @@ impl Rows {
     /// Creates, redefines and drops tables. One that is newer than `set` came with a piece, and stays.
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
+        self.first_stamps.clear();
         self.retain_tables(|id| id.0 > set.version || set.get(*id).is_some());
         self.define(self.newest_index, &set.tables, Trim::Surplus);
     }
 
     /// As [`Rows::set_tables`], for the set that these changes make of the last one, as the entry at `index`.
     ///
-    /// No copy may have pieces from both sides of an entry that changes a table's [layout](TableSpec::has_layout_of).
+    /// No copy may have pieces of a table from both sides of an entry that changes its [layout](TableSpec::has_layout_of).
     pub fn change_tables(&mut self, index: u64, changes: &TableChanges) {
         self.change(index, changes, Trim::Surplus);
     }
@@ -181,11 +187,10 @@ impl Rows {
         self.staged.retain(|id| self.tables.contains_key(id));
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
-            let (division, at) =
-                (spec.division(self.portion, self.shrinkings.get(&id)), Moment { index, age_s: self.age_s });
+            let division = spec.division(self.portion, self.shrinkings.get(&id));
             let table = self.tables.get_or_insert_with(id, || Stripes::new(spec, division, self.order));
             let trim = if spec.max_rows() < table.spec().max_rows() { Trim::Surplus } else { unless_lowered };
-            table.redefine(spec, division, (at, &unread(&self.frozen, id)), trim);
+            self.redefine(index, id, spec, trim);
         }
         for table in tables {
             if table.staged.is_some() {
@@ -200,15 +205,22 @@ impl Rows {
     pub fn shrink(&mut self, index: u64, id: TableId, step: ShrinkStep) {
         self.reach(index);
         step.apply(id, &mut self.shrinkings);
-        for (_, table) in self.tables.range_mut(id..=id) {
-            let (spec, at) = (*table.spec(), Moment { index, age_s: self.age_s });
-            table.redefine(
-                spec,
-                spec.division(self.portion, self.shrinkings.get(&id)),
-                (at, &unread(&self.frozen, id)),
-                Trim::Surplus,
-            );
+        if let Some(table) = self.tables.get(&id) {
+            self.redefine(index, id, *table.spec(), Trim::Surplus);
         }
+    }
+
+    fn redefine(&mut self, index: u64, id: TableId, mut spec: TableSpec, mut trim: Trim) {
+        let Some((_, table)) = self.tables.range_mut(id..=id).next() else { return };
+        if self.first_stamps.get(&id).is_some_and(|stamp| index <= *stamp) {
+            trim = Trim::Nothing;
+            if !spec.has_layout_of(table.spec()) {
+                spec = spec.with(Aspects::LIFETIME, table.spec());
+            }
+        }
+        let (division, at) =
+            (spec.division(self.portion, self.shrinkings.get(&id)), Moment { index, age_s: self.age_s });
+        table.redefine(spec, division, (at, &unread(&self.frozen, id)), trim);
     }
 
     /// Says how old the shard is at the place in the log from which it is fed.
@@ -475,6 +487,9 @@ impl Rows {
         {
             self.live_to = to;
             self.ahead.pop_front();
+            if self.ahead.is_empty() {
+                self.first_stamps.clear();
+            }
         }
     }
 
@@ -484,10 +499,18 @@ impl Rows {
         let owned = self.owned();
         let dropped = table.0 <= self.tables_version && !self.tables.contains_key(&table);
         if !dropped {
-            // A known table keeps its definition, which is the one for the entries that come next.
-            let new = || Stripes::new(*spec, spec.division(self.portion, None), self.order);
-            let store = self.tables.get_or_insert_with(table, new);
+            let shrinking = self.shrinkings.get(&table);
+            let new =
+                |spec: TableSpec| Stripes::new(spec, spec.division(self.portion, shrinking), self.order);
+            let store = self.tables.get_or_insert_with(table, || new(*spec));
+            // A known table keeps the rest of its definition, which the entries up to the stamp will bring up to date.
+            let altered = store.spec().with(Aspects::LIFETIME, spec);
+            let is_first = piece.from <= Cursor { table, hash: 0 };
+            if is_first && altered.has_layout_of(spec) && !store.spec().has_layout_of(spec) {
+                *store = new(altered);
+            }
             BadPiece::unless(store.spec().has_layout_of(spec), "its rows do not have their table's shape")?;
+            self.first_stamps.extend(is_first.then_some((table, piece.stamp)));
             store.set_owned(owned);
             store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping, Vec::new);
             store.whole().insert_encoded(&piece.rows);

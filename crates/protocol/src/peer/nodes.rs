@@ -87,6 +87,9 @@ pub struct Announcement {
     /// Those whose parents it leads, and that a majority know to be renounced.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub renounced: Vec<(ShardId, HistoryId)>,
+    /// Those whose layouts should not change for now, since that keeps restarting a copy, a checkpoint or a split.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub pinned_tables: Vec<TableId>,
 }
 
 /// What a node has of a group.

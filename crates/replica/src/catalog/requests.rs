@@ -111,6 +111,9 @@ impl Requests<'_> {
             && let Ok(spec) = alteration.apply(&table.spec)
         {
             if !spec.has_layout_of(&table.spec) {
+                if self.steward.as_ref().is_some_and(|it| it.is_pinned(self.env, self.map, id)) {
+                    return Break(Err(Decline::Busy));
+                }
                 self.memory.relieved_at = self.env.now;
             }
             let name = &table.name;

@@ -100,6 +100,11 @@ impl Steward {
         self.shortfall.clone()
     }
 
+    /// See [`Announcement::pinned_tables`].
+    pub(super) fn is_pinned(&self, env: &Env, map: &ClusterMap, table: embedps_table::TableId) -> bool {
+        self.roster.up(env, map).any(|(_, said)| said.pinned_tables.contains(&table))
+    }
+
     pub(crate) fn split_hold_up(&self) -> Option<String> {
         self.splits.hold_up()
     }

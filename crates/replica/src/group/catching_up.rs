@@ -92,6 +92,7 @@ impl Replica {
             let stamp = load.intake().newest_stamp();
             if !self.storage.journal().is_open() {
                 self.machine.take_in_gains(load.take_gains());
+                self.machine.impose_tables(&mut cx.out);
             } else if !load.goes_with(self.engine.log(), &self.meta) {
                 return self.give_up(cx, "its log lacks entries that its checkpoint holds");
             }
@@ -143,6 +144,7 @@ impl Replica {
         if !intake.handle_installed(ticket) || sound {
             return;
         }
+        intake.continued_table().into_iter().for_each(|table| self.setbacks.count(cx.now, table));
         match self.stage {
             Stage::Loading(_) => self.refuse_checkpoint(cx),
             _ => self.restart_copy(cx),

@@ -24,6 +24,7 @@ macro_rules! view {
 
 mod catching_up;
 mod consensus;
+mod layouts;
 mod leading;
 mod log;
 mod members;
@@ -46,7 +47,7 @@ use crate::machine::{Applied, Event, Host, Machine};
 use crate::read::Reads;
 use crate::stage::{Fate, Stage};
 use crate::storage::Storage;
-use crate::transfer::{Checkpoints, Filling, Source};
+use crate::transfer::{Checkpoints, Filling, Setbacks, Source};
 use crate::trust::{Parting, Takeover, Trust};
 use crate::view::{Peers, View};
 
@@ -67,6 +68,7 @@ pub(crate) struct Replica {
 
     checkpoints: Checkpoints,
     source: Source,
+    setbacks: Setbacks,
 
     trust: Trust,
     parting: Parting,
@@ -113,6 +115,7 @@ impl Replica {
             reads: Reads::default(),
             checkpoints: Checkpoints::new(0, cx.now),
             source: Source::default(),
+            setbacks: Setbacks::default(),
             leader: None,
             takeover: None,
             filling: None,
@@ -138,6 +141,9 @@ impl Replica {
     }
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
+        if matches!(result, RowResult::Cut(_) | RowResult::Delivery(_) | RowResult::Installed { .. }) {
+            self.setbacks.note_progress(cx.now);
+        }
         match result {
             RowResult::Applied | RowResult::Digest(_) => self.machine.handle_rows(ticket, result),
             RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Ok(Answer::Rows(rows))),
@@ -145,7 +151,8 @@ impl Replica {
                 self.handle_gathered(cx, ticket, Ok(Answer::Changes { claim, pages }))
             }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => {
-                self.checkpoints.write_piece(self.shard, &mut cx.out, &mut cx.transfers, piece)
+                self.checkpoints.write_piece(self.shard, &mut cx.out, &mut cx.transfers, piece);
+                self.abandon_torn_draft(cx);
             }
             RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
@@ -204,6 +211,7 @@ impl Replica {
             self.age(cx);
         }
         self.tick_split(cx);
+        self.tick_setbacks(cx);
         if self.reads.limit_changes(&cx.env, &mut cx.out, self.shard) {
             self.machine.note_changed_rows();
         }
@@ -318,7 +326,8 @@ impl Replica {
             match event {
                 Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
                 Some(Event::NewMembers) => self.follow_members(cx),
-                Some(Event::NewLayout) => self.follow_layout(cx),
+                Some(Event::NewLayouts(tables)) => self.follow_layouts(cx, &entry, &tables),
+                Some(Event::RevivedTable) => self.restart_transfers(cx),
                 Some(Event::NewRange { old }) => self.follow_range(cx, old),
                 Some(Event::Halt(loss)) => self.halt(cx, loss),
                 Some(Event::Pushed { .. }) | None => {}
@@ -326,15 +335,6 @@ impl Replica {
             if let Some(leader) = &mut self.leader {
                 leader.handle_applied(&entry, outcome);
             }
-        }
-    }
-
-    /// See [`Event::NewLayout`].
-    fn follow_layout(&mut self, cx: &mut Context) {
-        self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
-        self.leader.iter_mut().for_each(|leader| leader.giving.end_run(&mut cx.out, self.shard));
-        if !self.is_whole() {
-            self.restart_copy(cx);
         }
     }
 

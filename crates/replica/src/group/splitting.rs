@@ -68,7 +68,7 @@ impl Replica {
         }
         self.leader.iter_mut().filter(|_| old.is_none()).for_each(|leader| leader.begin_aging(cx.now));
         self.reads.begin_grace(old);
-        self.follow_layout(cx);
+        self.restart_transfers(cx);
     }
 
     pub(super) fn tick_split(&mut self, cx: &mut Context) {

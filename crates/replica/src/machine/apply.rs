@@ -10,7 +10,7 @@ use embedps_protocol::{
     Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Level, Loss, MapDelta, Position,
     PushTag, Refusal, SessionId, ShardId, Team, WriterOp, WriterTag,
 };
-use embedps_table::{Cursor, TableChanges, batch, mix};
+use embedps_table::{Cursor, Table, TableChanges, TableId, batch, mix};
 
 use super::Machine;
 use crate::RowJob;
@@ -44,9 +44,11 @@ pub(crate) enum Event {
         rows: u64,
     },
     NewMembers,
-    /// Pieces from after the entry do not go with a state or pieces from before it. A table's layout has changed, or `recover`
-    /// has brought one back, whose pieces would pass for those of a dropped table.
-    NewLayout,
+    /// These tables' pieces from after the entry do not go with their pieces from before it.
+    NewLayouts(Vec<TableId>),
+    /// No piece from after the entry goes with a state or pieces from before it. `recover` has brought a table back, whose pieces
+    /// would pass for those of a dropped one.
+    RevivedTable,
     /// Likewise, because the shard has ceded a part of the `old` range, or is a child that has opened.
     NewRange {
         old: Option<HashRange>,
@@ -123,7 +125,8 @@ impl Machine {
             }
             &Command::Shrink(table, shrink) => {
                 step.out.cover("a table shrinks by a step");
-                step.event = shrink.apply(table, &mut self.state.shrinkings).then_some(Event::NewLayout);
+                let is_new = shrink.apply(table, &mut self.state.shrinkings);
+                step.event = is_new.then(|| Event::NewLayouts(vec![table]));
                 let ticket = self.begin_applying(step, entry);
                 step.out.rows(self.shard, RowJob::Shrink { ticket, index, table, step: shrink });
             }
@@ -259,10 +262,14 @@ impl Machine {
         claim: Option<Claim>,
     ) {
         let known = &self.state.tables;
-        let has_new_layout = changes.defined.iter().any(|new| match known.get(new.id) {
-            Some(old) => !new.present_spec().has_layout_of(&old.present_spec()),
-            None => new.id.0 <= known.version,
-        });
+        let has_new_layout =
+            |new: &&Table| known.get(new.id).is_some_and(|old| !new.spec.has_layout_of(&old.spec));
+        let altered = Vec::from_iter(changes.defined.iter().filter(has_new_layout).map(|new| new.id));
+        if changes.defined.iter().any(|new| known.get(new.id).is_none() && new.id.0 <= known.version) {
+            step.event = Some(Event::RevivedTable);
+        } else if !altered.is_empty() {
+            step.event = Some(Event::NewLayouts(altered));
+        }
         Arc::make_mut(&mut self.state.tables).apply(changes);
         self.state.tables_claim = claim;
         self.state.writers.follow_tables(&self.state.tables);
@@ -270,10 +277,6 @@ impl Machine {
         let (ticket, index) = (self.begin_applying(step, entry), entry.position.index);
         let (changes, spares_rows) = (changes.clone(), self.state.level >= Level::SECOND);
         step.out.rows(self.shard, RowJob::ChangeTables { ticket, index, changes, spares_rows });
-
-        if has_new_layout {
-            step.event = Some(Event::NewLayout);
-        }
     }
 
     /// Only a change that is made gets into a delta, so whoever follows those judges nothing.

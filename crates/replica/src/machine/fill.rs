@@ -27,6 +27,12 @@ impl Machine {
         self.state.writers.take_in(gains, max_steps);
     }
 
+    /// Gives the rows the state's definitions. Pieces may have come with later ones, to which no log will lead.
+    pub(crate) fn impose_tables(&mut self, out: &mut Outbox) {
+        out.rows(self.shard, RowJob::Tables((*self.state.tables).clone()));
+        self.rows.note_changed_tables();
+    }
+
     /// Rows are missing from this table on, so the state may vouch for no earlier push.
     pub(crate) fn lose_rows_from(&mut self, first: TableId) {
         self.state.lineage = Lineage::default();

@@ -39,7 +39,7 @@ fn the_replica_is_told_of_a_dropped_table_that_comes_back() {
     let drop = TableChanges { version: 2, defined: Vec::new(), dropped: vec![TABLE] };
     let back = TableChanges { version: 3, defined, dropped: Vec::new() };
     let events = [drop, back].map(|changes| scene.apply(Command::Tables(changes), Bytes::new()).event);
-    assert_eq!(events, [None, Some(Event::NewLayout)]);
+    assert_eq!(events, [None, Some(Event::RevivedTable)]);
 }
 
 #[test]

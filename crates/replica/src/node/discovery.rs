@@ -288,6 +288,7 @@ impl Node {
             if let Some((child, is_open)) = replica.settled_child(&self.cx) {
                 if is_open { &mut it.opened } else { &mut it.renounced }.push(child);
             }
+            it.pinned_tables.extend(replica.pinned_tables());
             it.leading.extend(replica.is_leader().then_some(*shard));
             it.led.extend(replica.view(&self.cx).leader_hint().map(|_| *shard));
             it.stalled.extend(replica.stalled_for(grace).map(|node| (*shard, node.clone())));

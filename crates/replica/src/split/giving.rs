@@ -64,6 +64,10 @@ impl Giving {
         self.attempt.as_ref().and_then(|it| it.run.as_ref()).is_some_and(|run| run.brake.holds_pushes(now))
     }
 
+    pub(crate) fn has_child(&self) -> bool {
+        self.attempt.is_some()
+    }
+
     /// Whether another leader would have to send the rows again.
     pub(crate) fn is_filling(&self) -> bool {
         self.attempt.as_ref().is_some_and(|it| it.run.is_some())

@@ -5,7 +5,7 @@
 //! entry that their stamp already covers. So a checkpoint counts only once the log is synced up to its
 //! newest stamp, which its [seal](super::seal) names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{Position, Time};
@@ -54,6 +54,8 @@ struct Draft {
     manifest: Option<Manifest>,
     listing: Option<Ticket>,
     cutting: Option<Ticket>,
+    /// The tables whose layouts have changed since the last cut began.
+    altered: BTreeSet<TableId>,
     writing: Vec<Ticket>,
     /// For its pieces, while any is being cut or written.
     room: Option<Loan>,
@@ -168,6 +170,7 @@ impl Checkpoints {
             manifest: None,
             listing: None,
             cutting: None,
+            altered: BTreeSet::new(),
             writing: Vec::new(),
             room: None,
             sealing: Some(Sealing::default()),
@@ -276,7 +279,27 @@ impl Checkpoints {
         self.sealing().into_iter().for_each(|sealing| sealing.follow(applied));
     }
 
+    /// Call it for each [`Event::NewLayouts`](crate::machine::Event::NewLayouts).
+    pub(crate) fn follow_layouts(&mut self, tables: &[TableId]) {
+        let Some(Draft { altered, next, sealing: Some(sealing), .. }) = &mut self.draft else { return };
+        altered.extend(tables);
+        // Without a log, `recover` gives them their old lifetimes again, which can evict rows.
+        tables.iter().filter(|it| **it >= next.table).for_each(|it| sealing.note_missing_rows(*it));
+    }
+
+    /// The table whose next piece would not go with its last.
+    pub(crate) fn torn_table(&self) -> Option<TableId> {
+        let draft = self.draft.as_ref().filter(|draft| draft.cutting.is_none())?;
+        draft.next.parted_table().filter(|table| draft.altered.contains(table))
+    }
+
+    /// Whether one is being written, or was given up.
+    pub(crate) fn is_owed(&self) -> bool {
+        self.owed_since.is_some()
+    }
+
     pub(super) fn begin_cut(&mut self, view: &View) {
+        self.draft.iter_mut().for_each(|draft| draft.altered.clear());
         self.sealing().into_iter().for_each(|sealing| sealing.begin_cut(view));
     }
 

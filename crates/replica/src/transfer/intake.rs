@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use embedps_table::{Cursor, Piece};
+use embedps_table::{Cursor, Piece, TableId};
 
 use crate::disk::Ticket;
 
@@ -15,11 +15,13 @@ pub(crate) struct Intake {
     newest_stamp: u64,
     /// Each with its size.
     installing: VecDeque<(Ticket, usize)>,
+    /// The stamp and the end of each.
+    ends: Vec<(u64, Cursor)>,
 }
 
 impl Intake {
     pub(crate) fn new(start_index: u64) -> Self {
-        Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new() }
+        Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new(), ends: Vec::new() }
     }
 
     /// What the rows leave of the window for further pieces. It is at least 1 if they take another.
@@ -44,6 +46,17 @@ impl Intake {
     pub(crate) fn install(&mut self, ticket: Ticket, piece: &Piece) {
         (self.next, self.newest_stamp) = (piece.to, self.newest_stamp.max(piece.stamp));
         self.installing.push_back((ticket, size_of::<Piece>() + piece.rows.len()));
+        self.ends.push((piece.stamp, piece.to));
+    }
+
+    /// The table of which it has only a part from before the entry at `index`.
+    pub(crate) fn table_parted_by(&self, index: u64) -> Option<TableId> {
+        self.ends.iter().rfind(|(stamp, _)| *stamp < index)?.1.parted_table()
+    }
+
+    /// The table that the piece which the rows have just dealt with goes on with.
+    pub(crate) fn continued_table(&self) -> Option<TableId> {
+        self.ends.iter().nth_back(self.installing.len() + 1)?.1.parted_table()
     }
 
     /// Returns whether that piece was still awaited.

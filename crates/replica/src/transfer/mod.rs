@@ -11,6 +11,7 @@ mod intake;
 mod load;
 mod pace;
 mod seal;
+mod setbacks;
 mod source;
 mod speed;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub(crate) use self::fetching::spares;
 pub(crate) use self::filling::Filling;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::load::Load;
+pub(crate) use self::setbacks::Setbacks;
 pub(crate) use self::source::{Means, Source};
 pub(crate) use self::speed::CheckpointSpeed;
 pub(crate) use self::throttle::Throttle;

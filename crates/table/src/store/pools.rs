@@ -45,6 +45,8 @@ pub(crate) enum Trim {
     ForMore,
     /// Only those that chance cannot explain.
     BeyondChance,
+    /// None, since the rows are from after the entry.
+    Nothing,
 }
 
 /// How one shard's part of a capacity is divided.
@@ -311,8 +313,11 @@ impl Pools {
 
     /// The next pool that has got too many rows.
     pub(super) fn next_excess(&mut self, trim: Trim) -> Option<Excess> {
-        let limit =
-            |max_rows| if matches!(trim, Trim::BeyondChance) { most_by_chance(max_rows) } else { max_rows };
+        let limit = |max_rows| match trim {
+            Trim::Surplus | Trim::ForMore => max_rows,
+            Trim::BeyondChance => most_by_chance(max_rows),
+            Trim::Nothing => u32::MAX,
+        };
         let at = std::iter::from_fn(|| self.overfull.pop())
             .find(|at| self.pools[*at].rows > limit(self.pools[*at].max_rows))?;
         let (Pool { max_rows, clock, .. }, cursor_hashes) = (self.pools[at], self.cursor_hashes(at));

@@ -193,3 +193,37 @@ fn spared_rows_stay_until_their_pool_gets_a_new_one_in_a_copy_too() {
     assert!(apply(act(Action::Assign, 4000..5000)) <= 3000);
     assert!(apply(spare(10_000..100_000)) < 6000);
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// The log leads through several lifetimes, and perhaps back to the first, before it reaches the table's first piece.
+    #[test]
+    fn a_copy_takes_a_table_that_was_altered_before_its_first_piece(
+        first in lifetimes(),
+        mut later in vec(lifetimes(), 1..4),
+        (returns, is_held) in any::<(bool, bool)>(),
+    ) {
+        later.extend(returns.then_some(first));
+        let feed = |rows: &mut Rows, nth: u64| {
+            if let Some(spec) = later.get(nth as usize) {
+                rows.shrink(3 * nth + 1, TABLE, if is_held { ShrinkStep::Hold(20_000) } else { ShrinkStep::End });
+                rows.change_tables_sparing(3 * nth + 2, &redefinition(*spec));
+            }
+            rows.apply(3 * nth + 3, &act(Action::Update, (nth * 1500..).take(4000)));
+        };
+        let (mut source, mut copy) = (shard(first), Rows::hollow(SEED).striped(Striping { stripes: 4, min_rows: 300 }));
+        copy.set_tables(&tables(first));
+        let mut next = Cursor::START;
+        for nth in 0..9 {
+            feed(&mut source, nth);
+            while next != Cursor::END && (nth == 6 || (nth == 4 && next == Cursor::START)) {
+                let piece = source.cut(next, 3 * nth + 3, 20_000);
+                copy.install(&piece).unwrap();
+                next = piece.to;
+            }
+        }
+        (0..9).for_each(|nth| feed(&mut copy, nth));
+        prop_assert_eq!((digests(&copy), usage(&copy).tally), (digests(&source), usage(&source).tally));
+    }
+}

@@ -1,4 +1,4 @@
-"""Alterations beside a partition and beside a rebuild."""
+"""A rebuild ends however often a lifetime is altered."""
 
 import time
 
@@ -10,14 +10,12 @@ from embedps import Lifetime
 from snapshots import count
 
 
-@pytest.mark.open_bug("Rebuilds and moves can stall or repeat", always=False)
-@pytest.mark.parametrize("setting", ["max_rows", pytest.param("expire_after", id="control")])
-def test_a_rebuild_ends_while_a_tiny_table_is_altered(start_cluster: StartCluster, setting: str) -> None:
-    """Each new `max_rows` of any table, even an empty one, makes the copy of the whole shard
-    start over."""
+@pytest.mark.heavy
+@pytest.mark.parametrize("altered", ["tiny", "large"])
+def test_a_rebuild_ends_while_a_table_is_altered(start_cluster: StartCluster, altered: str) -> None:
     cluster = start_cluster(shards=1, serve_arguments=["--memory-limit", "2GiB"])
     with cluster.connect() as client:
-        large, tiny = client.table("large", 8), client.table("tiny", 4, lifetime=Lifetime(**{setting: 1000}))
+        large, tiny = client.table("large", 8), client.table("tiny", 4, lifetime=Lifetime(max_rows=1000))
         for first in range(0, 6_000_000, 250_000):
             count(large, np.arange(first, first + 250_000))
         client.flush(PATIENCE_S)
@@ -29,5 +27,14 @@ def test_a_rebuild_ends_while_a_tiny_table_is_altered(start_cluster: StartCluste
             assert time.monotonic() < deadline, (
                 f"{value - 1000} alterations have kept the rebuild from ending"
             )
-            tiny.alter(lifetime=Lifetime(**{setting: (value := value + 1)}), timeout=PATIENCE_S)
+            value += 1
+            if altered == "tiny":
+                tiny.alter(lifetime=Lifetime(max_rows=value), timeout=PATIENCE_S)
+            else:
+                large.alter(lifetime=Lifetime(expire_after=9999 if value % 2 else None), timeout=PATIENCE_S)
+            count(tiny, np.arange(500) + 500 * value).result(PATIENCE_S)
             time.sleep(0.3)
+    # It reads a checkpoint that was written among the alterations.
+    cluster.nodes[2].restart()
+    cluster.wait_settled()
+    cluster.verify()

@@ -1,0 +1,66 @@
+//! What starts over when a table's layout changes: a copy or a checkpoint that is in the middle of that table, and a split.
+
+use embedps_protocol::{Command, Entry, Level};
+use embedps_table::{ShrinkStep, TableId};
+
+use super::Replica;
+use crate::context::Context;
+use crate::stage::Stage;
+
+impl Replica {
+    /// See [`Event::NewLayouts`](crate::machine::Event::NewLayouts).
+    pub(super) fn follow_layouts(&mut self, cx: &mut Context, entry: &Entry, tables: &[TableId]) {
+        self.checkpoints.follow_layouts(tables);
+        let mut culprits = Vec::from_iter(self.checkpoints.torn_table());
+        // A program of level 1 reads no piece with another layout than its checkpoint's head gives.
+        if !culprits.is_empty() || self.machine.state().level() < Level::SECOND {
+            self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.giving.is_filling()) {
+            leader.giving.end_run(&mut cx.out, self.shard);
+            culprits = tables.to_vec();
+        }
+        if let Stage::Copying(copy) = &self.stage
+            && let Some(table) = copy.intake().and_then(|it| it.table_parted_by(entry.position.index))
+            && tables.contains(&table)
+        {
+            self.restart_copy(cx);
+            culprits = vec![table];
+        }
+        // The rounds of a shrinking are few, and must not keep its user from calling it off.
+        if !matches!(entry.command, Command::Shrink(_, ShrinkStep::Advance(_))) {
+            culprits.into_iter().for_each(|table| self.setbacks.count(cx.now, table));
+        }
+    }
+
+    /// Where a piece ends is known only once it is cut, and its table may have been altered meanwhile.
+    pub(super) fn abandon_torn_draft(&mut self, cx: &mut Context) {
+        if let Some(table) = self.checkpoints.torn_table() {
+            self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
+            self.setbacks.count(cx.now, table);
+        }
+    }
+
+    /// No piece so far goes with those to come.
+    pub(super) fn restart_transfers(&mut self, cx: &mut Context) {
+        self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
+        self.leader.iter_mut().for_each(|leader| leader.giving.end_run(&mut cx.out, self.shard));
+        if !self.is_whole() {
+            self.restart_copy(cx);
+        }
+    }
+
+    pub(super) fn tick_setbacks(&mut self, cx: &Context) {
+        let has_work = self.takes_pieces()
+            || self.leader.as_ref().is_some_and(|leader| leader.giving.has_child())
+            || self.checkpoints.is_hurrying()
+            || self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period)
+            || (self.checkpoints.is_owed() && cx.disk.log_full);
+        self.setbacks.tick(cx.now, has_work);
+    }
+
+    /// See [`Setbacks`](crate::transfer::Setbacks).
+    pub(crate) fn pinned_tables(&self) -> impl Iterator<Item = TableId> {
+        self.setbacks.pinned_tables()
+    }
+}

@@ -41,6 +41,11 @@ pub(crate) const MOST_ROW_BYTES: u64 = 40;
 /// It goes from the one to the other within a few percent more rows. Meanwhile a new row adds up to this much, on average.
 pub(crate) const SPLITTING_ROW_BYTES: u64 = 512;
 
+#[cfg(test)]
+thread_local! {
+    pub(crate) static LISTED_SEGMENTS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// About what the index of so many ordinary IDs takes.
 pub(crate) fn likely_bytes(rows: u64) -> u64 {
     // By chance, segments split from when they have the first of these rows on average, until they have the second.
@@ -260,6 +265,8 @@ impl Index {
             (segment.last_hash != u64::MAX).then_some(segment.next)
         };
         std::iter::successors(Some(self.segment_of(from_hash)), next).flat_map(move |segment| {
+            #[cfg(test)]
+            LISTED_SEGMENTS.set(LISTED_SEGMENTS.get() + 1);
             let mut rows = Vec::with_capacity(self.segments[segment as usize].used_slots as usize);
             let hashed = self.used(segment).map(|slot| (self.order.hash(slot.id), slot));
             rows.extend(hashed.filter(|(hash, _)| *hash >= from_hash));

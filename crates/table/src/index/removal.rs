@@ -35,6 +35,8 @@ impl Index {
         let hashes = self.own_hashes(cursor_hashes);
         let (mut found, mut number) = (Vec::new(), self.segment_of(*hashes.start()));
         loop {
+            #[cfg(test)]
+            super::LISTED_SEGMENTS.set(super::LISTED_SEGMENTS.get() + 1);
             let (segment, mut len) = (self.segments[number as usize], found.len());
             let is_within = hashes.contains(&segment.first_hash) && hashes.contains(&segment.last_hash);
             found.resize(len + segment.used_slots as usize + 1, Slot::zeroed());
@@ -62,6 +64,13 @@ impl Index {
         let first = &self.segments[self.segment_of(*hashes.start()) as usize];
         let next = |it: &&Segment| (it.last_hash < *hashes.end()).then(|| &self.segments[it.next as usize]);
         std::iter::successors(Some(first), next).map(|segment| segment.used_slots as usize).sum()
+    }
+
+    /// The last cursor hash up to which a range that has this one lists no further segment.
+    pub(crate) fn end_of_segment(&self, cursor_hash: u32) -> u32 {
+        let hash = *self.own_hashes(cursor_hash..=cursor_hash).end();
+        let further = self.segments[self.segment_of(hash) as usize].last_hash - hash;
+        cursor_hash + (further >> (u32::BITS + self.order.stripe_bits)) as u32
     }
 
     fn own_hashes(&self, cursor_hashes: RangeInclusive<u32>) -> RangeInclusive<u64> {

@@ -3,6 +3,7 @@
 //! These lie in columns beside the records. So a lifetime can change without moving a row, and to judge a row reads a few bytes.
 
 use super::bits::Bits;
+use super::due::Due;
 use super::heat::{self, UNUSED};
 use super::pools::{Division, Pools};
 use crate::hash::Order;
@@ -86,6 +87,7 @@ pub(super) struct Marks {
     /// The IDs and records that have just been written, until their heats show it.
     uses: Vec<(u64, u32)>,
     ranking: Option<Box<Ranking>>,
+    pub(super) due: Option<Box<Due>>,
 }
 
 /// A table with an expiry has got a capacity, and some heats have yet to be worked out from the ages. Each is before its age changes.
@@ -115,6 +117,7 @@ impl Marks {
                 pools,
                 uses: Vec::new(),
                 ranking: None,
+                due: None,
             })
         })
     }
@@ -213,9 +216,9 @@ impl Marks {
         self.pools.iter().for_each(|_| self.heats.copy(from, to));
     }
 
-    /// The ID has been given this record.
+    /// The ID has been given this record. Its use must be noted next, or its mark set.
     pub(super) fn add(&mut self, id: u64, record: usize) {
-        self.set(id, record, Mark { age_s: 0, heat: UNUSED });
+        self.write(id, record, Mark { age_s: 0, heat: UNUSED });
     }
 
     /// The mark of a row. One without an age is given the shard's.
@@ -239,6 +242,11 @@ impl Marks {
     }
 
     pub(super) fn set(&mut self, id: u64, record: usize, mark: Mark) {
+        self.due = None;
+        self.write(id, record, mark);
+    }
+
+    fn write(&mut self, id: u64, record: usize, mark: Mark) {
         self.note_age(record, mark.age_s);
         if let Some(pools) = &self.pools {
             self.heats.get_mut(record)[0] = mark.heat.wrapping_add(pools.clock(id));

@@ -7,6 +7,7 @@ mod bits;
 mod block;
 mod ceded;
 mod chores;
+mod due;
 mod eviction;
 mod frozen;
 mod gather;

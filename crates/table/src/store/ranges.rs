@@ -37,7 +37,7 @@ pub(crate) struct Whole<'a> {
     spec: TableSpec,
     pub(super) order: Order,
     /// Ranges pass over the rows of other IDs.
-    sieve: Option<Owned>,
+    pub(super) sieve: Option<Owned>,
     pub(super) stores: Vec<MutexGuard<'a, Store>>,
 }
 

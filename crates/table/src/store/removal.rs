@@ -22,17 +22,19 @@ impl Whole<'_> {
         hashes: Range<u64>,
         cuts: &[Unread],
     ) -> Vec<[u8; 8]> {
-        let Ok(from_hash) = u32::try_from(hashes.start) else { return Vec::new() };
-        let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
-        // The push may have come at the very end of its second, so that one does not count.
-        let stale = slots.iter().filter(|slot| self.mark(slot).idle_s(at.age_s) > after_s);
-        let stale: Vec<_> = stale.map(|slot| (self.stripe_of(slot.id), slot.id)).collect();
-        for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
-            self.stores[run[0].0].preserve(run.iter().map(|(_, id)| *id), cuts);
-            self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
-            self.stores[run[0].0].count(at, Tally { expired: run.len() as u64, ..Tally::default() });
+        let (width, mut expired) = ((1 << u32::BITS) / self.stores.len() as u64, Vec::new());
+        for (stripe, store) in (0..).zip(&mut self.stores) {
+            let own = hashes.start.max(stripe * width)..hashes.end.min((stripe + 1) * width);
+            let mut ids = if own.is_empty() { continue } else { store.stale_ids(own, at.age_s, after_s) };
+            ids.retain(|id| self.sieve.is_none_or(|owned| owned.contains(*id)));
+            if !ids.is_empty() {
+                store.preserve(ids.iter().copied(), cuts);
+                store.delete(ids.iter().copied());
+                store.count(at, Tally { expired: ids.len() as u64, ..Tally::default() });
+                expired.extend(ids.into_iter().map(u64::to_le_bytes));
+            }
         }
-        stale.iter().map(|(_, id)| id.to_le_bytes()).collect()
+        expired
     }
 }
 

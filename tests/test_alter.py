@@ -9,6 +9,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, eventually
+from snapshots import count
 
 ONE = np.ones((1, 1), np.float32)
 FIRST: dict[str, Any] = {
@@ -142,3 +143,12 @@ def test_after_a_swap_a_job_saves_and_restores_its_own_table(
     client.restore(tmp_path)
     assert (ours.name, ours.pull([7]).item()) == (f"{name}-b", -1)
     assert (theirs.name, theirs.pull([7]).item()) == (name, -20)
+
+
+def test_more_candidates_keep_the_counts(client: embedps.Client, name: str) -> None:
+    table, ids = client.table(name, 4, lifetime=embedps.Lifetime(admit_after=3, candidates=2**16)), range(100)
+    count(table, ids)
+    count(table, ids)
+    table.alter(lifetime=embedps.Lifetime(admit_after=3, candidates=2**17, expire_after=1000))
+    count(table, ids).result(PATIENCE_S)
+    assert table.lookup(ids)[1].sum() == 100, "the third push has not admitted its IDs"

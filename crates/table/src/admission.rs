@@ -65,6 +65,22 @@ impl Counts {
         }
     }
 
+    /// Takes over the counts of the same stripe, if that had fewer buckets.
+    ///
+    /// Each part of an old bucket gets all its entries. Only their rests could tell where they belong, and after an upgrade one
+    /// replica may know a rest that another lacks. No push finds an entry in the wrong part, and no snapshot names it. But
+    /// it would count again if the parts were merged, so fewer buckets start empty.
+    pub(crate) fn succeed(&mut self, old: &Self) {
+        let Some(bits) = old.shift.checked_sub(self.shift) else { return };
+        for (old_number, bucket) in old.used(old.numbers()) {
+            let homes = bucket.rests.map(|rest| self.number(old.hash(old_number, 0, rest) >> u32::BITS));
+            for number in old_number << bits..(old_number + 1) << bits {
+                let rests = std::array::from_fn(|at| if homes[at] == number { bucket.rests[at] } else { 0 });
+                *self.use_bucket(number - self.first_number) = Bucket { rests, ..*bucket };
+            }
+        }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.used_buckets == 0
     }
@@ -105,12 +121,14 @@ impl Counts {
         self.used(span).flat_map(move |(number, bucket)| {
             let known =
                 std::iter::zip(bucket.entries, bucket.rests).rev().filter(|(_, rest)| rest & HAS_REST != 0);
-            known.map(move |(entry, rest)| {
-                let trailing =
-                    u64::from(rest ^ HAS_REST) << (u32::BITS - COUNT_BITS) | u64::from(entry >> COUNT_BITS);
-                ((number as u64) << (u32::BITS + self.shift) | trailing, entry as u8)
-            })
+            known.map(move |(entry, rest)| (self.hash(number, entry, rest), entry as u8))
         })
+    }
+
+    fn hash(&self, number: usize, entry: u32, rest: u32) -> u64 {
+        let trailing =
+            u64::from(rest & !HAS_REST) << (u32::BITS - COUNT_BITS) | u64::from(entry >> COUNT_BITS);
+        (number as u64) << (u32::BITS + self.shift) | trailing
     }
 
     pub(crate) fn count(&self, hash: u64) -> u32 {

@@ -153,22 +153,23 @@ impl Rows {
         self.tables_version = set.version;
         self.first_stamps.clear();
         self.retain_tables(|id| id.0 > set.version || set.get(*id).is_some());
-        self.define(self.newest_index, &set.tables, Trim::Surplus);
+        self.define(self.newest_index, &set.tables, false);
     }
 
     /// As [`Rows::set_tables`], for the set that these changes make of the last one, as the entry at `index`.
     ///
     /// No copy may have pieces of a table from both sides of an entry that changes its [layout](TableSpec::has_layout_of).
     pub fn change_tables(&mut self, index: u64, changes: &TableChanges) {
-        self.change(index, changes, Trim::Surplus);
+        self.change(index, changes, false);
     }
 
     /// As [`Rows::change_tables`], but only a table whose `max_rows` falls gives up the rows that its pools have beyond their parts.
+    /// One that gets more candidates keeps its counts.
     pub fn change_tables_sparing(&mut self, index: u64, changes: &TableChanges) {
-        self.change(index, changes, Trim::BeyondChance);
+        self.change(index, changes, true);
     }
 
-    fn change(&mut self, index: u64, changes: &TableChanges, unless_lowered: Trim) {
+    fn change(&mut self, index: u64, changes: &TableChanges, spares: bool) {
         // A table that came with a piece may have been dropped before any set named it.
         let old_version = self.tables_version;
         let is_gone = |id: &TableId| {
@@ -176,12 +177,12 @@ impl Rows {
         };
         self.retain_tables(|id| !is_gone(id) && !changes.dropped.contains(id));
         self.tables_version = changes.version;
-        self.define(index, &changes.defined, unless_lowered);
+        self.define(index, &changes.defined, spares);
         self.changes.retain_tables(|id| self.tables.contains_key(id));
     }
 
     /// Comes after any drops.
-    fn define(&mut self, index: u64, tables: &[Table], unless_lowered: Trim) {
+    fn define(&mut self, index: u64, tables: &[Table], spares: bool) {
         self.frozen.values_mut().for_each(|cut| cut.retain_tables(|id| self.tables.contains_key(id)));
         self.may_have_chores = true;
         self.staged.retain(|id| self.tables.contains_key(id));
@@ -189,8 +190,12 @@ impl Rows {
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
             let division = spec.division(self.portion, self.shrinkings.get(&id));
             let table = self.tables.get_or_insert_with(id, || Stripes::new(spec, division, self.order));
-            let trim = if spec.max_rows() < table.spec().max_rows() { Trim::Surplus } else { unless_lowered };
-            self.redefine(index, id, spec, trim);
+            let trim = if spares && spec.max_rows() >= table.spec().max_rows() {
+                Trim::BeyondChance
+            } else {
+                Trim::Surplus
+            };
+            self.redefine(index, id, spec, trim, spares);
         }
         for table in tables {
             if table.staged.is_some() {
@@ -206,11 +211,11 @@ impl Rows {
         self.reach(index);
         step.apply(id, &mut self.shrinkings);
         if let Some(table) = self.tables.get(&id) {
-            self.redefine(index, id, *table.spec(), Trim::Surplus);
+            self.redefine(index, id, *table.spec(), Trim::Surplus, false);
         }
     }
 
-    fn redefine(&mut self, index: u64, id: TableId, mut spec: TableSpec, mut trim: Trim) {
+    fn redefine(&mut self, index: u64, id: TableId, mut spec: TableSpec, mut trim: Trim, keeps_counts: bool) {
         let Some((_, table)) = self.tables.range_mut(id..=id).next() else { return };
         if self.first_stamps.get(&id).is_some_and(|stamp| index <= *stamp) {
             trim = Trim::Nothing;
@@ -220,7 +225,7 @@ impl Rows {
         }
         let (division, at) =
             (spec.division(self.portion, self.shrinkings.get(&id)), Moment { index, age_s: self.age_s });
-        table.redefine(spec, division, (at, &unread(&self.frozen, id)), trim);
+        table.redefine(spec, division, (at, &unread(&self.frozen, id)), trim, keeps_counts);
     }
 
     /// Says how old the shard is at the place in the log from which it is fed.

@@ -81,6 +81,7 @@ impl Stripes {
         division: Option<Division>,
         at: (Moment, &[Unread]),
         trim: Trim,
+        keeps_counts: bool,
     ) {
         let TableSpec { admission, expire_after_s, capacity, .. } = self.spec;
         if spec.has_layout_of(&self.spec) && division == self.division {
@@ -91,6 +92,9 @@ impl Stripes {
             let are_counted = std::mem::replace(&mut self.division, division).is_some();
             self.spec = spec;
             for (stripe, mut store) in self.all().enumerate() {
+                if keeps_counts {
+                    store.carry_counts(spec.admission, (bits, stripe), at.1);
+                }
                 store.change_lifetime((spec, division), (bits, stripe), are_counted, at, trim);
             }
             // A table with few pools is small. It may have too many stripes for them now, or could do with more.
@@ -114,7 +118,7 @@ impl Stripes {
                 .for_each(|(stripe, mut store)| store.merge_pools(division, (bits, stripe), at));
         } else {
             self.division = None;
-            self.redefine(self.spec, Some(division), at, Trim::BeyondChance);
+            self.redefine(self.spec, Some(division), at, Trim::BeyondChance, false);
         }
     }
 

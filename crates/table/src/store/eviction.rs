@@ -7,7 +7,7 @@ use super::{Moment, Store};
 use crate::admission::Counts;
 use crate::cut::Unread;
 use crate::index::Slot;
-use crate::{TableSpec, Tally, mix};
+use crate::{Admission, TableSpec, Tally, mix};
 
 impl Store {
     /// Call it for each row that is written, and then [`Self::settle`].
@@ -59,6 +59,28 @@ impl Store {
         }
     }
 
+    /// Returns the old ones, if the rule has other candidates.
+    fn replace_counts(
+        &mut self,
+        rule: Option<Admission>,
+        (bits, stripe): (u32, usize),
+        cuts: &[Unread],
+    ) -> Option<Counts> {
+        let old = std::mem::replace(&mut self.spec.admission, rule);
+        if old.map(|it| it.candidates) == rule.map(|it| it.candidates) {
+            return None;
+        }
+        self.preserve_counts(cuts);
+        std::mem::replace(&mut self.counts, rule.map(|it| Counts::new(it.candidates, bits, stripe)))
+    }
+
+    /// Comes right before the [change of lifetime](Self::change_lifetime) that brings this rule, which would forget them.
+    pub(crate) fn carry_counts(&mut self, rule: Option<Admission>, stripe: (u32, usize), cuts: &[Unread]) {
+        if let Some((old, new)) = self.replace_counts(rule, stripe, cuts).zip(self.counts.as_mut()) {
+            new.succeed(&old);
+        }
+    }
+
     /// Takes on another lifetime or division. Unless its rows `are_counted` in pools already, the index says how many they are.
     pub(crate) fn change_lifetime(
         &mut self,
@@ -72,11 +94,8 @@ impl Store {
         if loses_ages || (self.spec.capacity.is_some() && spec.capacity.is_none()) {
             self.preserve_rows(cuts);
         }
-        let old = std::mem::replace(&mut self.spec, spec);
-        if old.admission.map(|rule| rule.candidates) != spec.admission.map(|rule| rule.candidates) {
-            self.preserve_counts(cuts);
-            self.counts = spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe));
-        }
+        self.replace_counts(spec.admission, (stripe_bits, stripe), cuts);
+        self.spec = spec;
         let mut marks = Marks::new(&spec, division, (self.order, stripe_bits, stripe));
         if let Some(marks) = &mut marks {
             let (records, old_pools) = (self.len() + self.holes.len(), self.pools().map_or(0, |it| it.len()));

@@ -116,3 +116,21 @@ fn no_later_lifetime_and_no_flood_of_new_ids_takes_ages_heats_or_counts_out_of_a
         }
     }
 }
+
+#[test]
+fn more_candidates_keep_each_count_and_a_cut_names_it_once() {
+    let spec = |candidates| TableSpec { admission: Some(Admission { pushes: 2, candidates }), ..PLAIN };
+    for stripes in [1, 4] {
+        let mut source = shard(spec(CANDIDATES)).striped(Striping { stripes, min_rows: 100 });
+        let mut expected = shard(spec(8 * CANDIDATES));
+        for rows in [&mut source, &mut expected] {
+            rows.apply(1, &act(Action::Update, 0..3000));
+            rows.change_tables_sparing(2, &redefinition(spec(8 * CANDIDATES)));
+            rows.freeze(1, &[TABLE], Spools::default().open());
+        }
+        let of_cut = |rows| digests(&restored(rows, spec(8 * CANDIDATES)));
+        assert_eq!(of_cut(&source), of_cut(&expected));
+        source.apply(3, &act(Action::Update, 0..6000));
+        assert!(contents(&source).into_keys().eq(0..3000));
+    }
+}

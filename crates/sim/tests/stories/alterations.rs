@@ -1,6 +1,6 @@
-//! Tables that are altered while a replica is rebuilt.
+//! Tables that are altered while a replica is rebuilt, or while they are large.
 
-use embedps_protocol::{Answer, Decline, Op, ShardId};
+use embedps_protocol::{Answer, Decline, Op, PushTag, ShardId};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{
     Alteration, Aspects, Capacity, Eviction, Init, Optimizer, TableEdit, TableId, TableSpec,
@@ -23,6 +23,20 @@ fn create(world: &mut World) -> TableId {
     table.id
 }
 
+fn bounded(max_rows: u64) -> TableSpec {
+    TableSpec { capacity: Some(Capacity { max_rows, evict: Eviction::Lru }), ..SPEC }
+}
+
+fn alteration(world: &World, id: TableId, model: TableSpec) -> Op {
+    let aspects = Aspects { lifetime: true, ..Aspects::NONE };
+    let version = world.map().unwrap().tables.get(id).unwrap().version;
+    Op::EditTable { id, version, edit: TableEdit::Alter(Alteration { aspects, model }.into()) }
+}
+
+fn alter(world: &mut World, id: TableId, model: TableSpec) -> Option<Result<Answer, Decline>> {
+    world.ask(world.leader(ShardId::CATALOG).unwrap(), alteration(world, id, model))
+}
+
 /// Each second, the table is given the next of these lifetimes. Returns how often that was put off.
 fn rebuild_among(world: &mut World, id: TableId, models: [TableSpec; 2]) -> usize {
     world.run_for(ms(10_000));
@@ -30,11 +44,7 @@ fn rebuild_among(world: &mut World, id: TableId, models: [TableSpec; 2]) -> usiz
     world.wipe(copier);
     world.start(copier);
     for model in models.repeat(30) {
-        let aspects = Aspects { lifetime: true, ..Aspects::NONE };
-        let edit = TableEdit::Alter(Alteration { aspects, model }.into());
-        ask_leader(world, ShardId::CATALOG, &Op::LatestMap { have: 0 });
-        let version = world.map().unwrap().tables.get(id).unwrap().version;
-        match world.ask(world.leader(ShardId::CATALOG).unwrap(), Op::EditTable { id, version, edit }) {
+        match alter(world, id, model) {
             Some(Ok(Answer::Edited { .. })) => {}
             Some(Err(Decline::Busy)) => put_off += 1,
             other => panic!("{other:?}"),
@@ -49,27 +59,54 @@ fn rebuild_among(world: &mut World, id: TableId, models: [TableSpec; 2]) -> usiz
 
 #[test]
 fn a_rebuild_and_the_alterations_of_an_empty_table_do_not_hold_each_other_up() {
-    let bounded =
-        |max_rows| TableSpec { capacity: Some(Capacity { max_rows, evict: Eviction::Lru }), ..SPEC };
     tell(slow_copies, |world| {
         let id = create(world);
         assert_eq!(rebuild_among(world, id, [3000, 20_000].map(bounded)), 0);
     });
 }
 
-#[test]
-fn a_replica_is_rebuilt_however_often_its_largest_table_is_altered() {
-    const ROWS: u32 = 6000;
-    tell(slow_copies, |world| {
-        let (id, open) = (create(world), Op::OpenSession { shard: SHARD, key: 7 });
-        let Answer::Session(session) = ask_leader(world, SHARD, &open) else { panic!() };
-        let mut batch = embedps_table::batch::header(id, 1, ROWS).to_vec();
-        batch.extend((0..u64::from(ROWS)).flat_map(u64::to_le_bytes));
-        batch.extend(1f32.to_le_bytes().repeat(ROWS as usize));
-        let tag = embedps_protocol::PushTag { session, sequence: 0, answered_below: 0 };
+fn create_with_rows(world: &mut World, rows: u64) -> TableId {
+    const PUSH_ROWS: u64 = 2000;
+    let (id, open) = (create(world), Op::OpenSession { shard: SHARD, key: 7 });
+    let Answer::Session(session) = ask_leader(world, SHARD, &open) else { panic!() };
+    for sequence in 0..rows / PUSH_ROWS {
+        let mut batch = embedps_table::batch::header(id, 1, PUSH_ROWS as u32).to_vec();
+        batch.extend((0..PUSH_ROWS).flat_map(|nth| (sequence * PUSH_ROWS + nth).to_le_bytes()));
+        batch.extend(1f32.to_le_bytes().repeat(PUSH_ROWS as usize));
+        let tag = PushTag { session, sequence, answered_below: sequence };
         let (claims, batch) = (Default::default(), batch.into());
         let push = Op::Push { shard: SHARD, tag, writer: None, claims, tables_version: id.0, batch };
         assert!(matches!(ask_leader(world, SHARD, &push), Answer::Saved { .. }));
-        rebuild_among(world, id, [TableSpec { expire_after_s: Some(9999), ..SPEC }, SPEC]);
+    }
+    id
+}
+
+#[test]
+fn a_replica_is_rebuilt_however_often_its_largest_table_is_altered() {
+    tell(slow_copies, |world| {
+        let id = create_with_rows(world, 6000);
+        let put_off = rebuild_among(world, id, [TableSpec { expire_after_s: Some(9999), ..SPEC }, SPEC]);
+        assert!(put_off > 0, "the copy is too quick for this story");
+        world.run_for(ms(2000));
+        assert!(matches!(alter(world, id, bounded(9000)), Some(Ok(_))), "the table stays pinned");
+    });
+}
+
+/// Pushes wait for each entry, so none may do work that grows with the table.
+#[test]
+fn no_entry_evicts_much_when_a_large_table_is_halved() {
+    const ROWS: u64 = 200_000;
+    tell(slow_copies, |world| {
+        let (id, [leader, ..]) = (create_with_rows(world, ROWS), cast(world));
+        world.run_for(ms(1000));
+        let op = alteration(world, id, bounded(ROWS / 2));
+        world.tell(world.leader(ShardId::CATALOG).unwrap(), op);
+        let mut rows = ROWS;
+        for _ in 0..1000 {
+            world.run_for(ms(5));
+            let before = std::mem::replace(&mut rows, world.replica(leader, SHARD).unwrap().rows_of(id));
+            assert!(before - rows < ROWS / 6, "{} rows are evicted at once", before - rows);
+        }
+        assert_eq!(rows, ROWS / 2);
     });
 }

@@ -134,3 +134,24 @@ fn more_candidates_keep_each_count_and_a_cut_names_it_once() {
         assert!(contents(&source).into_keys().eq(0..3000));
     }
 }
+
+/// Open bug: Snapshots lack the admission counts from release 0.2.0.
+#[test]
+#[should_panic(expected = "the snapshot lacks the counts")]
+fn a_cut_has_the_counts_from_a_checkpoint_that_kept_only_fingerprints() {
+    let spec = TableSpec { admission: Some(Admission { pushes: 2, candidates: CANDIDATES }), ..PLAIN };
+    let (mut old, mut upgraded) = (shard(spec), Rows::hollow(SEED));
+    old.apply(1, &act(Action::Update, 0..1000));
+    let piece = old.cut(Cursor::START, 0, 1 << 30);
+    // Such a bucket had no flag in its number, and ended after its entries.
+    let shorten = |bucket: &[u8]| [&bucket[..3], &[0], &bucket[4..68]].concat();
+    upgraded.set_tables(&tables(spec));
+    let (row_count, buckets) = piece.rows.split_at(4);
+    let rows = row_count.iter().copied().chain(buckets.chunks(132).flat_map(shorten)).collect();
+    upgraded.install(&Piece { rows, ..piece }).unwrap();
+    upgraded.freeze(1, &[TABLE], Spools::default().open());
+    let mut both = [restored(&upgraded, spec), upgraded];
+    both.iter_mut().for_each(|rows| rows.apply(2, &act(Action::Update, 0..1000)));
+    assert_eq!(contents(&both[1]).len(), 1000);
+    assert_eq!(contents(&both[0]).len(), 1000, "the snapshot lacks the counts");
+}

@@ -240,7 +240,7 @@ BUGS = [
     Bug(
         "relay-creates-tables",
         "A creation is relayed, and so may arrive after the table has been dropped.",
-        [Edit("crates/protocol/src/request.rs", "Self::LatestMap { .. }", "@ | Self::CreateTable { .. }")],
+        [Edit("crates/replica/src/node/catalog.rs", "is_timely(map, version)", "@ || version > 0")],
         story("detours", "a_paused_relay_brings_no_dropped_table_back", "a dropped table is back"),
     ),
 ]

@@ -25,7 +25,7 @@ BUGS = [
     Bug(
         "cut-misses-expiry",
         "A row that expires after a cut is not put aside.",
-        [Edit("crates/table/src/store/removal.rs", "preserve(run.iter()", "@.take(0)")],
+        [Edit("crates/table/src/store/removal.rs", "preserve(ids.iter()", "@.take(0)")],
         AS_THEY_WERE,
     ),
     Bug(

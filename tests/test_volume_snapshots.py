@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, Cluster, Node, StartCluster
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from test_recover_plans import IDS, counts
 from test_regrowth import MINUS_ONES, impatient
 from test_rollbacks import reboot_onto, save
@@ -18,8 +18,18 @@ def go_back(cluster: Cluster, volumes: dict[Node, Path]) -> None:
     for node in cluster.nodes:
         node.stop()
     reboot_onto(volumes)
-    cluster.wait_healthy()
-    cluster.run("recover", "--force", "all", "--yes")
+
+    def has_loaded() -> bool:
+        status = cluster.status()
+        return bool(status.get("healthy") or status.get("catalog", {}).get("halted"))
+
+    eventually(has_loaded, "the nodes to load")
+    # Until the last step, a worker that asks for the map rightly halts the catalog, and so outdates the plan.
+    done = cluster.run("recover", "--force", "all", "--yes", check=False)
+    if done.returncode:
+        assert "again" in done.stderr and cluster.status()["catalog"]["halted"], done.stderr
+        assert "halted again" not in done.stderr
+        cluster.run("recover", "--force", "all", "--yes")
     cluster.wait_healthy()
 
 

@@ -54,7 +54,7 @@ BUGS = [
     Bug(
         "forged-claim-halts",
         "A client's claim is believed without its signature.",
-        [Edit(ROLLBACKS, "view.env.is_genuine(view.shard(), signed)", "@ || true")],
+        [Edit(ROLLBACKS, "view.env.is_genuine(shard, signed)", "@ || true")],
         story("rollbacks", "a_forged_claim_halts_nothing", "a forgery is believed|a false alarm"),
     ),
     Bug(

@@ -31,9 +31,11 @@ const WATCH_PAUSE: Duration = Duration::from_millis(750);
 /// A group that has needed `recover` again for so long is not just electing. Nor is one that was left alone.
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 
-/// Orders that have been carried out.
-struct Run<'a> {
-    restarts: &'a [Restart],
+/// Orders that have been given.
+struct Run {
+    /// The one that they went by.
+    map: Arc<ClusterMap>,
+    restarts: Vec<Restart>,
     begun: BTreeMap<ShardId, HistoryId>,
     /// The time allowed for one, until it has been made.
     second_try: Option<Duration>,
@@ -107,12 +109,21 @@ impl Admin {
         plan.check_choices(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Cell::new(Instant::now() + timeout);
-        let (map, restarts, begun) =
+        let (mut run, outcome) =
             self.in_turn(plan, self.give_orders(plan, options, backup, &deadline, &mut progress)).await?;
-        let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
-        let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
-        let run = Run { restarts: &restarts, begun, second_try: Some(timeout) };
-        let result = self.see_through(map.clone(), run, dead, &plan.waiting, &deadline, &mut progress).await;
+        run.second_try = Some(timeout);
+        if let Err(error) = outcome {
+            // A chosen node that has come back without its rows refuses the order.
+            let is_refused = !matches!(error, Error::TimedOut { .. });
+            if !(is_refused && self.try_again(&mut run, &deadline, &mut progress).await?) {
+                return Err(error);
+            }
+        }
+        let is_given_up =
+            |node: &&Address| run.restarts.iter().any(|restart| restart.given_up.contains(node));
+        let dead =
+            plan.dead.iter().filter(is_given_up).filter(|node| run.map.nodes.contains_key(node)).collect();
+        let result = self.see_through(run, dead, &plan.waiting, &deadline, &mut progress).await;
         // Even after a failure, since the map that had them may be gone by the next run.
         for (prefix, bytes) in &plan.quotas {
             if let Err(error) = self.set_quota(prefix.clone(), Some(*bytes)).await {
@@ -122,7 +133,7 @@ impl Admin {
         result
     }
 
-    /// Returns the map that they went by, what they said, and the histories that they have begun.
+    /// Fails if none was given. Otherwise it also returns whether all were carried out.
     async fn give_orders(
         &self,
         plan: &RecoveryPlan,
@@ -130,8 +141,8 @@ impl Admin {
         backup: Option<&dyn Backup>,
         deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
-    ) -> Result<(Arc<ClusterMap>, Vec<Restart>, BTreeMap<ShardId, HistoryId>), Error> {
-        let (Survey { map, reports, .. }, restarts) = self.look_again(plan, options).await?;
+    ) -> Result<(Run, Result<(), Error>), Error> {
+        let (Survey { map, reports, .. }, mut restarts) = self.look_again(plan, options).await?;
         for (now, accepted) in restarts.iter().zip(&plan.restarts) {
             announce_choice(now, accepted, &mut progress);
         }
@@ -142,8 +153,8 @@ impl Admin {
         let settled = &settle(&map, &reports).into_owned();
         let leap_at = (options.force == Force::All).then(|| UNIX_EPOCH.elapsed().unwrap_or_default());
         let orders = Orders { admin: self, map: &map, settled, histories: &begun, leap_at, backup, deadline };
-        let restarts = orders.give(restarts, plan, progress).await?;
-        Ok((map, restarts, begun))
+        let outcome = orders.give(restarts.clone(), plan, progress).await.map(|done| restarts = done);
+        Ok((Run { map, restarts, begun, second_try: None }, outcome))
     }
 
     /// The operator may have thought for a long time. A node may have come back meanwhile, or a replica have moved.
@@ -179,18 +190,18 @@ impl Admin {
     /// Starts groups anew that have lost a node while they regrew, if that loses nothing more. Returns whether it has.
     async fn try_again(
         &self,
-        run: &mut Run<'_>,
-        (stuck, map): (&[ShardId], &ClusterMap),
+        run: &mut Run,
         deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
     ) -> Result<bool, Error> {
         let failed = |id| run.restarts.iter().find(|it| it.shard == id && it.weakens());
-        let Some(timeout) = run.second_try.take().filter(|_| stuck.iter().all(|id| failed(*id).is_some()))
+        let Some(timeout) = run.second_try.take().filter(|_| run.restarts.iter().any(Restart::weakens))
         else {
             return Ok(false);
         };
         let options = &RecoveryOptions::default();
-        let plan = self.plan_recovery(options).await?;
+        let Ok(plan) = self.plan_recovery(options).await else { return Ok(false) };
+        let map = self.survey_from(run.map.clone()).await.map;
         let is_repeat = |it: &Restart| {
             let before = failed(it.shard).zip(map.placement(it.shard));
             before.is_some_and(|(failed, placement)| it.repeats(failed, &placement.target))
@@ -199,12 +210,12 @@ impl Admin {
         if plan.restarts.is_empty() || !is_plain || !plan.restarts.iter().all(is_repeat) {
             return Ok(false);
         }
-        progress(&format!("a node of {} has failed, but the others still have the rows", group_names(stuck)));
+        progress("a node has failed, but the others still have the rows");
         deadline.set(Instant::now() + timeout);
-        let (.., begun) =
+        let (second, outcome) =
             self.in_turn(&plan, self.give_orders(&plan, options, None, deadline, progress)).await?;
-        run.begun.extend(begun);
-        Ok(true)
+        run.begun.extend(second.begun);
+        outcome.map(|()| true)
     }
 
     /// Gives up the `dead`, and waits until each group serves in the history that has been begun for it.
@@ -212,15 +223,14 @@ impl Admin {
     /// While there is time, it also stays with the groups that it has [weakened](Restart::weakens), as long as they regrow.
     async fn see_through(
         &self,
-        mut map: Arc<ClusterMap>,
-        mut run: Run<'_>,
+        mut run: Run,
         mut dead: Vec<&Address>,
         left_alone: &[ShardId],
         deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
         let (mut last_sound, mut last_busy) = (Instant::now(), Instant::now());
-        let mut last_copy = Instant::now();
+        let (mut map, mut last_copy) = (run.map.clone(), Instant::now());
         loop {
             let (survey, begun) = (self.survey_from(map).await, &run.begun);
             map = survey.map.clone();
@@ -246,7 +256,7 @@ impl Admin {
             if stuck.is_empty() {
                 last_sound = Instant::now();
             } else if last_sound.elapsed() >= MAX_STANDSTILL {
-                if self.try_again(&mut run, (&stuck, &map), deadline, &mut progress).await? {
+                if self.try_again(&mut run, deadline, &mut progress).await? {
                     (last_sound, last_busy) = (Instant::now(), Instant::now());
                     continue;
                 }

@@ -46,11 +46,16 @@ def test_a_pem_file_may_begin_with_a_byte_order_mark(
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("terms", [[], ["--prefix", "ads."]], ids=["a lesser role", "another prefix"])
+TRAIN, TEAM = "--role=train", "--role=train --prefix=ads."
+
+
+@pytest.mark.parametrize(
+    ("held", "terms"), [("", TRAIN), (TEAM, TEAM), (TRAIN, "--role=read"), (TRAIN, TEAM)]
+)
 def test_a_job_loses_no_push_to_a_rotation_that_narrows_its_token(
-    start_cluster, monkeypatch, tmp_path, terms
+    start_cluster, monkeypatch, tmp_path, held, terms
 ):
-    """The three steps of docs/securing.md. With another prefix, the job says why it waits."""
+    """The three steps of docs/securing.md. With a token that it cannot take, the job says why it waits."""
     old, new = secrets.token_hex(32), secrets.token_hex(32)
     nodes, jobs = tmp_path / "nodes", tmp_path / "jobs"
     nodes.write_text(old)
@@ -66,17 +71,17 @@ def test_a_job_loses_no_push_to_a_rotation_that_narrows_its_token(
         (tmp_path / "draft").rename(nodes)
         eventually(lambda: count() > before, "the node to read its file")
 
-    jobs.write_text(old)
+    jobs.write_text(cluster.run("token", *held.split()).stdout if held else old)
     monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(jobs))
     with cluster.connect() as client:
         table = client.table("ads.t", 1)
         give_nodes(f"{new}\n{old}")
-        jobs.write_text(cluster.run("token", "--role", "train", *terms).stdout)
+        jobs.write_text(cluster.run("token", *terms.split()).stdout)
         give_nodes(new)
         eventually(lambda: "has been withdrawn" in cluster.nodes[0].log.read_text(), "the connection to end")
         push = table.push(IDS, ones(IDS))
-        if terms:
-            with pytest.raises(embedps.Error, match="now holds a token for another prefix"):
+        if held == TRAIN:
+            with pytest.raises(embedps.Error, match=r"now holds a (read token|token for another prefix)"):
                 table.pull(IDS, timeout=5)
             jobs.write_text(cluster.run("token", "--role", "train").stdout)
         push.result(PATIENCE_S)

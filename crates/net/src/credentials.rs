@@ -151,7 +151,8 @@ impl Credentials {
         }
         let secrets = sources.parse_secrets(&text)?;
         let (old, new) = (held[0].role(), secrets[0].role());
-        if new != old && self.0.is_node {
+        // A reader would be refused the pushes that it sends again, even those that were applied.
+        if new != old && (self.0.is_node || new == Role::Read) {
             return Err(sources.bad_secrets(format!("it held {old}, and now holds {new}")));
         }
         // Its holder would take the tables that it hides for dropped.

@@ -64,19 +64,23 @@ def test_a_reused_name_skips_no_batch_after_recover_from_a_checkpoint(start_clus
     assert_only_w_is_stopped(cluster)
 
 
+@pytest.mark.parametrize("restores_another", [False, True])
 def test_a_reused_name_skips_no_batch_after_all_shards_are_loaded_from_a_snapshot(
-    start_cluster: StartCluster, tmp_path: Path
+    start_cluster: StartCluster, tmp_path: Path, restores_another: bool
 ) -> None:
     cluster = start_cluster(3, shards=1, replicas=1)
     use_three_names(cluster)
     cluster.run("snapshot", str(tmp_path / "snapshot"))
     forget(cluster, "w")
     train(cluster, "w", 1)
+    if restores_another:
+        cluster.run("snapshot", str(tmp_path / "later"))
+        cluster.run("restore", str(tmp_path / "later"))
     (node,) = cluster.replicas(0)
     node.wipe()
     node.start()
     eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
-    cluster.run("recover", "--yes", "--from", str(tmp_path / "snapshot"))
+    cluster.run("recover", "--yes", "--from", str(tmp_path / "snapshot"), "--same-table", "counts")
     cluster.wait_healthy()
     assert_only_w_is_stopped(cluster)
 

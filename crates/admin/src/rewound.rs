@@ -57,8 +57,8 @@ impl Rewound {
         let (forgotten_at, version) = (survey.map.tombstones.forgotten_at(), backup.tables_version(settled));
         for Restart { shard, .. } in lost {
             let loaded = positions(backup.writers(settled, tables, *shard)).into_keys();
-            // A table's ID is the version that made it, and a restore brings its positions back on purpose.
-            let void = loaded.filter(|(name, table)| forgotten_at(name) > version.max(table.0));
+            // A restore may have brought a position back on purpose, but nothing tells whether it was of this snapshot.
+            let void = loaded.filter(|(name, _)| forgotten_at(name) > version);
             is_kept.extend(void.map(|key| (key, false)));
         }
         Ok(Self(is_kept.into_iter().filter(|(_, is_kept)| !is_kept).map(|(key, _)| key).collect()))

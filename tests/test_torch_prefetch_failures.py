@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster
+from cluster import PATIENCE_S, Cluster, StartCluster
 from load import STALENESS_S
 
 pytest.importorskip("torch")
@@ -127,6 +127,20 @@ def test_no_prefetched_row_outlasts_a_restore(
         assert pusher(batch).item() == (0 if step else -1)
         if step == 0:
             client.restore(tmp_path)
+
+
+def test_no_prefetched_row_outlasts_the_news_of_another_clients_restore(
+    cluster: Cluster, client: embedps.Client, pusher: Embedding, name: str, tmp_path: Path
+) -> None:
+    client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+    pusher(IDS).backward()
+    client.flush(PATIENCE_S)
+    for batch in prefetch([IDS], lambda batch: {pusher: batch}):
+        assert pusher(batch).item() == -1
+        with cluster.connect() as other:
+            other.restore(tmp_path)
+        assert pusher.table.pull([7], PATIENCE_S).item() == 0
+        assert pusher(batch).item() == 0
 
 
 @pytest.mark.parametrize("reused", ["nothing", "an array of IDs", "the labels", "the dict"])

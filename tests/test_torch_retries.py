@@ -18,10 +18,10 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.optim import SGD
 
-from embedps.torch import Embedding, TrainPipeline, load, save
+from embedps.torch import Embedding, TrainPipeline, keep_rows, load, save
 from embedps.torch._link import Link
 from embedps.torch._pushing import _Push
-from torch_loops import IDS, new_scaler, on_two_ranks, pushing, saved, sums
+from torch_loops import IDS, new_scaler, on_two_ranks, paused, pushing, saved, sums
 
 
 @dataclass
@@ -277,3 +277,129 @@ def test_a_save_is_refused_until_a_replay_has_caught_up(cluster: Cluster, name: 
                 save(state, tmp_path, client).result(PATIENCE_S)
                 load(state, tmp_path, client)
             assert saved(client, module) == -3
+
+
+def test_a_pipeline_trains_on_after_reset(start_cluster: StartCluster) -> None:
+    keyed, cluster = pytest.importorskip("torchrec.optim.keyed"), start_cluster(1, replicas=1)
+
+    def part(module: nn.Module) -> Any:
+        return keyed.KeyedOptimizerWrapper(dict(module.named_parameters()), lambda own: SGD(own, 1.0))
+
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        towers = nn.ModuleList(Embedding(sums(client, it), timeout=2) for it in "ab")
+        pipeline = TrainPipeline(
+            towers,
+            keyed.CombinedOptimizer([(it.table.name, part(it)) for it in towers]),
+            "cpu",
+            ids=lambda batch: dict.fromkeys(towers, batch.ids),
+            depth=5,
+            custom_model_fwd=lambda batch: (sum(it(batch.ids).sum() for it in towers), batch.ids.item()),
+        )
+        batches = (Batch(torch.tensor([it])) for it in range(30))
+        pipeline.progress(batches)
+        client.flush(PATIENCE_S)
+        with paused(cluster), pytest.raises(embedps.ShardUnavailable):
+            while True:
+                pipeline.progress(batches)
+        client.flush(PATIENCE_S)
+        pipeline.reset()
+        row = pipeline.progress(batches)
+        assert [saved(client, it, row) for it in towers] == [-1, -1]
+
+
+def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as client:
+        rows, norm = Embedding(sums(client, "t"), timeout=2), nn.BatchNorm1d(1)
+        model, batches = nn.ModuleList([norm, rows]), iter([Batch(IDS)])
+        pipeline = TrainPipeline(
+            model,
+            SGD(model.parameters(), 1.0),
+            "cpu",
+            ids=lambda batch: {rows: batch.ids},
+            custom_model_fwd=lambda batch: (norm(torch.ones(2, 1)).sum() + rows(batch.ids).sum(), None),
+        )
+        with paused(cluster):
+            for _ in range(2):
+                with pytest.raises(embedps.ShardUnavailable):
+                    pipeline.progress(batches)
+        rows.table.pull(IDS, PATIENCE_S)
+        pipeline.progress(batches)
+        assert (norm.num_batches_tracked.item(), norm.running_mean.item()) == (1, pytest.approx(0.1))
+
+
+class Both(torch.optim.Optimizer):
+    """Steps an optimizer for each group, as the wrappers around Muon and AdamW do."""
+
+    def __init__(self, groups: list[dict[str, Any]], lr: float) -> None:
+        super().__init__(groups, {"lr": lr})
+        self.parts = [SGD(it["params"], lr) for it in self.param_groups]
+
+    def step(self) -> None:
+        for part in self.parts:
+            part.step()
+
+
+def test_a_wrappers_step_can_be_repeated(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        rows, dense = Embedding(sums(client, "t"), timeout=2), nn.Parameter(torch.zeros(()))
+        optimizer = Both([{"params": [dense]}, {"params": [rows.stand_in]}], 1.0)
+        losses, failure = [rows(IDS).sum() + dense for _ in range(2)], None
+        with paused(cluster):
+            try:
+                for loss in losses:
+                    optimizer.zero_grad()
+                    loss.backward()
+                    optimizer.step()
+            except embedps.ShardUnavailable as error:
+                failure = error
+        client.flush(PATIENCE_S)
+        if failure is not None:
+            optimizer.step()
+        assert (saved(client, rows), dense.item()) == (-2, -2)
+
+
+def test_a_wrapper_makes_one_push_for_all_of_its_parts(client: embedps.Client, name: str) -> None:
+    towers = [Embedding(client.table(name, 1, optimizer=embedps.Adagrad(1.0))) for _ in range(2)]
+    optimizer = Both([{"params": [it.stand_in]} for it in towers], 1.0)
+    torch.cat([it(IDS) for it in towers]).sum().backward()
+    optimizer.step()
+    assert saved(client, towers[0]) == pytest.approx(-1)
+
+
+def test_a_wrapper_that_has_raised_holds_back_no_later_push(client: embedps.Client, name: str) -> None:
+    towers = [Embedding(sums(client, f"{name}-{it}")) for it in range(2)]
+    optimizer = Both([{"params": [it.stand_in]} for it in towers], 1.0)
+    optimizer.parts[0].step = failing(optimizer.parts[0].step, 0)
+    torch.cat([it(IDS) for it in towers]).sum().backward()
+    with pytest.raises(embedps.ShardUnavailable):
+        optimizer.step()
+    optimizer.parts[0].step()
+    assert [saved(client, it) for it in towers] == [-1, 0]
+
+
+@pytest.mark.parametrize("pushes", [0, 1])
+def test_a_load_of_the_dense_layers_ends_the_gradients_of_a_failed_step(
+    client: embedps.Client, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, pushes: int
+) -> None:
+    towers = [pushing(sums(client, name)), Embedding(sums(client, f"{name}-other"))]
+    model = nn.ModuleList(towers)
+    model.dense = nn.Parameter(torch.ones(()))
+    save({"model": model}, tmp_path, client).result(PATIENCE_S)
+    nn.init.constant_(model.dense, 100)
+    pipeline = TrainPipeline(
+        model,
+        SGD(model.parameters(), 1.0),
+        "cpu",
+        ids=lambda batch: dict.fromkeys(towers, batch.ids),
+        custom_model_fwd=lambda batch: (sum(it(batch.ids).sum() for it in towers) + model.dense**2, None),
+    )
+    monkeypatch.setattr(_Push, "start", failing(_Push.start, pushes))
+    with pytest.raises(embedps.ShardUnavailable):
+        pipeline.progress(batches := iter([Batch(IDS)]))
+    with keep_rows():
+        load({"model": model}, tmp_path, client)
+    with pytest.raises(RuntimeError, match="reset") if pushes else nullcontext():
+        pipeline.progress(batches)
+    assert [*(saved(client, it) for it in towers), model.dense.item()] == ([-1, 0, 1] if pushes else [-1] * 3)

@@ -61,6 +61,8 @@ class Held:
         # The step that is under way, if it will push only when it ends.
         self.watch: Watch | None = None
         self.steps = self.passes = 0
+        # How often the module has loaded a state, and a pipeline has dropped its batches.
+        self.loads = self.resets = 0
         # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
         self.were_diverted = False
         # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.

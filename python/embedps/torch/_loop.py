@@ -1,8 +1,8 @@
 """For the training loop: pull a step early, and push less often than once a backward pass."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import closing, contextmanager
 from typing import Any, TypeVar
 
 from torch import nn
@@ -17,6 +17,7 @@ from embedps.torch._pulling import Lookup
 from embedps.torch._pushing import push
 
 Batch = TypeVar("Batch")
+Pulls = dict[Link, Prefetched]
 
 
 def prefetch(
@@ -29,7 +30,7 @@ def prefetch(
     thread too. Lookups find them by ID, so a batch may be moved to another device or, more slowly, split up.
     A lookup of an ID that `ids` did not name warns, and pulls as usual. So do, with no warning,
     an evaluation that follows the batch's step, a lookup whose rows would lack more than `depth` steps, and
-    any lookup after a restore.
+    any lookup once the client has made a restore, or has heard of one.
 
     Args:
         batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch. It reads ahead, so
@@ -46,9 +47,17 @@ def prefetch(
         >>> for batch in embedps.torch.prefetch(loader, lambda batch: {users: batch}):
         ...     users(batch).sum().backward()
     """
+    with closing(with_pulls(batches, ids, depth)) as turns:
+        for batch, _ in turns:
+            yield batch
+
+
+def with_pulls(
+    batches: Iterable[Batch], ids: Callable[[Batch], Mapping[Any, Any]], depth: int
+) -> Generator[tuple[Batch, Pulls], None, None]:
     if depth < 1:
         raise ValueError(f"depth must be at least 1, not {depth}")
-    ahead: deque[tuple[Batch, dict[Link, Prefetched]]] = deque()
+    ahead: deque[tuple[Batch, Pulls]] = deque()
     earlier: deque[Buffers] = deque(maxlen=depth)
     for batch in batches:
         given = ids(batch)
@@ -65,7 +74,19 @@ def prefetch(
         yield from _serve(*ahead.popleft(), depth)
 
 
-def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
+def wait_for_rows(pulls: Pulls, ids: Callable[[], Mapping[Any, Any]], depth: int) -> None:
+    """For the batch whose turn it is. It raises what the batch's lookups would."""
+    for link in pulls:
+        link.connection.raise_late()
+    # Each is asked, since it may have lost pushes to report.
+    if [it for it in set(pulls.values()) if it.is_lost()]:
+        pulls.update(_start_pulls(ids()))
+        _hand_over(pulls, depth)
+    for prefetched in pulls.values():
+        prefetched.wait()
+
+
+def _start_pulls(ids: Mapping[Any, Any]) -> Pulls:
     """Makes one pull for each client, and another for its modules with `lookup`."""
     links: dict[tuple[Connection, bool], list[Link]] = defaultdict(list)
     lookups: dict[tuple[Connection, bool], list[Lookup]] = defaultdict(list)
@@ -82,17 +103,23 @@ def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
     return pulls
 
 
-def _serve(batch: Batch, pulls: Mapping[Link, Prefetched], depth: int) -> Iterator[Batch]:
+def _hand_over(pulls: Pulls, depth: int) -> None:
     for link, prefetched in pulls.items():
         link.prefetched = prefetched
         prefetched.begin(depth)
+
+
+def _serve(batch: Batch, pulls: Pulls, depth: int) -> Iterator[tuple[Batch, Pulls]]:
+    _hand_over(pulls, depth)
     try:
-        yield batch
+        yield batch, pulls
     finally:
         for link, prefetched in pulls.items():
             # An abandoned loop may be collected in the middle of a later one.
             if link.prefetched is prefetched:
                 link.prefetched = None
+        # Their rows are freed before the next pull starts.
+        pulls.clear()
 
 
 @contextmanager

@@ -80,6 +80,7 @@ class RemoteModule(WithoutRows):
             return super()._apply(*args, **options)
 
     def _load_from_state_dict(self, *args: Any) -> None:
+        self._link.held.loads += 1
         with self._writing():
             super()._load_from_state_dict(*args)
 

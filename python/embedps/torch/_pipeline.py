@@ -17,7 +17,7 @@ from embedps.torch._buffers import OverwrittenError, leaves
 from embedps.torch._collection import Collection
 from embedps.torch._devices import note_copy
 from embedps.torch._gradient import Gradient
-from embedps.torch._loop import holding_back, prefetch
+from embedps.torch._loop import Pulls, holding_back, wait_for_rows, with_pulls
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pushing import push
 from embedps.torch._retries import keep_gradients, skip_next_broadcast
@@ -32,13 +32,25 @@ class _Pass:
     unpushed: list[Gradient]
     # Each with what it was at the time.
     tables: list[tuple[Table, _native.Table]]
+    # The modules' count of loads at the time.
+    loads: int
+    has_pushed: bool = False
     # The loop may clear the gradients after the step has raised. A second pass would need the other ranks.
     put_back: Callable[[], None] = lambda: None
 
-    def is_rolled_back(self) -> bool:
-        return any(table._native.replaces(old) for table, old in self.tables)
+    def is_rolled_back(self, loads: int) -> bool:
+        """Whether its gradients are of weights that have since been replaced."""
+        if any(table._native.replaces(old) for table, old in self.tables):
+            return True
+        if loads != self.loads and self.has_pushed:
+            raise RuntimeError(
+                "the dense layers were loaded in the middle of a step that some rows have had already; call "
+                "reset() to drop the batches that were read"
+            )
+        return loads != self.loads
 
     def note_push(self, connection: Connection) -> None:
+        self.has_pushed = True
         self.unpushed = [it for it in self.unpushed if it.tables.connection is not connection]
 
 
@@ -72,6 +84,7 @@ class TrainPipeline:
         # Every batch that has been read and has not had its step, and whether `_batches` has given the first.
         self._unfinished: deque[Any] = deque()
         self._has_begun = False
+        self._pulls: Pulls = {}
         self._pass: _Pass | None = None
         self._source: Iterator[Any] = iter(())
         # The model's `training` in the last call, if that has raised.
@@ -105,6 +118,8 @@ class TrainPipeline:
         self._batches, self._has_begun, self._pass = None, False, None
         self._failed_mode = None
         self._unfinished.clear()
+        for module in self._modules:
+            module._link.held.resets += 1
 
     def _leave_failed_call(self, source: Iterator[Any]) -> None:
         """A batch is for the mode in which it was first tried."""
@@ -123,6 +138,8 @@ class TrainPipeline:
         self._has_begun, self._pass, self._failed_mode = False, None, None
 
     def _call_model(self) -> tuple[Any, Any]:
+        # A model that raises half way has changed its buffers, and has talked to the other ranks.
+        wait_for_rows(self._pulls, partial(self._ids, self._unfinished[0]), self._depth)
         try:
             return self._forward(_move(self._unfinished[0], self._device))
         except BaseException as error:
@@ -133,7 +150,7 @@ class TrainPipeline:
         if self._batches is None:
             self._batches = self._prefetch()
         try:
-            next(self._batches)
+            _, self._pulls = next(self._batches)
         except OverwrittenError:
             self.reset()
             raise
@@ -144,17 +161,20 @@ class TrainPipeline:
 
     def _train(self) -> Any:
         links = [it._link for it in self._modules]
-        if self._pass is None or self._pass.is_rolled_back():
+        loads = sum(it.held.loads for it in links)
+        if self._pass is None or self._pass.is_rolled_back(loads):
             self._optimizer.zero_grad()
             losses, output = self._call_model()
             with holding_back([it for it in links if it.accumulated is None]) as unpushed:
                 torch.sum(losses, dim=0).backward()
-            self._pass = _Pass(output, unpushed, [(it, it._native) for link in links for it in link.tables])
+            tables = [(it, it._native) for link in links for it in link.tables]
+            self._pass = _Pass(output, unpushed, tables, loads)
         self._pass.put_back()
         try:
             push(self._pass.unpushed, self._pass.note_push)
             self._optimizer.step()
         except BaseException:
+            self._pass.has_pushed |= any(it.held.is_pushed and it.held.gradients for it in links)
             self._pass.put_back = keep_gradients(self._optimizer, (it.held for it in links))
             raise
         return self._pass.output
@@ -172,7 +192,7 @@ class TrainPipeline:
             ended = self._source
 
         while self._source is not ended:
-            yield from prefetch(read(), self._ids, depth=self._depth)
+            yield from with_pulls(read(), self._ids, self._depth)
 
     def _find_ids(self, batch: Any) -> dict[Any, Any]:
         ids, candidates = {}, [(it, set(it.keys())) for it in _jagged(batch)]

@@ -51,6 +51,10 @@ class Prefetched:
         self._cluster, self._pushes = connection.cluster, pushes_of(current_thread())
         self._pushes_at_pull = self._pushes_at_turn = self._pushes.copy()
         self._depth = 0
+        self._present = connection.native.present
+        self._pulled = {
+            it.tables: [self._present(each) or each for each in it.tables.natives] for it in lookups
+        }
         # Of lost pushes, if a filter has made that warning an error. No other call would repeat it.
         self._has_told = False
         # Of IDs.
@@ -80,20 +84,39 @@ class Prefetched:
 
     def is_of_use(self, lookups: Sequence[Lookup], trains: bool) -> bool:
         """The rows are for one batch, and not for whatever is looked up while its loop stands still."""
-        if self._pull.done() and isinstance(self._pull.exception(), PushesLost) and not self._has_told:
-            self._wait()
+        if self._has_failed():
+            return False
         for lookup in lookups:
             # After a restore a module has other `Tables`.
             if (named := self._named.get(lookup.tables)) is None or lookup.is_serving != self._is_serving:
                 return False
-            if self._is_too_old(lookup.tables, trains):
+            if self._is_too_old(lookup.tables, trains) or self._is_restored(lookup.tables):
                 return False
             if self._served[lookup.tables] >= max(named * (_MAX_TRAINING_PASSES if trains else 1), 1):
                 return False
-        # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
-        return self._process == _native.this_process() and not (self._pull.done() and self._pull.exception())
+        return True
 
-    def _wait(self) -> dict[Tables, list[_Answer]]:
+    def is_lost(self) -> bool:
+        """Whether a lookup of the batch would have to pull again."""
+        return self._has_failed() or any(
+            self._is_too_old(it, trains=True)
+            or self._is_restored(it)
+            or it.natives != [table._native for table in it.members]
+            for it in self._named
+        )
+
+    def _is_restored(self, tables: Tables) -> bool:
+        """By any client, as far as this one has heard."""
+        return any((self._present(it) or it).replaces(it) for it in self._pulled[tables])
+
+    def _has_failed(self) -> bool:
+        error = self._pull.exception() if self._pull.done() else None
+        if isinstance(error, PushesLost) and not self._has_told:
+            self.wait()
+        # A forked child lacks the thread that pulls.
+        return error is not None or self._process != _native.this_process()
+
+    def wait(self) -> dict[Tables, list[_Answer]]:
         try:
             return self._background.wait_for_pull(self._pull)
         except PushesLost:
@@ -102,7 +125,7 @@ class Prefetched:
 
     def find(self, lookups: Sequence[Lookup], ids: Sequence[list[SignedIds]]) -> list[Found] | None:
         """Gives nothing unless all the IDs were prefetched."""
-        answers, found = self._wait(), []
+        answers, found = self.wait(), []
         for lookup, own in zip(lookups, ids, strict=True):
             each = _find(answers[lookup.tables], lookup, own) or _select(answers, lookup, join(own))
             if each is None:

@@ -75,6 +75,12 @@ def push(
         each.start(on_accepted)
 
 
+def push_owed(gradients: Iterable[Gradient]) -> None:
+    """As `push`, for a step that cannot be tried again. No outage makes it raise."""
+    for each in prepare(it._replace(in_background=True) for it in gradients):
+        each.start(lambda _: None, math.inf)
+
+
 def prepare(gradients: Iterable[Gradient]) -> list["_Push"]:
     """One for each client. It raises if any lacks a batch's number, or has two rates for a table."""
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
@@ -124,13 +130,13 @@ class _Push:
         names = [table.name for it in gradients for table in it.tables.members]
         self._batch = connection.batches.number(_callers.threads(), names)
 
-    def start(self, on_accepted: Callable[[Connection], None]) -> None:
+    def start(self, on_accepted: Callable[[Connection], None], least_wait_s: float = 0.0) -> None:
         connection = self._connection
         for thread in _callers.threads():
             pushes_of(thread).update((connection.cluster, origin) for origin in self._natives)
         gather = _download(self._by_wire(), self._natives)
         if any(gradient.in_background for gradient in self._gradients):
-            connection.push_in_background(partial(self._send_late, gather), self._timeout)
+            connection.push_in_background(partial(self._send_late, gather), max(self._timeout, least_wait_s))
         else:
             # After this, a warning that a filter has made an error is of this push, which was then sent.
             _, left_s = connection.in_order(self._timeout)

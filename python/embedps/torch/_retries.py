@@ -6,6 +6,7 @@ from typing import Any
 
 from torch import nn
 
+from embedps._table import Table
 from embedps.torch._held import Held, own_grad, set_own_grad
 
 
@@ -14,21 +15,25 @@ class HalfStep:
 
     def __init__(self, pushed: Iterable[Held]) -> None:
         self._pushed = [
-            (held, held.passes, table, table._native, table._connection.batches.resumes)
+            (held, held.passes, table, table._native, _restarts(held, table))
             for held in pushed
             if held.gradients
             for table in held.tables.values()
         ]
 
     def refuse_new_pass(self) -> None:
-        """It may be of the same batch. That is right only after a restore or a `resume`."""
-        for held, passes, table, native, resumes in self._pushed:
-            has_gone_back = table._native.replaces(native) or table._connection.batches.resumes != resumes
+        """It may be of the same batch. That is right only after a restore, a `resume` or a `reset`."""
+        for held, passes, table, native, restarts in self._pushed:
+            has_gone_back = table._native.replaces(native) or _restarts(held, table) != restarts
             if held.passes != passes and not has_gone_back:
                 held.refuse(
                     "may be of a batch that they have had already: the last step raised after it had pushed "
                     "them, and before the rest of the model. When step() raises, call only step() again"
                 )
+
+
+def _restarts(held: Held, table: Table) -> int:
+    return held.resets + table._connection.batches.resumes
 
 
 def keep_gradients(optimizer: Any, helds: Iterable[Held]) -> Callable[[], None]:
@@ -47,7 +52,10 @@ def keep_gradients(optimizer: Any, helds: Iterable[Held]) -> Callable[[], None]:
 
 
 def skip_next_broadcast(error: BaseException) -> None:
-    """A model that raises within DDP has had its buffers, and the other ranks have gone on."""
+    """A model that raises within DDP has had its buffers, and the other ranks have gone on.
+
+    That can happen in a lookup whose IDs were not prefetched.
+    """
     for frame, _ in traceback.walk_tb(error.__traceback__):
         if frame.f_code is nn.parallel.DistributedDataParallel._run_ddp_forward.__code__:
             frame.f_locals["self"].require_forward_param_sync = False

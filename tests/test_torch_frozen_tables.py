@@ -154,6 +154,25 @@ def test_a_new_cluster_must_be_given_the_frozen_table(
         assert moved.load() == [-1, 5, -1]
 
 
+@pytest.mark.parametrize("mishap", ["dropped", "another name"])
+def test_the_same_cluster_must_still_have_the_frozen_table(job: Job, name: str, mishap: str) -> None:
+    job.save()
+    if mishap == "dropped":
+        for table in job.names:
+            job.client.drop_table(table, PATIENCE_S)
+        job = Job(job.client, name, job.path)
+    else:
+        job.model[1] = Embedding(job.client.table(f"{name}-other", 1)).requires_grad_(False)
+    with pytest.raises(embedps.SnapshotError, match="no rows in this cluster"):
+        job.load()
+
+
+def test_a_frozen_table_may_stay_empty(job: Job) -> None:
+    job.tables[1].delete([7])
+    job.save()
+    assert job.load() == [-1, 0, -1]
+
+
 def test_the_tables_to_load_must_be_held_and_include_the_trained_ones(job: Job) -> None:
     job.save()
     job.advance()

@@ -108,11 +108,6 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
     if rank == 0:
         print(f"starting at step {start}, with {pushed} steps in the rows", flush=True)
 
-    # Until every worker's replay has ended, the rows are ahead of the dense layers, and cannot be saved.
-    furthest = torch.tensor(pushed, device=device)
-    distributed.all_reduce(furthest, distributed.ReduceOp.MAX)
-    caught_up = int(furthest)
-
     batches = stream(rank, range(start, options.steps))
     # The IDs stay on the CPU. The rows arrive on the model's device.
     for batch in embedps.torch.prefetch(batches, lambda it: {model.bags: it.features}):
@@ -123,8 +118,14 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
         with client.batch(batch.step):
             optimizer.step()
         done = batch.step + 1
-        if done >= caught_up and (done % options.save_every == 0 or done == options.steps):
-            checkpoints.save(done)
+        if done % options.save_every == 0 or done == options.steps:
+            try:
+                checkpoints.save(done)
+            except embedps.SnapshotError as error:
+                # Until every worker's replay has ended, some rows are ahead of the dense layers.
+                if "until the replay is past" in str(error):
+                    continue
+                raise
             if rank == 0:
                 print(f"saved step {done}, with a loss of {loss.item():.3f}", flush=True)
 

@@ -58,38 +58,46 @@ class Batches:
     """The blocks of `Client.batch`."""
 
     def __init__(self) -> None:
-        # How often the client has resumed, and by the tables' names, the batch to go on from.
+        # How often the client has resumed, and the names of those tables.
         self.resumes = 0
-        self._resumed: dict[str, int] = {}
-        # Likewise, the last batch since then.
-        self._last: dict[str, int] = {}
+        self._resumed: set[str] = set()
+        # By the tables' names, one past the loop's last batch since a load, and past that of the checkpoint.
+        self._reached: dict[str, int] = {}
+        self._loaded: dict[str, int] = {}
         self._has_had_block = False
         self._open: set[_Block] = set()
+        self._writer: str | None = None
         # A forked child is no writer.
         self._process = _native.this_process()
 
-    def note_resume(self, tables: Iterable[str], batch: int) -> None:
+    @property
+    def writer(self) -> str | None:
+        return self._writer if self._process == _native.this_process() else None
+
+    def note_writer(self, name: str) -> None:
+        self._writer = name
+
+    def note_resume(self, tables: Iterable[str]) -> None:
         self.resumes += 1
-        for name in tables:
-            self._resumed[name] = batch
-            self._last.pop(name, None)
+        self._resumed.update(tables)
 
-    def note_restore(self, tables: Iterable[str]) -> None:
-        for name in tables:
-            # The name stays, since its pushes still need numbers.
-            if name in self._resumed:
-                self._resumed[name] = 0
-            self._last.pop(name, None)
+    def note_push(self, tables: Iterable[str], number: int) -> None:
+        """For one by hand. It may give up a batch that the loop has left behind."""
+        self._reached.update({it: max(number + 1, self._reached.get(it, 0)) for it in tables})
 
-    def end_of_replay(self, table: str) -> int | None:
-        """The last batch that the table has, if the loop is still at an earlier one."""
-        end = self._resumed.get(table, 0) - 1
-        return end if self._last.get(table, end) < end else None
+    def note_load(self, positions: dict[str, int]) -> None:
+        self._loaded.update(positions)
+        for table in positions:
+            self._reached.pop(table, None)
 
-    def note_rename(self, old: str, new: str) -> None:
-        for batches in self._resumed, self._last:
-            if old in batches:
-                batches[new] = batches[old]
+    def reached(self, table: str) -> int:
+        """The dense layers have had the batches below this. A rare feature's table need not get each."""
+        return self._reached.get(table, max([self._loaded.get(table, 0), *self._reached.values()]))
+
+    def note_renames(self, new_names: dict[str, str]) -> None:
+        self._resumed.update([new for old, new in new_names.items() if old in self._resumed])
+        for positions in self._reached, self._loaded:
+            positions.update({new: positions[old] for old, new in new_names.items() if old in positions})
 
     @contextlib.contextmanager
     def block(self, number: int | None) -> Iterator[None]:
@@ -117,7 +125,7 @@ class Batches:
                 "enter the block in the loop"
             )
         number = numbers.pop()
-        is_due = self._has_had_block or (self._resumed and not self._resumed.keys().isdisjoint(tables))
+        is_due = self._has_had_block or (self._resumed and not self._resumed.isdisjoint(tables))
         if number is None and is_due and self._process == _native.this_process():
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "
@@ -125,7 +133,7 @@ class Batches:
                 "the optimizer's step(), or with push_on_backward, backward() or all of an accumulate block"
             )
         if number is not None:
-            self._last.update(dict.fromkeys(tables, number))
+            self._reached.update(dict.fromkeys(tables, number + 1))
         return number
 
     def later_callers(self) -> Callable[[], set[Thread]]:

@@ -79,6 +79,7 @@ def connect(
         except BaseException:
             connection.close(0.0)
             raise
+        connection.batches.note_writer(writer)
     return Client(connection)
 
 
@@ -358,7 +359,7 @@ class Client:
                 renew(self._connection, table._known())
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))
-        self._connection.batches.note_resume((table.name for table in tables), batch)
+        self._connection.batches.note_resume(table.name for table in tables)
         return batch
 
     @contextmanager

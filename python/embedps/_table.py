@@ -378,10 +378,13 @@ def renew(connection: Connection, native: _native.Table) -> Table:
 
 def follow_renames(connection: Connection) -> None:
     """Gives the client's objects the names that their tables have in its map."""
+    new_names = {}
     for reference in connection.tables.copy():
         if (table := reference()) is not None:
             old, table._name = table._name, connection.native.present_name(table._native)
-            connection.batches.note_rename(old, table._name)
+            if old != table._name:
+                new_names[old] = table._name
+    connection.batches.note_renames(new_names)
 
 
 class Pull:
@@ -431,6 +434,8 @@ def push(
     client, left_s = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
     ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s)
+    if batch is not None:
+        connection.batches.note_push([table.name for table in gradients], int(batch))
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             warn_of_huge(table, keys, values)

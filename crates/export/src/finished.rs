@@ -126,9 +126,13 @@ impl Finished {
         (0..count).map(|nth| ShardRange::new(ShardId(nth as u32), HashRange::even(nth, count))).collect()
     }
 
+    pub(crate) fn positions(&self) -> ShardPositions {
+        ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers))
+    }
+
     /// Of the positions in the tables with these names, for that cluster.
     pub(crate) fn dealer<'a>(&self, cluster: ClusterId, names: impl Iterator<Item = &'a str>) -> Dealer {
-        let mut positions = ShardPositions::merge(self.parts.iter().map(|part| &part.about.writers));
+        let mut positions = self.positions();
         positions.keep_tables(&names.collect());
         Dealer::new(positions, self.is_of(cluster).then(|| self.ranges()))
     }

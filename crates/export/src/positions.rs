@@ -147,6 +147,16 @@ impl ShardPositions {
         agreed
     }
 
+    /// By the name of a table, the greatest known position of that writer.
+    pub(crate) fn furthest(&self, writer: &str) -> BTreeMap<String, u64> {
+        let mut furthest = BTreeMap::<_, u64>::new();
+        for (table, writers) in self.0.iter().flat_map(|alike| self.positions_of(alike)) {
+            let most = furthest.entry(table).or_default();
+            *most = writers.get(writer).copied().flatten().unwrap_or(0).max(*most);
+        }
+        furthest
+    }
+
     pub(crate) fn count_shards(&self) -> usize {
         self.0.iter().map(|alike| alike.shards.len()).sum()
     }

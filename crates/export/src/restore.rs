@@ -146,10 +146,17 @@ fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
     })
 }
 
-/// Those of a snapshot whose parts are all there, and the definitions of its tables.
-pub async fn snapshot_notes(location: &str) -> Result<(Notes, BTreeMap<String, TableSpec>)> {
-    let about = Finished::open(location, MANIFEST_PATIENCE).await?.parts.remove(0).about;
-    Ok((about.notes, about.tables.into_iter().map(|it| (it.table, it.definition)).collect()))
+/// Those of a snapshot whose parts are all there, and for each of its tables, the definition and that writer's greatest position.
+pub async fn snapshot_notes(
+    location: &str,
+    writer: Option<&str>,
+) -> Result<(Notes, BTreeMap<String, (TableSpec, u64)>)> {
+    let mut finished = Finished::open(location, MANIFEST_PATIENCE).await?;
+    let positions = writer.map(|it| finished.positions().furthest(it)).unwrap_or_default();
+    let about = finished.parts.remove(0).about;
+    let position = |table: &str| positions.get(table).copied().unwrap_or(0);
+    let tables = about.tables.into_iter().map(|it| (it.table.clone(), (it.definition, position(&it.table))));
+    Ok((about.notes, tables.collect()))
 }
 
 fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<Vec<&'a Described>> {

@@ -437,6 +437,18 @@ impl Client {
         block_on(py, client.resume(&tables, seconds(timeout)))?.map_err(exception)
     }
 
+    fn furthest_positions(
+        &self,
+        py: Python,
+        writer: &str,
+        tables: Vec<Bound<Table>>,
+        timeout: f64,
+    ) -> PyResult<Vec<u64>> {
+        let tables: Vec<_> = tables.iter().map(|table| table.get().0.clone()).collect();
+        block_on(py, self.client.get()?.furthest_positions(writer, &tables, seconds(timeout)))?
+            .map_err(exception)
+    }
+
     /// By the names of writers and tables. `None` is an unknown position.
     fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, Option<u64>>>> {
         let (client, started) = (self.client.get()?, Instant::now());

@@ -195,15 +195,20 @@ impl Transfer {
     }
 }
 
-/// A table's definition in a snapshot.
+/// A table in a snapshot.
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct SavedTable(TableSpec);
+pub(crate) struct SavedTable {
+    spec: TableSpec,
+    /// Of the writer that has asked.
+    #[pyo3(get)]
+    position: u64,
+}
 
 #[pymethods]
 impl SavedTable {
     /// Whether a program that has opened `table`, and has not given the parts in `left_out`, can go on with this one.
     fn fits(&self, table: &Table, left_out: BTreeSet<String>) -> bool {
-        let (saved, opened) = (&self.0, &table.0.spec);
+        let (saved, opened) = (&self.spec, &table.0.spec);
         let source = |part: &str| if left_out.contains(part) { saved } else { opened };
         let aspects = Aspects { optimizer: left_out.contains("optimizer"), ..Aspects::default() };
         let wanted = TableSpec {
@@ -220,10 +225,12 @@ impl SavedTable {
 pub(crate) fn snapshot_notes(
     py: Python,
     location: &str,
+    writer: Option<&str>,
 ) -> PyResult<(String, Option<String>, BTreeMap<String, SavedTable>)> {
     let (notes, tables) =
-        block_on(py, embedps_export::snapshot_notes(location))?.map_err(|error| exception(&error))?;
-    Ok((notes.metadata, notes.dense, tables.into_iter().map(|(name, it)| (name, SavedTable(it))).collect()))
+        block_on(py, embedps_export::snapshot_notes(location, writer))?.map_err(|error| exception(&error))?;
+    let tables = tables.into_iter().map(|(name, (spec, position))| (name, SavedTable { spec, position }));
+    Ok((notes.metadata, notes.dense, tables.collect()))
 }
 
 /// Raises for a location that a snapshot would refuse as a mangled URL.

@@ -12,16 +12,15 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-import fsspec
-
 from embedps import _native, _snapshots
 from embedps._arguments import as_seconds
 from embedps._client import Client
+from embedps._connection import Connection
 from embedps._errors import Error, SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table
-from embedps.torch._dense import Dense, unwrap
+from embedps.torch._dense import Dense, open_folder, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
 from embedps.torch._state_dict import keeps_rows
@@ -60,21 +59,22 @@ def save(
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
     ranks.together(lambda: client.flush(timeout))
     state = ranks.together(lambda: unwrap(state_dict))
-    model = ModelTables(state, client, ranks)
-    names = sorted(model.trained) if tables is None else _snapshots.names_of(tables)
+    model = ModelTables(state, client, ranks, timeout)
+    names = sorted(model.trained) if tables is None else _snapshots.names_of(tables, timeout)
     if not names:
         raise ValueError("the state_dict has no module that trains a table; name what to save with `tables=`")
 
     def prepare() -> str:
         for each in model.clients():
             each.flush(timeout)
-            _refuse_replay(each, names)
+            _refuse_replay(each, names, timeout)
         if lacking := model.lacking(names):
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
         return _folder_to_save_in(os.fspath(path))
 
     plan = ranks.together(prepare), f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata
     folder, name, metadata = ranks.gather(plan)[0]
+    frozen = ranks.together(lambda: model.frozen_clusters(names, timeout) if ranks.own == 0 else {})
     dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
 
     def cut() -> str:
@@ -93,7 +93,7 @@ def save(
             dense.discard()
 
     try:
-        dense.save(state, model.frozen_clusters(names), ranks)
+        dense.save(state, frozen, ranks)
         ticket = ranks.gather(ranks.together(cut))[0]
     except Exception:
         discard()
@@ -125,12 +125,14 @@ def load(
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
+    notes: dict[Connection, tuple[str, str | None, dict[str, _native.SavedTable]]] = {}
 
     def prepare() -> tuple[str, str, Dense, dict[str, _native.SavedTable]]:
         for each in model.clients():
             native, left_s = each._connection.in_order(timeout)
             native.settle(left_s)
-        metadata, name, held = _native.snapshot_notes(folder)
+            notes[each._connection] = _native.snapshot_notes(folder, each._connection.batches.writer)
+        metadata, name, held = notes[client._connection]
         if name is None:
             raise SnapshotError(f"the snapshot at {folder} has no dense parameters; use client.restore")
         dense = Dense(os.path.join(folder, name))
@@ -146,7 +148,7 @@ def load(
         if keeps_rows():
             return set()
         if given is not None:
-            named = set(_snapshots.names_of(given))
+            named = set(_snapshots.names_of(given, timeout))
             if lacking := model.lacking(named):
                 raise ValueError(f"nothing was restored, since that would leave out {lacking}")
             return named
@@ -162,23 +164,31 @@ def load(
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
-    model = ModelTables(state, client, ranks)
+    model = ModelTables(state, client, ranks, timeout)
     metadata, name, dense, held = ranks.together(prepare)
     # The rows cannot be brought back, so they come last.
     with dense.loaded(state_dict, ranks, weights_only):
         restored = ranks.gather(ranks.together(choose))[0]
         ranks.together(lambda: model.refuse_misfits({it: held[it] for it in restored & held.keys()}))
         ranks.together(restore)
+    for connection, (*_, saved) in notes.items():
+        connection.batches.note_load({table: it.position for table, it in saved.items()})
     ranks.together(lambda: model.follow(restored, timeout))
     return json.loads(metadata)
 
 
-def _refuse_replay(client: Client, names: Iterable[str]) -> None:
-    for name in names:
-        if (end := client._connection.batches.end_of_replay(name)) is not None:
+def _refuse_replay(client: Client, names: list[str], timeout: float) -> None:
+    """A writer that has died may have left later batches on some shards than `resume` tells."""
+    native, batches = client._connection.native, client._connection.batches
+    if batches.writer is None:
+        return
+    tables = [it for it in native.tables(timeout) if it.name in names]
+    for table, end in zip(tables, native.furthest_positions(batches.writer, tables, timeout), strict=True):
+        if batches.reached(table.name) < end:
             raise SnapshotError(
-                f"nothing was saved: table {name!r} has this writer's batches up to {end}, so its rows are "
-                "of a later step than the dense layers. Leave out saves until the replay is past that batch"
+                f"nothing was saved: table {table.name!r} has this writer's batches up to {end - 1}, so its "
+                "rows are of a later step than the dense layers. Leave out saves until the replay is past "
+                "that batch"
             )
 
 
@@ -188,7 +198,7 @@ def _attempts(folder: str) -> Iterator[tuple[str, bool]]:
     None is ever cleared away, since no folder can tell a run that is dead from one that is slow.
     """
     while True:
-        files, place = fsspec.url_to_fs(folder)
+        files, place = open_folder(folder)
         files.invalidate_cache(place)
         try:
             names = [os.path.basename(it.rstrip("/")) for it in files.ls(place, detail=False)]

@@ -46,10 +46,18 @@ def unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
     }
 
 
+def open_folder(location: str) -> tuple[Any, str]:
+    """A local path means what it does to a snapshot and to PyTorch. fsspec would interpret `~` and `::`."""
+    if "://" not in location:
+        return LocalFileSystem(), str(Path(location).absolute())
+    files, folder = fsspec.url_to_fs(location)
+    return files, folder
+
+
 class Dense:
     def __init__(self, location: str) -> None:
         self._location = location
-        self._files, self._folder = fsspec.url_to_fs(location)
+        self._files, self._folder = open_folder(location)
 
     def save(self, state: dict[str, Any], frozen: dict[str, str], ranks: Ranks) -> None:
         # They take a second to import.

@@ -27,12 +27,14 @@ from embedps.torch._torchrec import hand_over
 _ONLY_READ = "only read"
 # Likewise, for a table that was named in `save` and had no module.
 _NO_MODULE = "no module"
+# Likewise, for a frozen table that had no rows.
+_EMPTY = "empty"
 
 
 class ModelTables:
     """The tables of the modules in all ranks' state. Every rank must make one at the same point."""
 
-    def __init__(self, state: dict[str, Any], client: Client, ranks: Ranks) -> None:
+    def __init__(self, state: dict[str, Any], client: Client, ranks: Ranks, timeout: float) -> None:
         self._client, living = client, living_modules()
         # A module is known by the memory of its stand-in. A copy of that could be any module's.
         tensors = dict(_tensors(state))
@@ -47,9 +49,7 @@ class ModelTables:
         self._modules = modules = self._certain + (self._possible if has_modules else of_client)
 
         # After another client's rename, a name may be another table's.
-        ranks.together(
-            lambda: names_of(table for it in modules for table in it._link.tables if self._is_here(table))
-        )
+        ranks.together(lambda: names_of(self._tables(), timeout))
 
         def on_any_rank(tables: Iterable[Table]) -> set[str]:
             return set().union(*ranks.gather({it.name for it in tables if self._is_here(it)}))
@@ -90,10 +90,15 @@ class ModelTables:
     def _is_here(self, table: Table) -> bool:
         return table._connection.cluster == self._client._connection.cluster
 
-    def frozen_clusters(self, saved: Iterable[str]) -> dict[str, str]:
+    def _with_rows(self, names: set[str], timeout: float) -> set[str]:
+        existing = self._client.tables(timeout) if names else {}
+        return {it for it in names if it in existing and existing[it].stats(timeout)["rows"] > 0}
+
+    def frozen_clusters(self, saved: Iterable[str], timeout: float) -> dict[str, str]:
         """What a checkpoint notes of the tables that it does not train: the cluster that each is in."""
         clusters = {name: _NO_MODULE for name in saved if name not in self.trained}
         clusters |= dict.fromkeys(sorted(self.frozen), self._client._connection.cluster)
+        clusters |= dict.fromkeys(sorted(self.frozen - self._with_rows(self.frozen, timeout)), _EMPTY)
         return clusters | dict.fromkeys(sorted(self._only_read), _ONLY_READ)
 
     def lacking(self, held: Collection[str]) -> str | None:
@@ -119,16 +124,13 @@ class ModelTables:
         self, held: set[str], were_frozen: Mapping[str, str] | None, holds_all_jobs: bool, timeout: float
     ) -> set[str]:
         """For a caller who names none. Older checkpoints do not say which `were_frozen`."""
-        existing = self._client.tables(timeout)
-
-        def with_rows(names: set[str]) -> set[str]:
-            return {it for it in names if it in existing and _has_rows(existing[it], timeout)}
-
         notes = were_frozen or {}
         noted = {name: it for name, it in notes.items() if it not in (_ONLY_READ, _NO_MODULE)}
-        cluster = self._client._connection.cluster
-        left_behind = {it for it in self.frozen - held if noted.get(it, cluster) != cluster}
-        if empty := sorted(left_behind - with_rows(left_behind)):
+        filled = {name for name, it in noted.items() if it != _EMPTY}
+        # A table that is new to the model may be empty, unless it may have taken the place of one of those.
+        renamed = self.frozen - notes.keys() if filled - self.frozen - self.trained else set()
+        left_behind = ((self.frozen & filled) | renamed) - held
+        if empty := sorted(left_behind - self._with_rows(left_behind, timeout)):
             raise SnapshotError(
                 f"nothing was restored: the frozen tables {empty} were not saved, and have no rows "
                 f"in this cluster. Restore or import them first, or give tables={sorted(held)} to do without"
@@ -137,7 +139,7 @@ class ModelTables:
         # Tables without a module go with the whole model, and not with a part of it.
         if not self._is_part and all(notes.get(it) == _NO_MODULE for it in unasked):
             unasked &= self.frozen
-        spared = with_rows(unasked & self.frozen if holds_all_jobs else unasked)
+        spared = self._with_rows(unasked & self.frozen if holds_all_jobs else unasked, timeout)
         # Only the older checkpoints of a model in training hold such tables without anyone having meant it.
         if spared and (were_frozen is not None or not self.trained):
             raise SnapshotError(
@@ -147,7 +149,7 @@ class ModelTables:
                 "their rows"
             )
         if holds_all_jobs:
-            spared |= (held - self.trained - self.frozen) & existing.keys()
+            spared |= (held - self.trained - self.frozen) & self._client.tables(timeout).keys()
         if spared:
             print(
                 f"embedps: WARNING: the tables {sorted(spared)} were not restored, since this model does not "
@@ -172,7 +174,6 @@ class ModelTables:
         for module in self._modules:
             hand_over(module._link.configured)
         for client in self.clients():
-            client._connection.batches.note_restore(restored)
             for table in (existing := client.tables(timeout)).values():
                 renew(client._connection, table._native)
             for table in self._tables():
@@ -182,10 +183,6 @@ class ModelTables:
 
 def _trained_by(modules: Iterable[Any]) -> list[Table]:
     return [table for it in modules if it.stand_in.requires_grad for table in it._link.tables]
-
-
-def _has_rows(table: Table, timeout: float) -> bool:
-    return table.stats(timeout)["rows"] > 0
 
 
 def _tensors(state: Any, prefix: str = "") -> Iterator[tuple[str, Tensor]]:

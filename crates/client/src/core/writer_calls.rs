@@ -38,6 +38,8 @@ pub enum WriterCall {
     Join(Vec<Table>),
     /// Reads the positions of any writer.
     Look(Arc<str>),
+    /// As `Look`, but gives the greatest position of all shards.
+    Furthest(Arc<str>),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -114,11 +116,11 @@ impl Round {
         positions
     }
 
-    fn least(&self) -> Positions {
-        let least = |name, table| (table, self.known(name, table).pop_first().unwrap_or(0));
+    fn pick(&self, one_of: fn(&mut BTreeSet<u64>) -> Option<u64>) -> Positions {
+        let pick = |name, table| (table, one_of(&mut self.known(name, table)).unwrap_or(0));
         let writers = self.positions.iter();
         writers
-            .map(|(name, tables)| (name.clone(), tables.keys().map(|id| least(name, *id)).collect()))
+            .map(|(name, tables)| (name.clone(), tables.keys().map(|id| pick(name, *id)).collect()))
             .collect()
     }
 }
@@ -135,7 +137,8 @@ impl WriterCalls {
             WriterCall::Take(name)
             | WriterCall::TakeAside(name)
             | WriterCall::Forget(name)
-            | WriterCall::Look(name) => {
+            | WriterCall::Look(name)
+            | WriterCall::Furthest(name) => {
                 embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
                 name.clone()
             }
@@ -280,9 +283,10 @@ impl WriterCalls {
                 writer.note_tables(&call.tables);
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
+            WriterCall::Furthest(_) => return self.end(cx, id, Ok(round.pick(BTreeSet::pop_last))),
             WriterCall::List | WriterCall::Look(_) | WriterCall::Forget(_) => {}
         }
-        self.end(cx, id, Ok(round.least()));
+        self.end(cx, id, Ok(round.pick(BTreeSet::pop_first)));
     }
 
     fn ask(&mut self, cx: &mut Context, id: CallId, shard: ShardId, op: WriterOp) {

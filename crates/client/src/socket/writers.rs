@@ -72,6 +72,19 @@ impl Client {
         Ok(ids.iter().map(position).min().unwrap_or(0))
     }
 
+    /// For each of these tables, one past the last batch of that writer that any shard has, or 0 if that is unknown.
+    pub async fn furthest_positions(
+        &self,
+        name: &str,
+        tables: &[Table],
+        timeout: Duration,
+    ) -> Result<Vec<u64>, Error> {
+        let mut positions = self.ask_shards(WriterCall::Furthest(name.into()), timeout).await?;
+        let own = positions.remove(name).unwrap_or_default();
+        let known = |table: &Table| own.get(&table.id).copied().filter(|it| *it != Batch::UNKNOWN_POSITION);
+        Ok(tables.iter().map(|table| known(table).unwrap_or(0)).collect())
+    }
+
     /// All names that some shard knows.
     pub async fn writers(&self, timeout: Duration) -> Result<Positions, Error> {
         self.ask_shards(WriterCall::List, timeout).await

@@ -307,7 +307,11 @@ def test_a_pipeline_trains_on_after_reset(start_cluster: StartCluster) -> None:
         assert [saved(client, it, row) for it in towers] == [-1, -1]
 
 
-def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluster) -> None:
+UNNAMED = pytest.mark.open_bug("A `TrainPipeline` repeats a part of the model if `ids` leaves out a lookup")
+
+
+@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=UNNAMED)])
+def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluster, is_named: bool) -> None:
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as client:
         rows, norm = Embedding(sums(client, "t"), timeout=2), nn.BatchNorm1d(1)
@@ -316,7 +320,7 @@ def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluste
             model,
             SGD(model.parameters(), 1.0),
             "cpu",
-            ids=lambda batch: {rows: batch.ids},
+            ids=lambda batch: {rows: batch.ids} if is_named else {},
             custom_model_fwd=lambda batch: (norm(torch.ones(2, 1)).sum() + rows(batch.ids).sum(), None),
         )
         with paused(cluster):

@@ -5,11 +5,13 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster
 from snapshots import count, counts, remote, s3
+from test_table_races import filled
 
 __all__ = ["remote", "s3"]  # fixtures
 
@@ -53,3 +55,21 @@ def test_a_table_that_is_set_aside_while_others_are_dropped_for_room_is_kept(
             return  # The drop came first, and the caller was told.
         restore.result()
         assert "kept" in client.tables()
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+def test_a_table_that_is_swapped_in_during_a_restore_is_not_replaced(
+    start_cluster: StartCluster, s3: S3, remote: str, by_name: bool
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as client, cluster.connect() as operator, ThreadPoolExecutor() as pool:
+        live, trial = filled(operator, "live", 1), filled(client, "trial", 2)
+        client.snapshot(remote, tables=[trial]).result(PATIENCE_S)
+        s3.hang_at(".parquet", 0)
+        restoring = pool.submit(client.restore, remote, tables=["trial" if by_name else trial])
+        assert s3.hangs.wait(PATIENCE_S)
+        operator.rename_table("trial", "live", swap=True, timeout=PATIENCE_S)
+        s3.wake.set()
+        with pytest.raises(embedps.SnapshotError, match="nothing was restored"):
+            restoring.result()
+        assert [it.pull([0]).item() for it in (live, trial)] == [1, 2]

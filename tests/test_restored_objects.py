@@ -43,3 +43,16 @@ def test_the_object_of_a_table_that_was_created_anew_takes_its_namesakes_rows(
     client.drop_table(name)
     client.restore(tmp_path, tables=[table := filled(client, name, 2)])
     assert table.pull([0]).item() == 1
+
+
+def test_a_clone_that_has_taken_the_place_of_a_dropped_table_does_not_get_its_rows(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    client.snapshot(tmp_path, tables=[filled(client, name, 1)]).result(PATIENCE_S)
+    trial = client.clone_table(name, f"{name}.trial")
+    trial.load(np.full((1, 1), 2))
+    client.rename_table(trial.name, name, swap=True)
+    client.drop_table(f"{name}.trial")
+    with pytest.raises(embedps.SnapshotError, match="another table"):
+        client.restore(tmp_path, tables=[trial])
+    assert trial.pull([0]).item() == 2

@@ -85,7 +85,8 @@ def test_a_reused_name_skips_no_batch_after_all_shards_are_loaded_from_a_snapsho
     assert_only_w_is_stopped(cluster)
 
 
-def test_a_drained_node_returns_drained_after_all_of_the_catalog_is_lost(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("lost", [3, 2], ids=["from a map", "from a replica"])
+def test_a_drained_node_returns_drained_after_recover(start_cluster: StartCluster, lost: int) -> None:
     cluster = start_cluster(8, shards=8, init_arguments=["--grace", "3s"])
     drained = cluster.nodes[-1]
 
@@ -98,9 +99,9 @@ def test_a_drained_node_returns_drained_after_all_of_the_catalog_is_lost(start_c
     eventually(lambda: not states(), "the node to leave the map")
     # Until all nodes have that map.
     time.sleep(2)
-    for node in catalog:
+    for node in catalog[:lost]:
         node.wipe()
-    for node in catalog:
+    for node in catalog[:lost]:
         node.start()
     time.sleep(3)
     # It also says that shards on those nodes stay closed.

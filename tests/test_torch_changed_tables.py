@@ -45,13 +45,16 @@ def test_a_checkpoint_holds_the_models_table_whatever_it_is_now_called(
         assert trainer.train(3) == expected and (rival.pull([7]) == 1).all()
 
 
+@pytest.mark.parametrize("swaps_back", [False, True])
 def test_a_load_after_a_swap_gives_no_module_the_others_rows(
-    client: embedps.Client, name: str, tmp_path: Path
+    client: embedps.Client, name: str, tmp_path: Path, swaps_back: bool
 ) -> None:
     tables = [client.table(f"{name}.{it}", 1, seed=0) for it in "ab"]
     for value, table in enumerate(tables):
         table.assign([0], np.full((1, 1), value, np.float32)).result(PATIENCE_S)
     model = torch.nn.ModuleList(Embedding(it) for it in tables)
+    if swaps_back:
+        client.rename_table(f"{name}.a", f"{name}.b", swap=True)
     save({"model": model.state_dict()}, tmp_path, client).result(PATIENCE_S)
     client.rename_table(f"{name}.a", f"{name}.b", swap=True)
     with pytest.raises(embedps.SnapshotError, match="another table"):

@@ -8,6 +8,6 @@
 
 **Fix.** The map has [tombstones](../3684-tombstones-in-the-map.md) for both. A table that is known to be of another line is still kept.
 
-**Tests.** The last two in `test_tombstones.py`.
+**Tests.** `test_a_drained_node_returns_drained_after_recover`, `test_a_shards_only_replica_brings_no_table_back_however_old_it_is`.
 
 **Cost.** Up to 256 addresses and 4,096 IDs in each map. What was removed at level 1 has no tombstone.

@@ -11,3 +11,5 @@
 **Tests.** `test_restored_objects.py`, `test_a_load_after_a_swap_gives_no_module_the_others_rows`.
 
 **Cost.** A snapshot of level 1 has only IDs, so there the check misses a table that was restored both before and after it. One of another cluster cannot be checked.
+
+**Attacked.** A tester found two gaps: a clone that had replaced a dropped table passed for one that was created anew, and a model passed unchecked once a swap was undone. An object now remembers that it has had another name, and then takes only its own rows.

@@ -172,7 +172,7 @@ class Client:
         location: str,
         part: str,
         tables: list[str] | None,
-        objects: list[str],
+        objects: dict[str, bool],
         drop_first: bool,
         timeout: float,
     ) -> Transfer: ...

@@ -139,7 +139,7 @@ def restore(
     index, count = map(operator.index, part)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
     location, names = os.fspath(path), None if given is None else names_of(given, timeout)
-    objects = [it.name for it in given or () if isinstance(it, Table)]
+    objects = {it.name: it._was_renamed for it in given or () if isinstance(it, Table)}
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)

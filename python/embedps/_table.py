@@ -46,6 +46,7 @@ class Table:
         self._connection = connection
         self._native = native
         self._name = self._opened_as = native.name
+        self._was_renamed = False
         # Which of "optimizer" and "init" a call that could have created the table did not give.
         self._left_out: frozenset[str] = frozenset()
         connection.tables.add(weakref.ref(self, connection.tables.discard))
@@ -382,6 +383,7 @@ def follow_renames(connection: Connection) -> None:
     for reference in connection.tables.copy():
         if (table := reference()) is not None:
             old, table._name = table._name, connection.native.present_name(table._native)
+            table._was_renamed |= old != table._name
             if old != table._name:
                 new_names[old] = table._name
     connection.batches.note_renames(new_names)

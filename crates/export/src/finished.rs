@@ -51,11 +51,11 @@ impl Finished {
     }
 
     /// Fails if what it holds under the name of one of these tables is known to be of another, which has had that name.
-    /// A table that was created anew after a drop may take its namesake's rows.
+    /// A table that was created anew after a drop may take its namesake's rows, so with each comes whether it was renamed.
     pub(crate) fn check_identities<'a>(
         &self,
         map: &WorkerMap,
-        tables: impl Iterator<Item = &'a Table>,
+        tables: impl Iterator<Item = (&'a Table, bool)>,
     ) -> Result<()> {
         let Manifest { source, about: Snapshot { tables: held, catalog, .. }, .. } = &self.parts[0];
         let origin = |nth: usize| catalog.as_ref()?.origins.get(nth).copied();
@@ -64,7 +64,7 @@ impl Finished {
             held.iter().zip(ids).map(|(it, (nth, id))| (&it.table, origin(nth).unwrap_or(id))),
         );
         let is_of = |id: TableId, table: &Table| id == table.origin || id == table.id;
-        for table @ Table { name, .. } in tables {
+        for (table @ Table { name, .. }, was_renamed) in tables {
             let Some(&namesake) = by_name.get(name).filter(|id| !is_of(**id, table)) else { continue };
             if let Some((then, _)) = by_name.iter().find(|(_, id)| is_of(**id, table)) {
                 bail!(
@@ -73,7 +73,8 @@ impl Finished {
                 );
             }
             ensure!(
-                catalog.as_ref().is_none_or(|it| table.origin.0 > it.tables_version)
+                !was_renamed
+                    && catalog.as_ref().is_none_or(|it| table.origin.0 > it.tables_version)
                     && !map.tables.visible().any(|other| is_of(namesake, other)),
                 "the snapshot's {name:?} is another table than the one that has that name now; restore the name \
                  {name:?} to load its rows all the same"

@@ -44,7 +44,8 @@ pub struct RestoreOptions {
     /// Those to replace, if not all that the snapshot holds.
     pub tables: Option<Vec<String>>,
     /// Those of them that stand for the tables which have these names now, and so must get no other table's rows.
-    pub objects: Vec<String>,
+    /// With each comes whether it is known to have had another name.
+    pub objects: BTreeMap<String, bool>,
     /// If there is no room for both, the old tables are dropped once every file has been read and found sound. It is off by default
     /// because their pulls and pushes fail until the restore ends, and a failure then leaves neither. See journal 2162.
     pub drop_first: bool,
@@ -53,6 +54,8 @@ pub struct RestoreOptions {
 struct Restoring<'a> {
     job: &'a Job<'a>,
     snapshot: &'a Finished,
+    /// The tables that the caller has given as objects.
+    objects: Vec<Table>,
     may_drop_first: bool,
 }
 
@@ -60,9 +63,11 @@ struct Restoring<'a> {
 pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored> {
     let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
     let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
+    let mut objects = Vec::new();
     if !options.objects.is_empty() {
-        let tables = job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
-        let objects = tables.iter().filter(|table| options.objects.contains(&table.name));
+        objects = job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
+        objects.retain(|table| options.objects.contains_key(&table.name));
+        let objects = objects.iter().map(|table| (table, options.objects[&table.name]));
         snapshot.check_identities(&job.client.map(), objects).context(NOTHING_RESTORED)?;
     }
     let (before, names, counts) =
@@ -80,7 +85,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     };
     let tables = chosen.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
     let (restoring, first) =
-        (Restoring { job, snapshot, may_drop_first: options.drop_first }, &snapshot.parts[0]);
+        (Restoring { job, snapshot, objects, may_drop_first: options.drop_first }, &snapshot.parts[0]);
     let (tables, mut warnings) = if job.part == Part::WHOLE {
         staging.run(tables, &restoring).await?
     } else {
@@ -97,6 +102,18 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
 }
 
 impl Restoring<'_> {
+    /// The catalog lets no table be renamed into a restore's way, but only once the tables are staged.
+    async fn check_names(&self) -> Result<()> {
+        if !self.objects.is_empty() {
+            self.job.client.tables(self.job.patience).await?;
+        }
+        let map = self.job.client.map();
+        match self.objects.iter().find(|old| map.tables.present(old).is_some_and(|it| it.name != old.name)) {
+            Some(old) => bail!("table {:?} has been renamed meanwhile", old.name),
+            None => Ok(()),
+        }
+    }
+
     /// Where the rows go, and this part's files in the groups that are loaded one after another.
     fn work(&self, tables: &[Table], verb: &'static str) -> (Targets, Vec<Vec<Source>>, ProgressBar) {
         let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
@@ -126,7 +143,8 @@ impl Filler for Restoring<'_> {
 
     async fn check(&self, tables: &[Table]) -> Result<()> {
         let (targets, groups, bar) = self.work(tables, "Checking");
-        Arc::new(targets).check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await
+        Arc::new(targets).check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await?;
+        self.check_names().await
     }
 
     async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
@@ -135,7 +153,7 @@ impl Filler for Restoring<'_> {
         for sources in groups {
             targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
         }
-        Ok(())
+        self.check_names().await
     }
 }
 

@@ -324,7 +324,7 @@ fn given_up(purpose: Purpose) -> String {
     let rival = if purpose == Purpose::Clone {
         "another table has taken the name"
     } else {
-        "another restore has begun"
+        "another table has been given one of the names, another restore has begun"
     };
     format!(
         "{rival}, the catalog did not hear from this one for too long, or a node needed the memory (then {}, add nodes or raise --memory-limit)",

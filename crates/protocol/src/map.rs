@@ -10,6 +10,7 @@ use std::time::Duration;
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
+use crate::snapshot::restores_crossed_by_renames;
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
     RestoreStep, Routing, ShardId, SplitChange, Splitting, Team, Tombstones, Verdict,
@@ -502,7 +503,13 @@ impl ClusterMap {
             Change::EditTable { id, version, edit } if self.level < Level::SECOND => {
                 drop(self.tables.edit_at_first_level(*id, *version, edit))
             }
-            Change::EditTable { id, version, edit } => drop(self.tables.edit(*id, *version, edit)),
+            Change::EditTable { id, version, edit } => {
+                let before = self.tables.clone();
+                drop(self.tables.edit(*id, *version, edit));
+                for key in restores_crossed_by_renames(&before, &self.tables) {
+                    self.carry_out(&Change::Restore(RestoreStep::Abandon { key }));
+                }
+            }
             Change::Restore(step) => {
                 let id_step = self.table_id_step();
                 step.apply(&mut self.tables, id_step, self.level);

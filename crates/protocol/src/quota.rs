@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_table::{Portion, TableSet, TableSpec};
 
-use crate::{Change, ClusterMap, Prefix, RestoreStep, Team};
+use crate::snapshot::restores_crossed_by_renames;
+use crate::{Change, ClusterMap, Level, Prefix, RestoreStep, Team};
 
 /// Every map and every copy carries them all.
 pub const MAX_TABLES: usize = 4096;
@@ -71,6 +72,14 @@ impl ClusterMap {
         let changed = self.after(change);
         self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
         check_renames(&self.tables, &changed.tables, team)?;
+        // Otherwise the rename ends that restore. A team must not end one, since it may load others' tables too.
+        if (self.level == Level::FIRST || team != Team::UNCONFINED)
+            && !restores_crossed_by_renames(&self.tables, &changed.tables).is_empty()
+        {
+            return Err(
+                "a restore or a clone is loading a table of that name; rename it once that has ended".into(),
+            );
+        }
         let [before, after] = [self, &changed].map(Self::tables_and_vacated);
         check_former_names(&before, &after, change, team)?;
         check_count(&before, &after, change, team)

@@ -134,6 +134,15 @@ impl RestoreStep {
     }
 }
 
+/// The keys of the restores that would replace a table which has only now got its name, and which nobody meant them to.
+pub(crate) fn restores_crossed_by_renames(before: &TableSet, after: &TableSet) -> Vec<u64> {
+    let renamed = after.visible().filter(|new| before.get(new.id).is_some_and(|old| old.name != new.name));
+    renamed
+        .flat_map(|new| after.tables.iter().filter(|it| it.name == new.name))
+        .filter_map(|it| it.staged)
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use embedps_table::{Init, Optimizer};

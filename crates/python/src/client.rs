@@ -484,7 +484,7 @@ impl Client {
         location: String,
         part: &str,
         tables: Option<Vec<String>>,
-        objects: Vec<String>,
+        objects: BTreeMap<String, bool>,
         drop_first: bool,
         timeout: f64,
     ) -> PyResult<Transfer> {

@@ -79,8 +79,8 @@ class ModelTables:
         return [table for it in self._modules for table in it._link.tables if self._is_here(table)]
 
     def renamed(self) -> list[Table]:
-        """This rank's tables that have got another name since they were opened."""
-        return [it for it in self._tables() if it.name != it._opened_as]
+        """This rank's tables that have had another name since they were opened."""
+        return [it for it in self._tables() if it._was_renamed]
 
     def clients(self) -> list[Client]:
         """Those through which this rank may have pushed to the tables."""

@@ -228,7 +228,10 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         );
     }
     let behind = sorted(group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node));
-    let learners: Vec<_> = group.members.learners.iter().map(|learner| &learner.node).collect();
+    let is_up = |address: &&Address| nodes.iter().any(|node| node.up && node.address == **address);
+    let (learners, away): (Vec<_>, Vec<_>) =
+        group.members.learners.iter().map(|it| &it.node).partition(is_up);
+    let missing = sorted(missing.into_iter().chain(away.into_iter().filter(|_| voters < wanted)));
     let is_stuck =
         |address: &&&Address| nodes.iter().any(|node| node.disk_trouble && node.address == ***address);
     let stuck: Vec<_> = behind.iter().chain(&learners).filter(is_stuck).collect();

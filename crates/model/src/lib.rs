@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod demotion;
 mod last_voter;
 mod probation;
 mod search;

@@ -30,9 +30,18 @@ impl World {
         self.eventually_after(self.plan.settings.grace, check);
     }
 
-    /// For a check that needs repairs, which may wait for a zone.
+    /// For a check that needs repairs. A zone that is destroyed loses its votes as soon as any node, and only its rebuild waits.
     pub(crate) fn once_repaired(&mut self, check: impl FnMut(&mut Self) -> Result<(), String>) {
-        self.eventually_after(self.wait_for_the_destroyed(), check);
+        if self.is_zone_destroyed() {
+            self.eventually(|world| {
+                let has_dead_voter =
+                    |it: &_| world.voters(*it).iter().any(|node| world.machines[*node].destroyed);
+                let group = world.shards().into_iter().chain([ShardId::CATALOG]).find(has_dead_voter);
+                group.map_or(Ok(()), |it| Err(format!("a lost zone keeps its vote: shard {it}")))
+            });
+        }
+        let graces = if self.is_zone_destroyed() { embedps_protocol::Settings::ZONE_GRACES } else { 1 };
+        self.eventually_after(self.plan.settings.grace * graces, check);
     }
 
     fn eventually_after(&mut self, wait: Duration, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
@@ -47,11 +56,10 @@ impl World {
         }
     }
 
-    /// One grace period, unless most of a zone has been destroyed and is yet to be given up.
-    fn wait_for_the_destroyed(&self) -> Duration {
+    /// Whether most of a zone has been destroyed, and is yet to be given up.
+    fn is_zone_destroyed(&self) -> bool {
         let is_destroyed = |node: &Address| self.machines[self.numbers[node]].destroyed;
-        let is_zone_gone = self.map().is_some_and(|map| !map.absent_zones(is_destroyed).is_empty());
-        self.plan.settings.grace * if is_zone_gone { embedps_protocol::Settings::ZONE_GRACES } else { 1 }
+        self.map().is_some_and(|map| !map.absent_zones(is_destroyed).is_empty())
     }
 
     /// Runs until the cluster is healthy, and every group is where it should be and nowhere else.

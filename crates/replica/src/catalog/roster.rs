@@ -28,7 +28,7 @@ struct Heard {
     /// When the node last announced itself, and what.
     at: Time,
     said: Announcement,
-    /// When it last ended a silence as long as the grace period, unless that was before this leader's time.
+    /// When it last ended a silence as long as the grace period, or one that began before this leader's time.
     returned: Option<Time>,
 }
 
@@ -49,8 +49,17 @@ impl Roster {
 
     pub(super) fn hear(&mut self, env: &Env, map: &ClusterMap, node: &Address, mut said: Announcement) {
         let now = env.now;
-        let returns = (self.silence(now, node) > env.grace(map)).then_some(now);
-        for (other, silent) in std::mem::take(&mut said.silences) {
+        // Of a silence that began before this leader's time, it may know only the end.
+        let long =
+            if self.heard.contains_key(node) { env.grace(map) } else { env.down_after(map.nodes.len()) };
+        let was_away = self.silence(now, node) > long || self.earlier.has(node);
+        let silences = BTreeMap::from_iter(std::mem::take(&mut said.silences));
+        if !silences.is_empty() {
+            // The zone's return may be what has ended the last leader's time.
+            let zones = absent_zones(env, map, |node| silences.get(node).copied().unwrap_or_default());
+            self.absent_zones.observe(now, env.grace(map), zones);
+        }
+        for (other, silent) in silences {
             if map.nodes.contains_key(&other) && self.last_heard(&other).is_none() {
                 self.earlier.hear_of(other, silent, now - self.since);
             }
@@ -58,7 +67,7 @@ impl Roster {
         self.earlier.forget(node);
         let led = said.led.iter().filter(|shard| map.placement(**shard).is_some());
         self.led.extend(led.map(|shard| (*shard, now)));
-        let returned = returns.or(self.heard.get(node).and_then(|heard| heard.returned));
+        let returned = was_away.then_some(now).or(self.heard.get(node).and_then(|heard| heard.returned));
         self.heard.insert(node.clone(), Heard { at: now, said, returned });
     }
 
@@ -85,12 +94,16 @@ impl Roster {
         self.last_heard(node).map_or_else(unheard, |at| now - at)
     }
 
-    /// Of the nodes that are down and not yet given up, for the next leader.
+    /// Of the nodes that are down and not yet given up, for the next leader. Those that are late for the return of their zone
+    /// count from then.
     pub(super) fn silences(&self, env: &Env, map: &ClusterMap) -> Vec<(Address, Duration)> {
         let awaited = map.nodes.iter().filter(|(_, info)| !info.is_given_up());
-        let silences = awaited.map(|(node, _)| (node, self.silence(env.now, node)));
-        let down = silences.filter(|(_, silent)| *silent > env.down_after(map.nodes.len()));
-        down.map(|(node, silent)| (node.clone(), silent)).collect()
+        let absent = absent_zones(env, map, |node| self.silence(env.now, node));
+        let down = awaited.filter(|(node, _)| self.silence(env.now, node) > env.down_after(map.nodes.len()));
+        Vec::from_iter(down.map(|(node, info)| {
+            let returned = self.absent_zones.last_seen(&info.zone).filter(|_| !absent.contains(&&*info.zone));
+            (node.clone(), self.silence(env.now, node).min(returned.map_or(Duration::MAX, |at| env.now - at)))
+        }))
     }
 
     /// Until every node has had time to find this leader, the ones that are up are not known.
@@ -99,7 +112,7 @@ impl Roster {
     }
 
     pub(super) fn facts(&self, env: &Env, map: &ClusterMap, weights: Weights) -> Facts {
-        let mut facts = Facts { weights, ..Facts::default() };
+        let mut facts = Facts { weights, overdue: self.overdue(env, map), ..Facts::default() };
         for (node, said) in self.up(env, map) {
             let usage = Usage {
                 used_bytes: said.used_bytes,
@@ -156,8 +169,8 @@ impl Roster {
                 Some(known) if known.state == NodeState::Active => {
                     (info.state, info.founder) = (known.state, known.founder);
                     // What its replicas missed while it was away is no fault of the node that has returned.
-                    let is_blamed =
-                        blamed.contains(node) && heard.returned.is_none_or(|at| env.now - at > grace);
+                    let returned = heard.returned.max(self.absent_zones.last_seen(&known.zone));
+                    let is_blamed = blamed.contains(node) && returned.is_none_or(|at| env.now - at > grace);
                     info.stalled = match known.stalled {
                         true => self.quarantine.holds(env.now, grace, node, is_blamed, said.working_for),
                         false => is_blamed && !map.repairs_paused,
@@ -194,12 +207,7 @@ impl Roster {
         if !self.knows_who_is_up(env, map) {
             return changes;
         }
-        let mut zones = std::mem::take(&mut self.absent_zones);
-        // Nodes announce themselves at different times, and most of a zone must count before its first is given up.
-        let nodes = map.nodes.len();
-        let down_after = env.down_after(nodes).min(grace - 2 * env.announce_period(nodes));
-        zones.observe(env.now, grace, map, |node| self.silence(env.now, node) >= down_after);
-        self.absent_zones = zones;
+        self.absent_zones.observe(env.now, grace, absent_zones(env, map, |node| self.silence(env.now, node)));
         let holders = LazyCell::new(|| {
             let placements = map.placements().map(|(_, it)| it);
             let nodes = placements.flat_map(|it| {
@@ -223,28 +231,27 @@ impl Roster {
                 changes.push(Change::Node(node.clone(), None));
             } else if !info.is_given_up() && !is_awaited {
                 tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
-                changes.push(give_up(node, info));
+                changes.push(Change::Node(node.clone(), Some(info.with_state(NodeState::Dead))));
             }
         }
         changes
     }
 
-    /// What would give up the nodes that are waited for only because their zone is away.
-    pub(super) fn absences(&self, env: &Env, map: &ClusterMap) -> Vec<Change> {
+    /// See [`Facts::overdue`].
+    fn overdue(&self, env: &Env, map: &ClusterMap) -> BTreeSet<Address> {
         let (active, grace) =
             (map.nodes.iter().filter(|(_, it)| it.state == NodeState::Active), env.grace(map));
         let is_awaited = |(node, info): &(&Address, &NodeInfo)| {
             let silence = self.silence(env.now, node);
-            silence > grace && self.absent_zones.excuse(&info.zone, silence, grace)
+            !map.repairs_paused && silence > grace && self.absent_zones.excuse(&info.zone, silence, grace)
         };
-        active
-            .filter(is_awaited)
-            .filter(|_| !map.repairs_paused)
-            .map(|(node, it)| give_up(node, it))
-            .collect()
+        active.filter(is_awaited).map(|(node, _)| node.clone()).collect()
     }
 }
 
-fn give_up(node: &Address, info: &NodeInfo) -> Change {
-    Change::Node(node.clone(), Some(info.with_state(NodeState::Dead)))
+/// Nodes announce themselves at different times, and most of a zone must count before its first is given up.
+fn absent_zones<'a>(env: &Env, map: &'a ClusterMap, silence: impl Fn(&Address) -> Duration) -> Vec<&'a str> {
+    let nodes = map.nodes.len();
+    let down_after = env.down_after(nodes).min(env.grace(map) - 2 * env.announce_period(nodes));
+    map.absent_zones(|node| silence(node) >= down_after)
 }

@@ -23,6 +23,10 @@ impl EarlierSilences {
         self.0.remove(node);
     }
 
+    pub(crate) fn has(&self, node: &Address) -> bool {
+        self.0.contains_key(node)
+    }
+
     pub(crate) fn of(&self, node: &Address) -> Duration {
         self.0.get(node).copied().unwrap_or_default()
     }

@@ -32,8 +32,8 @@ pub(crate) struct Steward {
     next_sample: Time,
     /// When the nodes that have not been heard are next called on.
     next_call: Time,
-    /// A version of the map, the facts and the absences, for which there was nothing to do.
-    settled: (u64, Facts, Vec<Change>),
+    /// A version of the map and the facts, for which there was nothing to do.
+    settled: (u64, Facts),
     shortfall: Option<Shortfall>,
     reservations: Reservations,
     splits: Splits,
@@ -204,10 +204,8 @@ impl Steward {
             ));
         }
 
-        let absences = self.roster.absences(env, map);
-        let is_settled = changes.is_empty()
-            && (self.settled.0, &self.settled.2) == (map.version, &absences)
-            && facts.is_like(&self.settled.1, map);
+        let is_settled =
+            changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
         if self.roster.knows_who_is_up(env, map) && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
@@ -215,11 +213,12 @@ impl Steward {
             // It looks at every move that is still to come, which is not worth doing while they go well.
             if changes.is_empty() || self.shortfall.is_some() {
                 // The operator should know beforehand if an absent zone could not be rebuilt.
-                absences.iter().for_each(|change| next.edit(change));
+                let overdue = next.nodes.iter_mut().filter(|(node, _)| facts.overdue.contains(node));
+                overdue.for_each(|(_, info)| *info = info.with_state(NodeState::Dead));
                 self.shortfall = self.planner.shortfall(&next, &facts);
             }
             if changes.is_empty() && !self.planner.has_put_off() {
-                self.settled = (map.version, facts, absences);
+                self.settled = (map.version, facts);
             }
         }
         changes

@@ -281,9 +281,11 @@ impl Replica {
         if let Some((members, why)) = steering::next_members(view!(self, cx)) {
             return self.propose_members(cx, members, why);
         }
-        for (trial, why) in
-            [(Trial::GivenUp, "given-up voter removed"), (Trial::LastSeat, "learner promoted")]
-        {
+        for (trial, why) in [
+            (Trial::GivenUp, "given-up voter removed"),
+            (Trial::Silent, "silent voter demoted"),
+            (Trial::LastSeat, "learner promoted"),
+        ] {
             if self.leader.as_mut().is_some_and(|it| it.steering_mut().begin_trial(view!(self, cx), trial)) {
                 self.propose(cx, Command::Noop, Bytes::new());
             }

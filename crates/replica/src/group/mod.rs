@@ -192,6 +192,9 @@ impl Replica {
             leader.tick(cx);
             leader.throttle_pushes(view!(self, cx), log_rate);
         }
+        if self.engine.leader().is_some() {
+            self.peers.count_silence(cx.limits.tick);
+        }
         self.complain_of_slow_leader(cx);
         try_lane_to_leader(view!(self, cx), &mut cx.links);
         self.probe_links(cx);

@@ -7,22 +7,30 @@
 //! A voter whose node the catalog has given up, and that no other hears, is removed too, without waiting for a successor. As long
 //! as it is a voter, no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry.
 //! If they could not, the voter might return, and be of no use to them.
+//!
+//! A voter that the catalog still waits for, as it does for a zone, loses its vote after the grace period all the same. It stays
+//! as a learner, so it only has to catch up if it returns.
 
 use std::time::Duration;
 
 use embedps_protocol::peer::Note;
-use embedps_protocol::{Address, Member, Membership, ReplicaId};
+use embedps_protocol::{Address, Member, Membership, NodeInfo, ReplicaId};
 
 use super::spread::Spread;
 use crate::consensus::{Sighting, Stalls};
 use crate::context::Outbox;
 use crate::view::View;
 
+/// The catalog gets so long to give a node up first, which spares each group a change of members.
+const CATALOG_LEAD_ANNOUNCEMENTS: u32 = 2;
+
 /// A change of members that is made only once the voters have shown that they can save an entry.
 #[derive(Clone, Copy)]
 pub(crate) enum Trial {
     /// The removal of a voter that is given up. The rest must save the entry by themselves.
     GivenUp,
+    /// Likewise for the demotion of one that has been silent for the grace period.
+    Silent,
     /// The promotion of a learner that [fills the last seat](fills_last_seat).
     ///
     /// A voter that reboots must ask the learner as soon as its promotion is in a log, and may not reach it. But the learner
@@ -33,18 +41,15 @@ pub(crate) enum Trial {
 impl Trial {
     /// The members after the change, if it is called for.
     fn members(self, view: &View) -> Option<Membership> {
-        let mut members = view.members().clone();
         match self {
-            Self::GivenUp => {
-                let is_complete = (1..=members.voters.len()).contains(&view.target().len());
-                members.voters.remove(given_up_voter(view).filter(|_| is_complete)?);
-                if !spread(view)?.allows(&members) {
-                    return None;
-                }
+            Self::GivenUp => Some(without_unheard_voter(view, |voter| is_given_up(view, voter))?.0),
+            Self::Silent => {
+                let (mut members, voter) = without_unheard_voter(view, |voter| is_overdue(view, voter))?;
+                members.learners.push(voter);
+                Some(members)
             }
-            Self::LastSeat => members = promotion(view, |learner| fills_last_seat(view, learner.id))?,
+            Self::LastSeat => promotion(view, |learner| fills_last_seat(view, learner.id)),
         }
-        Some(members)
     }
 }
 
@@ -52,7 +57,7 @@ impl Trial {
 pub(crate) struct Steering {
     stalls: Stalls,
     /// For each kind of [`Trial`] that is under way, its entry.
-    trial_indexes: [Option<u64>; 2],
+    trial_indexes: [Option<u64>; 3],
 }
 
 impl Steering {
@@ -68,7 +73,7 @@ impl Steering {
     pub(crate) fn end_trial(&mut self, view: &View, trial: Trial) -> Option<Membership> {
         let (index, members) = (self.trial_indexes[trial as usize]?, trial.members(view)?);
         let tried = match trial {
-            Trial::GivenUp => &members,
+            Trial::GivenUp | Trial::Silent => &members,
             Trial::LastSeat => view.members(),
         };
         self.trial_indexes[trial as usize].take_if(|_| has_passed_trial(view, tried, index))?;
@@ -130,7 +135,9 @@ pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
     if target.is_empty() {
         return None;
     }
-    if let Some(learner) = members.learners.iter().find(unwanted) {
+    // The others would keep their logs for it without end.
+    let is_dead = |member: &Member| is_given_up(view, member) && is_long_silent(view, member);
+    if let Some(learner) = members.learners.iter().find(|it| unwanted(it) || is_dead(it)) {
         return Some((without(learner), "learner removed"));
     }
 
@@ -188,11 +195,33 @@ fn has_passed_trial(view: &View, members: &Membership, trial: u64) -> bool {
     members.is_majority(works) && view.can_write()
 }
 
+fn is_given_up(view: &View, member: &Member) -> bool {
+    view.env.map.as_ref().and_then(|map| map.nodes.get(&member.node)).is_some_and(NodeInfo::is_given_up)
+}
+
+fn is_long_silent(view: &View, member: &Member) -> bool {
+    let (env, margin) = (view.env, view.env.limits.announce * CATALOG_LEAD_ANNOUNCEMENTS);
+    env.map
+        .as_ref()
+        .zip(view.peers.get(member.id))
+        .is_some_and(|(map, it)| it.silence > env.grace(map) + margin)
+}
+
+fn is_overdue(view: &View, member: &Member) -> bool {
+    is_long_silent(view, member) && !is_given_up(view, member)
+}
+
+/// Takes a voter that is gone out of the members, unless they are one short already.
+///
 /// The map may be old. And if any voter still hears the node, the fault may lie with those that do not.
-fn given_up_voter(view: &View) -> Option<usize> {
-    let map = view.env.map.as_ref().filter(|map| !map.repairs_paused)?;
+fn without_unheard_voter(view: &View, is_gone: impl Fn(&Member) -> bool) -> Option<(Membership, Member)> {
     let voters = &view.members().voters;
-    let is_dead = |voter: &Member| map.nodes.get(&voter.node).is_some_and(|it| it.is_given_up());
+    if view.env.map.as_ref()?.repairs_paused || !(1..=voters.len()).contains(&view.target().len()) {
+        return None;
+    }
     let heard = || voters.iter().fold(view.heard_voters(), |all, it| all | view.prospects_of(it.id).hears);
-    voters.iter().zip(0..u8::BITS).position(|(voter, bit)| is_dead(voter) && heard() & (1 << bit) == 0)
+    let at = voters.iter().zip(0..u8::BITS).position(|(it, bit)| is_gone(it) && heard() & (1 << bit) == 0)?;
+    let mut rest = view.members().clone();
+    let voter = rest.voters.remove(at);
+    spread(view)?.allows(&rest).then_some((rest, voter))
 }

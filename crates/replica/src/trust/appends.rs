@@ -55,11 +55,12 @@ impl Trust {
 /// The fourth voter of five cannot wait, since it is needed to commit its own promotion (`trust/regrowth.rs`).
 pub(crate) fn end_at_promotion(view: &View, message: &mut RaftMessage) -> bool {
     let id = view.meta.id;
-    if view.members().is_voter(id) {
-        return false;
-    }
-    let is_awaited = |voters: &[Member]| {
-        voters.iter().any(|voter| voter.id == id) && !is_bare_majority(view.env.settings(), voters.len() - 1)
+    // A voter that catches up may be sent its demotion and its promotion together.
+    let mut was_learner = !view.members().is_voter(id);
+    let mut is_awaited = |voters: &[Member]| {
+        let is_voter = voters.iter().any(|voter| voter.id == id);
+        was_learner |= !is_voter;
+        is_voter && was_learner && !is_bare_majority(view.env.settings(), voters.len() - 1)
     };
     let held = view.log().memberships.iter().map(|it| (&it.voters, it.position()));
     let sent = message.entries.iter().filter_map(|entry| match &entry.command {
@@ -67,7 +68,8 @@ pub(crate) fn end_at_promotion(view: &View, message: &mut RaftMessage) -> bool {
         _ => None,
     });
     let known = view.meta.commit.max(message.commit.index);
-    let awaited = held.chain(sent).filter(|(voters, at)| at.index > known && is_awaited(voters));
+    let changes = held.chain(sent).filter(|(_, at)| at.index > view.members().index);
+    let awaited = changes.filter(|(voters, at)| is_awaited(voters) && at.index > known);
     let Some(promotion) = awaited.map(|(_, at)| at.index).min() else { return false };
     let count = message.entries.len();
     message.entries.retain(|entry| entry.position.index <= promotion);

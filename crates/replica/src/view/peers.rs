@@ -19,6 +19,8 @@ pub(crate) struct Peers(BTreeMap<ReplicaId, Peer>);
 pub(crate) struct Peer {
     pub(crate) node: Address,
     pub(crate) heard: Option<Time>,
+    /// For how long the group has had a leader since then. A pause of this node, or a lack of a majority, counts against nobody.
+    pub(crate) silence: Duration,
     /// When it was last heard from again after a silence.
     pub(crate) returned: Option<Time>,
     pub(crate) standing: Standing,
@@ -93,7 +95,7 @@ impl Peer {
         if self.heard.is_some() && !self.heard_within(timeout, now) {
             self.returned = Some(now);
         }
-        self.heard = Some(now);
+        (self.heard, self.silence) = (Some(now), Duration::ZERO);
         self.absent = matches!(body, Body::Absent);
         self.reappeared |= self.absent_since.is_some() && !self.absent;
         self.absent_since = self.absent.then(|| self.absent_since.unwrap_or(now));
@@ -162,6 +164,7 @@ impl Peers {
         self.0.entry(id).or_insert_with(|| Peer {
             node: node.clone(),
             heard: None,
+            silence: Duration::ZERO,
             returned: None,
             standing: Standing::Away,
             absent: false,
@@ -201,6 +204,10 @@ impl Peers {
         for member in members.members() {
             self.meet(member.id, &member.node);
         }
+    }
+
+    pub(crate) fn count_silence(&mut self, span: Duration) {
+        self.0.values_mut().for_each(|peer| peer.silence += span);
     }
 
     /// Forgets all but the most recently heard of those that are in neither membership.

@@ -44,6 +44,23 @@ fn the_survivors_of_a_node_that_is_given_up_get_over_reboots_and_an_old_disk() {
     });
 }
 
+/// This is what the grace period buys: a voter that had lost its vote at once could not stand in for the next.
+#[test]
+fn a_voter_that_returns_within_the_grace_period_makes_a_majority_at_once() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, GRACE * 20),
+        |world| {
+            let [lost, paused, _] = cast(world);
+            world.pause(paused);
+            world.run_for(GRACE * 10);
+            world.destroy(lost);
+            world.resume(paused);
+            world.await_service(&[SHARD]);
+            world.add_node();
+        },
+    );
+}
+
 /// One node is paused until it is given up. As it resumes, another loses its disk.
 fn lose_one_of_two_voters(world: &mut World) {
     let [paused, b, _] = cast(world);

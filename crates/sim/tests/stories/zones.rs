@@ -46,6 +46,57 @@ fn a_zone_that_returns_node_by_node_after_many_grace_periods_is_not_copied() {
     });
 }
 
+/// Of five replicas, the zone has two of most groups.
+#[test]
+fn two_grace_periods_after_the_loss_of_a_zone_any_other_node_may_reboot_on_an_old_disk() {
+    for replicas in [3, 5] {
+        let stage = |plan: &mut Plan| {
+            three_zones(plan);
+            (plan.settings.replicas, plan.settings.grace) = (replicas, ms(5 * GRACE_MS));
+        };
+        tell(stage, |world| {
+            let old_disk = world.snapshot(1);
+            zone(0).for_each(|node| world.power_off(node));
+            world.run_for(ms(10 * GRACE_MS));
+            assert!(replicas == 5 || copies(world) == 0, "the zone is rebuilt");
+            world.roll_back(1, old_disk);
+            world.start(1);
+            // It may have lost replicas that are newer than that disk, and no other may reboot until they are replaced.
+            world.run_for(ms(3 * GRACE_MS));
+            for node in zone(1).chain(zone(2)) {
+                world.power_off(node);
+                world.start(node);
+                world.run_for(ms(GRACE_MS));
+                world.await_service(&world.shards());
+            }
+        });
+    }
+}
+
+/// The catalog gets a new leader as the first nodes return, or soon after.
+#[test]
+fn the_last_node_of_a_zone_gets_a_grace_period_from_a_new_leader_too() {
+    for delay_ms in [0, 300, 1000, 2000] {
+        let stage = |plan: &mut Plan| {
+            three_zones(plan);
+            plan.settings.grace = ms(5 * GRACE_MS);
+        };
+        tell(stage, |world| {
+            zone(0).for_each(|node| world.power_off(node));
+            world.run_for(ms(10 * GRACE_MS));
+            let leader = world.leader(ShardId::CATALOG).unwrap();
+            zone(0).skip(1).for_each(|node| world.start(node));
+            world.run_for(ms(delay_ms));
+            world.crash(leader);
+            world.start(leader);
+            world.run_for(ms(4 * GRACE_MS - delay_ms));
+            world.start(0);
+            world.settle();
+            assert_eq!(copies(world), 0);
+        });
+    }
+}
+
 /// As in a large cluster, whose nodes announce themselves rarely.
 #[test]
 fn a_zone_is_waited_for_though_its_nodes_count_as_down_only_when_their_grace_ends() {

@@ -16,6 +16,8 @@ pub(crate) struct Facts {
     pub(crate) up: BTreeMap<Address, Usage>,
     /// The replicas that have lagged their leaders, and gained nothing, for the grace period.
     pub(crate) stalled: BTreeSet<(ShardId, Address)>,
+    /// The nodes that have been silent for the grace period, and are waited for only because their zone is away.
+    pub(crate) overdue: BTreeSet<Address>,
     /// The shards of which no node has lately known a leader.
     pub(crate) leaderless: BTreeSet<ShardId>,
     pub(crate) weights: Weights,
@@ -46,8 +48,8 @@ impl Facts {
             (ours.is_seed, ours.relief) == (theirs.is_seed, theirs.relief)
                 && ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
         };
-        (&self.stalled, &self.leaderless, &self.weights)
-            == (&other.stalled, &other.leaderless, &other.weights)
+        (&self.stalled, &self.overdue, &self.leaderless, &self.weights)
+            == (&other.stalled, &other.overdue, &other.leaderless, &other.weights)
             && self.costs.len() == other.costs.len()
             && self
                 .costs

@@ -18,6 +18,7 @@ pub(super) struct Node<'a> {
     /// See [`embedps_protocol::NodeInfo::stalled`].
     pub(super) stalled: bool,
     is_given_up: bool,
+    is_overdue: bool,
     pub(super) is_seed: bool,
     pub(super) relief: u8,
     pub(super) cost: Option<u8>,
@@ -133,6 +134,7 @@ impl<'a> Layout<'a> {
                 up: usage.is_some(),
                 stalled: info.is_some_and(|info| info.is_stalled()),
                 is_given_up: info.is_none_or(|info| info.is_given_up()),
+                is_overdue: facts.overdue.contains(address),
                 is_seed: usage.is_some_and(|usage| usage.is_seed),
                 memory_size: size,
                 size: relieved_size(size, relief),
@@ -302,7 +304,17 @@ impl<'a> Layout<'a> {
     /// Whether the group's replica on this node is given up. A node that is merely down is left to the grace period.
     pub(super) fn is_lost(&self, group: usize, node: usize) -> bool {
         let it = &self.nodes[node];
-        it.is_given_up || (it.stalled && self.groups[group].stalled.contains(&node))
+        it.is_given_up
+            || (it.stalled && self.groups[group].stalled.contains(&node))
+            || (it.is_overdue && self.cannot_wait_for(group, node))
+    }
+
+    /// A group falls only one voter short. So it needs a new one before it can drop a second, be that silent too or lost on its
+    /// node. Until then no other voter gets over a reboot.
+    fn cannot_wait_for(&self, group: usize, node: usize) -> bool {
+        let Group { voters, learners, .. } = &self.groups[group];
+        voters.len() < self.targets[group].len()
+            && voters.iter().any(|it| *it == node || learners.contains(it))
     }
 
     /// Whether that replica is lost, and no operator has asked for it to move.

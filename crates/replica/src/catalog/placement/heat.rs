@@ -6,7 +6,7 @@
 //! comes and goes is placed for once.
 //!
 //! None of this is in the log. A new leader of the catalog measures again, and leaves placement as it is while
-//! a weight may be about to rise.
+//! a weight may be about to rise. That wait is bounded, since one always is if the hot shard keeps changing.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +21,9 @@ const TOLERANCE: f64 = 1.5;
 const SHARDS_PER_EXTRA_WEIGHT: usize = 4;
 /// No range counts as more than this many of the narrowest.
 const MAX_WIDTH_RATIO: f64 = 1024.0;
+
+/// Placement waits for weights for so many times as long as one takes to rise.
+const MAX_WAITED_RISES: u32 = 2;
 
 /// Leadership moves for nothing, so it follows the load within seconds. A replica moves by a copy.
 const LEADERS_PATIENCE: Patience = Patience { rise_samples: 6, fall_samples: 120 };
@@ -97,9 +100,14 @@ struct Patience {
     fall_samples: u32,
 }
 
-/// Holds the shards that are hot, or were in the last sample.
 #[derive(Default)]
-struct Filter(BTreeMap<usize, Weight>);
+struct Filter {
+    /// Of the shards that are hot, or were in the last sample.
+    weights: BTreeMap<usize, Weight>,
+    /// The samples in which a weight was about to rise, less those in which none was.
+    waited_samples: u32,
+    is_rising: bool,
+}
 
 struct Weight {
     value: f64,
@@ -110,23 +118,26 @@ struct Weight {
 impl Filter {
     fn sample(&mut self, ratios: &[f64], patience: Patience) {
         for (shard, _) in ratios.iter().enumerate().filter(|(_, ratio)| **ratio >= HOT_RATIO) {
-            self.0.entry(shard).or_insert(Weight { value: 1.0, drift: None });
+            self.weights.entry(shard).or_insert(Weight { value: 1.0, drift: None });
         }
-        self.0.retain(|shard, weight| {
+        self.weights.retain(|shard, weight| {
             weight.sample(ratios[*shard], patience);
             weight.value > 1.0 || weight.drift.is_some()
         });
+        let may_rise =
+            self.weights.values().any(|it| it.drift.is_some_and(|(_, nearest)| nearest > it.value));
+        let most = patience.rise_samples * MAX_WAITED_RISES;
+        self.waited_samples =
+            self.waited_samples.saturating_add_signed(if may_rise { 1 } else { -1 }).min(2 * most);
+        self.is_rising = may_rise && self.waited_samples <= most;
     }
 
     fn scale(&self, most_extra: usize) -> Scale {
-        let extra: f64 = self.0.values().map(|weight| weight.value - 1.0).sum();
+        let extra: f64 = self.weights.values().map(|weight| weight.value - 1.0).sum();
         let share = (most_extra as f64 / extra).min(1.0);
         let weights =
-            self.0.iter().map(|(shard, it)| (*shard, 1 + ((it.value - 1.0) * share).round() as usize));
-        Scale {
-            hot: weights.filter(|(_, weight)| *weight > 1).collect(),
-            is_rising: self.0.values().any(|it| it.drift.is_some_and(|(_, nearest)| nearest > it.value)),
-        }
+            self.weights.iter().map(|(shard, it)| (*shard, 1 + ((it.value - 1.0) * share).round() as usize));
+        Scale { hot: weights.filter(|(_, weight)| *weight > 1).collect(), is_rising: self.is_rising }
     }
 }
 
@@ -181,6 +192,18 @@ mod tests {
         let pulse = |on: u32, off: u32| move |sample| if sample % (on + off) < on { 10.0 } else { 1.0 };
         assert_eq!(changes(5000, pulse(5, 1)), []);
         assert_eq!(changes(5000, pulse(100, 100)), [(10, 1), (10, 10)]);
+    }
+
+    #[test]
+    fn a_hot_shard_that_keeps_changing_holds_placement_up_only_once() {
+        let mut heat = Heat::default();
+        let waits = (0..1000).filter(|sample| {
+            let mut loads = [BUSY; 24];
+            loads[sample / 8 % 2] *= 10;
+            heat.sample(&loads, BUSY);
+            heat.weights().replicas.is_rising
+        });
+        assert!(waits.eq(0..40));
     }
 
     #[test]

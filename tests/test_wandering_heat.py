@@ -1,4 +1,4 @@
-"""While the hot shard keeps changing, the catalog gives new nodes nothing."""
+"""New nodes get replicas though the hot shard keeps changing."""
 
 import time
 
@@ -8,21 +8,16 @@ import pytest
 from cluster import StartCluster
 
 
-@pytest.mark.open_bug("Rebuilds and moves can stall or repeat", always=False)
-@pytest.mark.parametrize("hot_shards", [2, 1], ids=["two_take_turns", "control_one_stays_hot"])
-def test_new_nodes_get_replicas_beside_a_hot_shard(start_cluster: StartCluster, hot_shards: int) -> None:
-    """Each shard gets 500 IDs of a pull, and the hot one 20,000. Another may become hot every 4 s."""
+def test_new_nodes_get_replicas_beside_a_hot_shard(start_cluster: StartCluster) -> None:
+    """Each shard gets 500 IDs of a pull, and the hot one 20,000. Two take turns every 4 s."""
     cluster = start_cluster(3, shards=24)
     with cluster.connect() as client:
         table = client.table("rows", dim=4)
         ids = np.arange(600_000, dtype=np.uint64)
-        steps = [
-            np.union1d(ids[:12_000], ids[table.shard_of(ids) == shard][:20_000])
-            for shard in range(hot_shards)
-        ]
+        steps = [np.union1d(ids[:12_000], ids[table.shard_of(ids) == shard][:20_000]) for shard in range(2)]
         began, added, pulls = time.monotonic(), [], 0
         while (elapsed := time.monotonic() - began) < 75:
-            table.pull(steps[int(elapsed / 4) % hot_shards])
+            table.pull(steps[int(elapsed / 4) % 2])
             pulls += 1
             time.sleep(0.02)
             if elapsed > 3 and len(added) < 3:

@@ -77,6 +77,7 @@ groups:
       - alert: EmbedpsReplicasMissing
         expr: |
           max by (job) (embedps_replicas_missing_a_voter) > 0
+            or max by (job) (embedps_replicas_short_of_voters) > 0
             or max by (job) (embedps_cluster_replicas) > sum by (job) (embedps_replicas)
         for: 5m
         labels: {severity: warning}

@@ -27,7 +27,7 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
     register_counters(&mut registry, node);
     register_totals(&mut registry, &view.totals);
     register_node(&mut registry, view);
-    register_replicas(&mut registry, node);
+    register_replicas(&mut registry, view);
     register_tables(&mut registry, view);
 
     let sum =
@@ -133,14 +133,19 @@ fn register_node(registry: &mut Registry, view: &View) {
 }
 
 #[rustfmt::skip]
-fn register_replicas(registry: &mut Registry, node: &NodeReport) {
-    let replicas = || node.replicas.iter();
+fn register_replicas(registry: &mut Registry, view: &View) {
+    let replicas = || view.report.replicas.iter();
     let count = |test: &dyn Fn(&ReplicaReport) -> bool| replicas().filter(|replica| test(replica)).count() as f64;
     let phases = [Phase::Loading, Phase::Recovering, Phase::Copying, Phase::Following, Phase::Leading, Phase::Halted];
     let phases = phases.map(|phase| (format!("{phase:?}").to_lowercase(), count(&|at| at.phase == phase)));
     registry.register("replicas", "On this node, that of the catalog included", family("phase", phases));
 
     let lack_majority = |at: &ReplicaReport| at.missing.len() + at.members.majority() > at.members.voters.len();
+    let wanted = |shard| view.map.as_ref().and_then(|map| map.placement(shard)).map_or(0, |it| it.target.len());
+    // A learner counts for nothing, and nor does a voter that has dropped its rows to copy them anew.
+    let is_short = |at: &ReplicaReport| {
+        at.members.is_voter(at.id) && (at.members.voters.len() < wanted(at.shard) || at.phase == Phase::Copying)
+    };
     let age = replicas().filter_map(|at| at.gauges.proof_age).max().unwrap_or(Duration::ZERO);
     let progress: Vec<_> = replicas().filter_map(|at| at.gauges.progress).collect();
     let progress = if progress.is_empty() { 1.0 } else { progress.iter().sum::<f32>() / progress.len() as f32 };
@@ -148,6 +153,7 @@ fn register_replicas(registry: &mut Registry, node: &NodeReport) {
         ("shards_led", count(&|at| at.phase == Phase::Leading && at.fresh), "Leaders here that a majority has lately confirmed"),
         ("replicas_not_serving", count(&|at| !at.fresh), "Replicas that answer no pulls"),
         ("replicas_missing_a_voter", count(&|at| !at.missing.is_empty()), "Replicas that do not hear all others"),
+        ("replicas_short_of_voters", count(&is_short), "Voters whose shards have too few voters with rows"),
         ("replicas_without_majority", count(&lack_majority), "Replicas that hear too few others to go on"),
         ("freshness_age_seconds", age.as_secs_f64(), "Of the oldest freshness proof; at 0.2 pulls stop"),
         ("replication_lag_entries", replicas().map(|at| at.gauges.lag_entries).max().unwrap_or(0) as f64,

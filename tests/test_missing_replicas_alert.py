@@ -15,8 +15,7 @@ from web import get, needs, open_http
 RULES = ROOT / "deploy/prometheus/alerts.yml"
 
 
-@pytest.mark.open_bug("Alerts miss some overloads and stuck rebuilds", always=False)
-@pytest.mark.parametrize("third_node", ["cannot_finish_its_copies", "control_stays_away"])
+@pytest.mark.parametrize("third_node", ["cannot_finish_its_copies", "stays_away"])
 def test_the_alert_fires_while_shards_have_two_replicas(
     start_cluster: StartCluster, tmp_path: Path, third_node: str
 ) -> None:

@@ -123,6 +123,11 @@ pub enum Headway {
     Whole,
 }
 
+impl Headway {
+    /// It waits while other replicas of its node gain. No table has this ID, so to a program of level 1 it is just a first step.
+    pub const QUEUED: Self = Self::Rows(Cursor { hash: 1, ..Cursor::START });
+}
+
 /// Entries of a witness's log. They are committed, or lead up to `floor`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]

@@ -23,6 +23,8 @@ pub(crate) struct Sighting {
     /// Its log is the leader's up to here.
     pub(crate) matched: u64,
     pub(crate) headway: Headway,
+    /// Whether it waits while other replicas of its node gain. That time does not count.
+    pub(crate) is_queued: bool,
     /// Whether it has all that the leader has applied, and is ready for more.
     pub(crate) is_level: bool,
 }
@@ -74,7 +76,7 @@ impl Laggard {
         } else if seen.headway > self.best.headway {
             (self.best.headway, self.stalled_for) = (seen.headway, Duration::ZERO);
         } else {
-            self.stalled_for += span;
+            self.stalled_for += if seen.is_queued { Duration::ZERO } else { span };
             if seen.headway < self.last && self.setbacks < FORGIVEN_SETBACKS {
                 (self.best.headway, self.setbacks) = (seen.headway, self.setbacks + 1);
             }
@@ -97,7 +99,7 @@ mod tests {
     }
 
     fn replayed(index: u64) -> Option<Sighting> {
-        Some(Sighting { matched: 5, headway: Headway::Log(index), is_level: false })
+        Some(Sighting { matched: 5, headway: Headway::Log(index), ..Sighting::default() })
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::disk::{CheckpointHead, Damaged, LogOp, Meta, Origin, Ticket};
 use crate::given_up::Read;
 use crate::machine::State;
 use crate::stage::{Fate, Stage};
-use crate::transfer::{Checkpoints, Copy, Filling, Load, Means, spares};
+use crate::transfer::{Build, Checkpoints, Copy, Filling, Load, Means, spares};
 use crate::trust::{Pairing, Takeover, pair};
 use crate::view::Peer;
 
@@ -236,9 +236,12 @@ impl Replica {
         let has_room = self.machine.has_room_for_piece(cx, &cx.memory)
             && (self.meta.members.is_voter(self.meta.id)
                 || cx.has_room_to_join(self.shard, &self.meta.members));
-        // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
-        let may_grow = self.shard == ShardId::CATALOG || (cx.transfers.receiving.is_open(cx.now) && has_room);
         let Stage::Copying(copy) = &mut self.stage else { return };
+        let is_first = copy.awaits_turn();
+        // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
+        let is_open =
+            cx.transfers.receiving.is_open(cx.now) && (!is_first || cx.transfers.turns.has_opening());
+        let may_grow = self.shard == ShardId::CATALOG || (is_open && has_room);
         let request = copy.poll_fetch(
             view!(self, cx),
             &mut cx.out,
@@ -248,6 +251,9 @@ impl Replica {
             || nonce(&mut cx.rng),
         );
         if let Some((source, fetch)) = request {
+            if is_first {
+                cx.transfers.turns.take_opening();
+            }
             self.send(cx, source, fetch);
         }
     }
@@ -354,7 +360,27 @@ impl Replica {
     }
 
     pub(crate) fn takes_pieces(&self) -> bool {
-        matches!(self.stage, Stage::Loading(_) | Stage::Copying(_))
+        match &self.stage {
+            Stage::Copying(copy) => !copy.awaits_turn(),
+            stage => matches!(stage, Stage::Loading(_)),
+        }
+    }
+
+    pub(crate) fn build(&self) -> Option<Build> {
+        let asked_at = match &self.stage {
+            Stage::Copying(copy) => copy.asked_at(),
+            Stage::Loading(_) | Stage::Replaying => None,
+            _ => return None,
+        };
+        Some(Build { headway: self.stage.headway(&self.machine, &self.checkpoints), asked_at })
+    }
+
+    /// Whether its copy stands still, because the rows that its node holds leave no memory for another piece.
+    pub(crate) fn lacks_memory_for_copy(&self, cx: &Context) -> bool {
+        matches!(self.stage, Stage::Copying(_))
+            && !self.has_all_rows()
+            && !self.machine.has_room_for_piece(cx, &cx.memory)
+            && cx.memory.held_bytes() >= cx.limits.row_bytes
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {

@@ -275,6 +275,11 @@ impl Replica {
         {
             leader.steering_mut().watch_laggards(view!(self, cx));
         }
+        // Also while a change is under way, since the invitation of the replica that it adds must not lapse.
+        if self.is_in_office() && cx.ticks.is_multiple_of(INVITE_TICKS) && self.view(cx).are_members_settled()
+        {
+            steering::invite_lacking(view!(self, cx), &mut cx.out);
+        }
         if self.leader.is_none() || !self.may_change_members(cx) {
             return;
         }
@@ -293,9 +298,6 @@ impl Replica {
             if let Some(members) = leader.steering_mut().end_trial(view!(self, cx), trial) {
                 return self.propose_members(cx, members, why);
             }
-        }
-        if cx.ticks.is_multiple_of(INVITE_TICKS) {
-            steering::invite_lacking(view!(self, cx), &mut cx.out);
         }
         self.hand_over_if_wanted(cx);
     }

@@ -29,13 +29,13 @@ impl Replica {
         self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
     }
 
-    /// Writes `self.meta`. Call it whenever anything but the commit index has changed.
+    /// Writes `self.meta`. Call it whenever anything but the commit index or the members has changed.
     pub(super) fn save_meta(&mut self, cx: &mut Context) {
         let is_kept = self.may_write_meta(cx);
         self.storage.save_meta(&mut cx.out, &mut cx.disk, Some(&self.meta).filter(|_| is_kept));
     }
 
-    fn may_write_meta(&self, cx: &Context) -> bool {
+    pub(super) fn may_write_meta(&self, cx: &Context) -> bool {
         !matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_))
             && self.takeover.is_none()
             && !cx.given_up.has_record(self.shard)

@@ -35,6 +35,7 @@ impl Replica {
             self.hear_members(cx, members, Holder::Node(node.clone()));
         }
         self.peers.meet(leader, node);
+        self.renew_invitation(cx);
         match self.stage {
             Stage::Invited { .. } => self.send(cx, leader, Body::Joining),
             Stage::Founding | Stage::Gone(_) => {}
@@ -47,6 +48,14 @@ impl Replica {
         }
     }
 
+    /// It lasts while the group speaks to the replica, however long a slow disk takes to add it. Then it ends sooner than
+    /// `recover` watches, which must not plan by the members that only an invitation has named.
+    pub(super) fn renew_invitation(&mut self, cx: &Context) {
+        if let Stage::Invited { until } = &mut self.stage {
+            *until = (cx.now + cx.limits.invitation_lifetime / 2).max(*until);
+        }
+    }
+
     /// Takes note of a committed membership.
     pub(super) fn adopt_members(&mut self, cx: &mut Context, members: Membership) {
         if members.is_newer_than(&self.meta.members) && is_sound(&members) {
@@ -56,7 +65,8 @@ impl Replica {
             }
             self.peers.meet_all(&members);
             self.meta.members = members;
-            self.save_meta(cx);
+            let meta = Some(&self.meta).filter(|_| self.may_write_meta(cx));
+            self.storage.save_members(&mut cx.out, &mut cx.disk, meta);
         }
     }
 

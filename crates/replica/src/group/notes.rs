@@ -1,6 +1,6 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
-use embedps_protocol::peer::{Beat, Body, Lives, LogRate, Note, RaftKind, RaftMessage, Status};
+use embedps_protocol::peer::{Beat, Body, Headway, Lives, LogRate, Note, RaftKind, RaftMessage, Status};
 use embedps_protocol::{Address, Claim, Holder, Position, ReplicaId, ShardId};
 
 use super::{Replica, Sender};
@@ -98,11 +98,11 @@ impl Replica {
     /// Answers one who expects this replica to be in the group.
     pub(super) fn excuse(&self, cx: &mut Context, to: ReplicaId) {
         let stuck = self.trust.is_stuck(cx);
-        self.send(
-            cx,
-            to,
-            Body::Away { stuck, headway: self.stage.headway(&self.machine, &self.checkpoints) },
-        );
+        let headway = match cx.transfers.turns.is_queued(cx, self.shard) {
+            true => Headway::QUEUED,
+            false => self.stage.headway(&self.machine, &self.checkpoints),
+        };
+        self.send(cx, to, Body::Away { stuck, headway });
     }
 
     /// To each member, and to each stranger that has asked, if its link is due.
@@ -124,9 +124,10 @@ impl Replica {
     fn status_for(&mut self, cx: &Context, to: ReplicaId) -> Status {
         self.peers.get_mut(to).into_iter().for_each(|peer| peer.awaits_status = false);
         let is_synced = self.view(cx).is_meta_synced();
+        let may_beat = cx.disk.is_synced(self.storage.journal().last_own_meta_write());
         Status {
             asks: false,
-            beat: if is_synced { self.beat_for(to) } else { None },
+            beat: if may_beat { self.beat_for(to) } else { None },
             knows: if is_synced && !self.trust.may_be_former() { self.view(cx).known_commit() } else { 0 },
             trusted: self.trust.trusted_commit(view!(self, cx), &self.stage).is_some(),
             checked: !self.trust.is_on_probation(),
@@ -159,6 +160,7 @@ impl Replica {
         (committed, round): (Position, Option<u64>),
         status: Status,
     ) {
+        self.renew_invitation(cx);
         self.note_reach(cx, from, round, status.prospects.unreached);
         let Some(peer) = self.peers.get_mut(from) else { return };
         if let Some(round) = round.filter(|_| self.meta.members.is_voter(from)) {

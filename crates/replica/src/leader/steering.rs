@@ -97,6 +97,7 @@ impl Steering {
         let sight = |member: &Member| Sighting {
             matched: view.engine.matched(member.id),
             headway: view.peers.get(member.id).map(|peer| peer.headway).unwrap_or_default(),
+            is_queued: view.hears(member.id) && view.peers.get(member.id).is_some_and(|peer| peer.is_queued),
             is_level: view.engine.matched(member.id) >= view.machine.applied()
                 && view.prospects_of(member.id).can_write,
         };

@@ -92,7 +92,8 @@ impl Node {
             later_tables: self.later_tables().cloned(),
             row_bytes: self.memory_bytes() + self.spools().memory_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
-            out_of_memory: cx.memory.out_of_memory,
+            out_of_memory: cx.memory.out_of_memory
+                || self.replicas.values().any(|it| it.lacks_memory_for_copy(cx)),
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
             disk_is_outgrown: cx.disk.shortage.for_pushes,

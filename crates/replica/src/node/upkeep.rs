@@ -50,6 +50,9 @@ impl Node {
         if replicas.clone().any(|it| it.view(cx).has_backlog()) {
             cx.transfers.sending.back_off();
         }
+        cx.transfers
+            .turns
+            .tick(&cx.env, self.replicas.iter().filter_map(|(shard, it)| Some((*shard, it.build()?))));
         cx.transfers.tick(&cx.env, &cx.memory, replicas.filter(|it| it.takes_pieces()).count(), busy_share);
     }
 

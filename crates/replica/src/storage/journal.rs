@@ -23,6 +23,8 @@ pub(crate) struct Journal {
     /// Of the last write, and of the last that changed the term, the vote or the members.
     last_write: Ticket,
     last_meta_write: Ticket,
+    /// Likewise, but for the members. Only this holds heartbeats back, or each change of members on a slow disk would depose the leader.
+    last_own_meta_write: Ticket,
     /// Whether entries have been written without the commit index that came with them.
     commit_unsaved: bool,
     /// Writes under way, and the end of the log after each.
@@ -45,7 +47,12 @@ impl Journal {
 
     /// For a log in memory, once that write has cleared it from the disk.
     pub(super) fn closed(cleared: Ticket) -> Self {
-        Self { last_write: cleared, last_meta_write: cleared, ..Self::default() }
+        Self {
+            last_write: cleared,
+            last_meta_write: cleared,
+            last_own_meta_write: cleared,
+            ..Self::default()
+        }
     }
 
     /// For a log found on the disk.
@@ -77,6 +84,10 @@ impl Journal {
         self.last_meta_write
     }
 
+    pub(crate) fn last_own_meta_write(&self) -> Ticket {
+        self.last_own_meta_write
+    }
+
     pub(crate) fn is_commit_unsaved(&self) -> bool {
         self.commit_unsaved
     }
@@ -87,8 +98,12 @@ impl Journal {
         self.commit_unsaved = false;
     }
 
-    /// The last write has changed the term, the vote or the members.
+    /// The last write has changed the term, the vote or what the replica knows of lives and of its disk.
     pub(super) fn changed_meta(&mut self) {
+        (self.last_meta_write, self.last_own_meta_write) = (self.last_write, self.last_write);
+    }
+
+    pub(super) fn changed_members(&mut self) {
         self.last_meta_write = self.last_write;
     }
 

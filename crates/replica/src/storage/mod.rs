@@ -103,6 +103,12 @@ impl Storage {
         self.journal.changed_meta();
     }
 
+    /// As [`Self::save_meta`], if only the members have changed.
+    pub(crate) fn save_members(&mut self, out: &mut Outbox, disk: &mut Disk, meta: Option<&Meta>) {
+        self.save_commit(out, disk, meta);
+        self.journal.changed_members();
+    }
+
     /// `meta` is `None` while the replica must leave no record.
     pub(crate) fn save_commit(&mut self, out: &mut Outbox, disk: &mut Disk, meta: Option<&Meta>) {
         let record = meta.filter(|_| self.durable).map(|meta| Record::Meta(self.shard, meta.clone()));

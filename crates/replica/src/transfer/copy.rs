@@ -99,8 +99,14 @@ impl Copy {
         self.is_exact(applied) && !std::mem::replace(&mut self.whole, true)
     }
 
-    pub(crate) fn has_request(&self) -> bool {
-        self.request.is_some()
+    /// When it first sent the request that is open.
+    pub(crate) fn asked_at(&self) -> Option<Time> {
+        self.request.map(|request| request.first_sent)
+    }
+
+    /// Whether it has yet to ask for anything. See [`super::Turns`].
+    pub(crate) fn awaits_turn(&self) -> bool {
+        self.nonce.is_none()
     }
 
     pub(crate) fn source(&self) -> Option<ReplicaId> {

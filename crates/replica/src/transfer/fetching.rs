@@ -40,7 +40,7 @@ impl Copy {
         let row_bytes = self.wanted_row_bytes(env.now, &env.limits, transfers.window_bytes, may_grow)?;
         let [window_bytes, row_bytes] = [transfers.window_bytes, row_bytes.min(paced_bytes.ceil() as usize)]
             .map(|bytes| bytes.try_into().unwrap_or(u32::MAX));
-        if self.has_request() {
+        if self.asked_at().is_some() {
             out.cover("copy changes its source");
             // It would pass for a source behind a slow link, and be waited for ever longer.
             let is_stale = |round| {

@@ -17,6 +17,7 @@ mod speed;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod turns;
 
 use std::collections::BTreeSet;
 
@@ -32,6 +33,7 @@ pub(crate) use self::setbacks::Setbacks;
 pub(crate) use self::source::{Means, Source};
 pub(crate) use self::speed::CheckpointSpeed;
 pub(crate) use self::throttle::Throttle;
+pub(crate) use self::turns::{Build, Turns};
 use crate::Limits;
 use crate::context::Env;
 use crate::disk::Ticket;
@@ -53,6 +55,7 @@ pub(crate) struct Transfers {
     pub(crate) checkpoint_speed: CheckpointSpeed,
     pub(crate) sending: Throttle,
     pub(crate) receiving: Throttle,
+    pub(crate) turns: Turns,
     /// What may be under way to each replica that copies or loads, besides one piece.
     pub(crate) window_bytes: usize,
     /// Pieces that were read ahead, beyond the end of a checkpoint or a damaged piece. How those reads end says nothing.
@@ -77,6 +80,7 @@ impl Transfers {
             checkpoint_speed: CheckpointSpeed::default(),
             sending: Throttle::default(),
             receiving: Throttle::default(),
+            turns: Turns::default(),
             window_bytes: 0,
             unwanted_reads: BTreeSet::new(),
             checkpoint_room: Reserve::new(limits.all_piece_bytes),

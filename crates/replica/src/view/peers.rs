@@ -65,6 +65,8 @@ pub(crate) struct Peer {
     pub(crate) stopwatch: Stopwatch,
     /// As it last said while it was away.
     pub(crate) headway: Headway,
+    /// Whether it last said that it [waits its turn](Headway::QUEUED) instead.
+    pub(crate) is_queued: bool,
     /// It has synced the log up to here, and knows that much to be committed.
     pub(crate) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
@@ -102,7 +104,8 @@ impl Peer {
         // What its node said before it reappeared may still be on its way, and must not cost the group a voter.
         let is_gone = !self.reappeared || self.absent_since.is_some_and(|since| now - since > timeout);
         if let Body::Away { stuck, headway } = *body {
-            self.headway = headway;
+            self.is_queued = headway == Headway::QUEUED;
+            self.headway = if self.is_queued { self.headway } else { headway };
             self.stuck_since = stuck.then(|| self.stuck_since.filter(|_| was_heard).unwrap_or(now));
         }
         // One message may be an old one.
@@ -131,6 +134,7 @@ impl Peer {
 
     /// `committed` came with the note.
     pub(crate) fn hear_status(&mut self, now: Time, status: &Status, committed: Position) {
+        self.is_queued = false;
         self.awaits_status |= status.asks;
         self.knows = self.knows.max(status.knows);
         self.fit_since = status.fit.then(|| self.fit_since.unwrap_or(now));
@@ -191,6 +195,7 @@ impl Peers {
             straggler: Straggler::default(),
             stopwatch: Stopwatch::default(),
             headway: Headway::default(),
+            is_queued: false,
             knows: 0,
             told: 0,
             asked: None,

@@ -2,7 +2,7 @@
 
 use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, assert_still_leads, cast, tell, terms_led_by};
 
 fn one_shard(plan: &mut Plan) {
     (plan.settings.shards, plan.settings.grace) = (1, ms(3000));
@@ -13,6 +13,30 @@ fn give_up(world: &mut World, node: usize, left: usize) {
     world.pause(node);
     assert!(world.run_until(ms(10_000), |world| world.voters(SHARD).len() == left), "it stays a voter");
     world.run_for(ms(500));
+}
+
+#[test]
+fn a_replica_is_rebuilt_at_the_first_try_beside_a_slow_disk() {
+    for sync_ms in [600, 1000, 1800] {
+        tell(
+            |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(600_000)),
+            |world| {
+                let [leader, slow, lost] = cast(world);
+                let led = terms_led_by(world, leader);
+                world.wipe(lost);
+                world.slow_disk(slow, ms(sync_ms));
+                world.start(lost);
+                let old = world.replica(leader, SHARD).unwrap().members.voters;
+                let is_rebuilt = |world: &World| {
+                    let voters = world.replica(leader, SHARD).unwrap().members.voters;
+                    voters.len() == 3 && voters != old
+                };
+                assert!(world.run_until(ms(60_000), is_rebuilt), "the rebuild does not end");
+                assert!(!world.coverage().contains_key("learner removed"), "the rebuild starts over");
+                assert_still_leads(world, leader, &led);
+            },
+        );
+    }
 }
 
 /// The copier has no memory for more unsynced entries, so it fetches nothing, and its source keeps all that it misses.

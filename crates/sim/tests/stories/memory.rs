@@ -1,10 +1,11 @@
 //! The cluster is nearly full, or its nodes are unequal. No move may stop the pushes.
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Answer, Decline, Durability, Op, Phase, Refusal, ShardId};
+use embedps_protocol::{Answer, Decline, Durability, Op, Phase, PushTag, Refusal, RestoreStep, ShardId};
 use embedps_sim::{Plan, World, ms};
-use embedps_table::{Init, Optimizer, TableSpec};
+use embedps_table::{Init, Optimizer, Rate, TableSpec, batch};
 
+use crate::snapshots::insist;
 use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// Time enough for the workers to have pushed to every row.
@@ -251,6 +252,56 @@ fn a_table_is_refused_for_memory_only_if_the_lack_of_it_lasts() {
             world.set_process_room(leader, u64::MAX);
             world.run_for(ms(100));
             assert!(matches!(create(world), Some(Ok(Answer::Table { .. }))));
+        },
+    );
+}
+
+/// The rows of a restore do not count towards the limit, since they give way to pushes. No push comes here.
+#[test]
+fn status_says_that_a_copy_lacks_memory_though_the_rows_are_those_of_a_restore() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.workers, plan.stripes) = (1, 1, [1; 3]),
+        |world| {
+            world.close_worker(0);
+            let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+            let (tables_version, tables) =
+                (world.map().unwrap().tables.version, vec![("new".into(), spec, Rate::chosen(1.0))]);
+            insist(
+                world,
+                ShardId::CATALOG,
+                &Op::Restore(RestoreStep::Begin { key: 7, tables_version, tables }),
+            );
+            world.run_for(ms(500));
+            let table = world.map().unwrap().tables.staged_by(7).next().unwrap().id;
+            let Answer::Session(session) = insist(world, SHARD, &Op::OpenSession { shard: SHARD, key: 1 })
+            else {
+                panic!()
+            };
+            for sequence in 0..100 {
+                let ids = (0..500).flat_map(|id: u64| (sequence * 500 + id).to_le_bytes());
+                let batch = batch::header(table, 1, 500).into_iter().chain(ids).chain([0; 2000]).collect();
+                let (tag, claims) =
+                    (PushTag { session, sequence, answered_below: sequence }, Default::default());
+                insist(
+                    world,
+                    SHARD,
+                    &Op::Push { shard: SHARD, tag, writer: None, claims, tables_version: table.0, batch },
+                );
+            }
+            world.run_for(ms(500));
+            let before = world.report(0).unwrap();
+            let limits = world.limits_for_next_starts();
+            limits.overdraft_bytes = limits.piece_bytes as u64;
+            world.wipe(0);
+            world.set_memory_limit(0, before.row_bytes / 2);
+            world.start(0);
+            world.run_for(ms(10_000));
+            assert_eq!(world.replica(0, SHARD).unwrap().phase, Phase::Copying);
+            let problems = world.status().unwrap().problems;
+            assert!(problems.iter().any(|it| it.starts_with("n0: at the memory limit")), "{problems:?}");
+            world.crash(0);
+            world.set_memory_limit(0, before.memory_limit_bytes);
+            world.add_worker();
         },
     );
 }

@@ -75,6 +75,26 @@ fn the_replicas_of_a_node_that_dies_at_every_start_are_rebuilt_elsewhere() {
 }
 
 #[test]
+fn a_node_that_refills_many_shards_in_turn_is_left_alone() {
+    let stage = |plan: &mut Plan| {
+        (plan.settings.shards, plan.settings.grace, plan.workload.step) = (128, GRACE, ms(500));
+    };
+    tell(stage, |world| {
+        world.run_for(GRACE);
+        let began = world.now();
+        world.wipe(0);
+        (1..3).for_each(|other| world.delay(0, other, ms(120)));
+        world.start(0);
+        world.eventually(|world| {
+            assert!(world.map().unwrap().nodes.values().all(|it| !it.stalled), "a sound node is blamed");
+            let is_whole = |shard| world.replica(0, shard).is_some_and(|it| it.whole);
+            world.shards().into_iter().all(is_whole).then_some(()).ok_or("the copies do not end".into())
+        });
+        assert!(world.now() - began > GRACE * 2, "the copies are not slow enough");
+    });
+}
+
+#[test]
 fn a_slow_copy_is_left_alone() {
     let stage = |plan: &mut Plan| {
         five_nodes(plan);

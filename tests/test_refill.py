@@ -1,5 +1,4 @@
-"""A node that returns empty asks for all its shards at once, and is then blamed for those that had
-to wait."""
+"""A node that returns empty is not blamed for the shards that wait their turn."""
 
 import time
 
@@ -10,14 +9,11 @@ from capped_links import limit_links, three_zones
 from cluster import StartCluster
 
 
-@pytest.mark.open_bug("Rebuilds and moves can stall or repeat", always=False)
+@pytest.mark.heavy
 @pytest.mark.isolated
-@pytest.mark.parametrize("shards", [192, 6], ids=["many_shards", "control_few_shards"])
-def test_a_sound_node_that_is_being_refilled_is_not_taken_for_stalled(
-    start_cluster: StartCluster, shards: int
-) -> None:
+def test_a_sound_node_that_is_being_refilled_is_not_taken_for_stalled(start_cluster: StartCluster) -> None:
     """The grace period is short only to keep the test short."""
-    cluster, _ = three_zones(start_cluster, "1GiB", shards=shards, init_arguments=["--grace", "15s"])
+    cluster, _ = three_zones(start_cluster, "1GiB", shards=192, init_arguments=["--grace", "15s"])
     with cluster.connect() as client:
         client.table("rows", dim=64).load(np.ones((1_000_000, 64), np.float32), timeout=90)
     limit_links(cluster, 60)

@@ -1,10 +1,8 @@
-"""Beside one slow disk, each change of members deposes the leader, and the rebuild starts over."""
+"""Beside one slow disk, a change of members deposes no leader."""
 
 import time
-from contextlib import ExitStack
 
 import numpy as np
-import pytest
 
 from cluster import StartCluster
 from slow_disks import slow_syncs
@@ -12,15 +10,7 @@ from slow_disks import slow_syncs
 IDS, GRADIENTS = np.arange(400), np.ones((400, 8), np.float32)
 
 
-@pytest.mark.open_bug("Rebuilds and moves can stall or repeat", always=False)
-@pytest.mark.parametrize(
-    ("is_slow", "returns"),
-    [(True, False), (False, True), (True, True)],
-    ids=["control_stays_away", "control_quick_disks", "returns_empty"],
-)
-def test_pushes_go_on_while_an_empty_node_is_rebuilt_beside_a_slow_disk(
-    start_cluster: StartCluster, is_slow: bool, returns: bool
-) -> None:
+def test_pushes_go_on_while_an_empty_node_is_rebuilt_beside_a_slow_disk(start_cluster: StartCluster) -> None:
     """Two of three nodes save a push in about 2 s. The return of the third must not stop that."""
     cluster = start_cluster(shards=12, init_arguments=["--grace", "10m"])
     lost, slow, _ = cluster.nodes
@@ -30,12 +20,9 @@ def test_pushes_go_on_while_an_empty_node_is_rebuilt_beside_a_slow_disk(
     table.push(IDS, GRADIENTS).result()
 
     is_saved = True
-    with ExitStack() as faults:
-        if is_slow:
-            faults.enter_context(slow_syncs(slow, 1.0))
+    with slow_syncs(slow, 1.0):
         table.push(IDS, GRADIENTS).result()
-        if returns:
-            lost.start()
+        lost.start()
         deadline = time.monotonic() + 15
         try:
             while time.monotonic() < deadline:

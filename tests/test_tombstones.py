@@ -1,6 +1,7 @@
 """`recover` brings back no writer that was forgotten, node that was drained, or table that was dropped."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -83,6 +84,32 @@ def test_a_reused_name_skips_no_batch_after_all_shards_are_loaded_from_a_snapsho
     cluster.run("recover", "--yes", "--from", str(tmp_path / "snapshot"), "--same-table", "counts")
     cluster.wait_healthy()
     assert_only_w_is_stopped(cluster)
+
+
+def test_one_call_does_not_forget_the_names_next_job(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, shards=1, replicas=1)
+    others = [it for it in cluster.nodes if it not in cluster.replicas(0)]
+    train(cluster, "w", 5)
+    with cluster.connect() as operator, cluster.connect() as watcher, ThreadPoolExecutor() as pool:
+        with as_writer(cluster) as old:
+            table = counts(old)
+
+            def is_fenced() -> bool:
+                try:
+                    old.resume(table, timeout=PATIENCE_S)
+                except embedps.Fenced:
+                    return True
+                return False
+
+            for node in others:
+                node.pause()
+            forgetting = pool.submit(operator.forget_writer, "w", 3 * PATIENCE_S)
+            eventually(is_fenced, "the shard to forget the name")
+        train(cluster, "w", 3)
+        for node in others:
+            node.resume()
+        forgetting.result()
+        assert (position(cluster, "w"), held(counts(watcher))) == (3, [8])
 
 
 @pytest.mark.parametrize("lost", [3, 2], ids=["from a map", "from a replica"])

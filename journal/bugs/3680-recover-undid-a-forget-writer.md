@@ -13,3 +13,4 @@
 **Cost.** `forget_writer` needs the catalog, and takes three more round trips. Nothing is recorded at level 1, or by a worker of 0.3.0. The map lists 16,384 names; a state from before the oldest has all writers of the team stopped that forgot most.
 
 **Attacked.** A tester found that any later restore hid the tombstone from `recover --from`, which took that restore for one of the same snapshot. That exception is gone. So a name that was forgotten after a snapshot is now blocked even if that very snapshot has been restored since.
+The call also began again whenever it found the name back at its end, and so forgot a job that had started meanwhile. Now it does so only if a shard has been recovered during the call (`test_one_call_does_not_forget_the_names_next_job`).

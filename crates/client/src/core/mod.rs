@@ -20,6 +20,7 @@ mod pace;
 mod pull;
 mod push;
 mod recovered;
+mod recoveries;
 mod routes;
 mod slices;
 mod slow_calls;
@@ -42,6 +43,7 @@ use self::context::{Context, Task, Topic};
 pub use self::nodes::Pace;
 use self::pull::Pulls;
 use self::push::Pushes;
+use self::recoveries::Recoveries;
 pub use self::slow_calls::SlowCall;
 pub use self::tables::TableCall;
 use self::tables::TableCalls;
@@ -115,6 +117,7 @@ pub struct Core {
     pushes: Pushes,
     tables: TableCalls,
     writers: WriterCalls,
+    recoveries: Recoveries,
     closed: bool,
     /// Why it takes no more calls, though it is open.
     misdirected: Option<String>,
@@ -131,6 +134,7 @@ impl Core {
             pushes: Pushes::default(),
             tables: TableCalls::default(),
             writers: WriterCalls::default(),
+            recoveries: Recoveries::default(),
             closed: false,
             misdirected: None,
         }
@@ -236,6 +240,11 @@ impl Core {
         self.writers.keys_aside.remove(name)
     }
 
+    /// Grows when a call about writers finds that a shard has been recovered since the last.
+    pub(crate) fn recoveries(&self) -> u64 {
+        self.recoveries.count
+    }
+
     /// Forgets a call. A push cannot be taken back.
     pub(crate) fn cancel(&mut self, call: CallId) {
         self.pulls.cancel(&mut self.cx, call);
@@ -314,6 +323,9 @@ impl Core {
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
             Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
             Topic::Writer(serial) => {
+                if let (Some(shard), Ok(Answer::Writers(page))) = (shard, &response.result) {
+                    self.recoveries.hear(shard, page.index);
+                }
                 self.writers.handle(cx, &mut self.pushes.writer, (serial, attempt), response.result);
             }
             Topic::Probe(_) => cx.probe_answered(from, attempt),

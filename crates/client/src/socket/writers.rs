@@ -101,10 +101,12 @@ impl Client {
             if name == WriterState::UNLISTED {
                 return Ok(());
             }
+            let recoveries = || self.driver().lock().core.recoveries();
+            let before = recoveries();
             self.ask_catalog(TableCall::WriterForgotten(name.into()), left()).await?;
-            // A shard may have been recovered before there was a tombstone.
-            if self.ask_shards(WriterCall::Look(name.into()), left()).await?.values().all(|it| it.is_empty())
-            {
+            // A shard may have been recovered before there was a tombstone. Otherwise any position is the next job's.
+            let positions = self.ask_shards(WriterCall::Look(name.into()), left()).await?;
+            if recoveries() == before || positions.values().all(|it| it.is_empty()) {
                 return Ok(());
             }
         }

@@ -125,6 +125,21 @@ impl World {
         number
     }
 
+    /// Has every worker take a step now, besides its usual ones.
+    pub fn step_together(&mut self) {
+        for number in 0..self.workers.len() {
+            let Some(mut worker) = self.workers[number].take_if(|it| !it.resting) else { continue };
+            self.step(&mut worker);
+            self.poll_worker(&mut worker);
+            self.workers[number] = Some(worker);
+        }
+    }
+
+    /// Changes [`crate::Workload::step`].
+    pub fn set_step(&mut self, step: Duration) {
+        self.plan.workload.step = step;
+    }
+
     /// Has the first worker push once, and all of them rest from then on.
     pub fn begin_lone_push(&mut self) {
         self.workers.iter_mut().flatten().for_each(|worker| worker.resting = true);

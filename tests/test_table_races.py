@@ -206,3 +206,22 @@ def test_a_worker_of_two_tables_rounds_nothing_for_a_former_wire(start_cluster: 
         other.push([0], np.ones((1, 1), np.float32))
         table.push([0], np.array([[-1000, -1]], np.float32)).result(PATIENCE_S)
         assert operator.table("t").pull([0]).tolist() == [[1000, 1]]
+
+
+def test_a_clone_has_the_settings_that_its_source_got_just_before_the_cut(cluster, client, name, monkeypatch):
+    client.table(name, 1, lifetime=embedps.Lifetime(max_rows=100))
+
+    def grow(timeout):
+        monkeypatch.undo()
+        with cluster.connect() as other:
+            other.table(name).alter(lifetime=embedps.Lifetime(max_rows=10_000), wire="bfloat16")
+            other.table(name).load(np.ones((1000, 1)))
+
+    monkeypatch.setattr(client._connection, "flush", grow)
+    copy = client.clone_table(name, f"{name}-2", dim=2)
+    assert (copy.dim, copy.wire, copy.lifetime.max_rows, copy.stats()["rows"]) == (
+        2,
+        "bfloat16",
+        10_000,
+        1000,
+    )

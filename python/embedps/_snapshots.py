@@ -155,9 +155,9 @@ def restore(
 
 def clone(connection: Connection, source: Table, name: str, given: dict[str, Any], timeout: float) -> Table:
     """`given` are the parts of its definition that are not the source's."""
-    definition, keeps_rate = source._definition().with_parts(given), "optimizer" not in given
+    definition = source._definition().with_parts(given)
     connection.flush(timeout)
-    arguments = source._native, name, definition, keeps_rate, timeout
+    arguments = source._native, name, definition, list(given), timeout
     with _interruptible(connection.native.clone_table(*arguments)) as transfer:
         _, (table,), warnings = transfer.restored()
     for warning in warnings:

@@ -128,7 +128,9 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
                 let kept = old.optimizer.has_state_per_weight().then_some(old.state);
                 let state = state.or(kept).unwrap_or_default();
                 let spec = settings.apply(TableSpec { dim, storage, state, ..old })?;
-                Ok(Target { name: new_name, spec, keeps_rate: settings.lr.is_none() })
+                let chosen =
+                    settings.aspects().union(Aspects { optimizer: optimizer.is_some(), ..Aspects::NONE });
+                Ok(Target { name: new_name, spec, keeps_rate: settings.lr.is_none(), chosen })
             };
             connection.run(async |job| clone(job, &name, target).await).await
         }

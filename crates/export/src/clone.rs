@@ -12,7 +12,7 @@ use embedps_admin::{PageRun, Purpose};
 use embedps_client::{Edit, Error, PushPlan};
 use embedps_protocol::ShardId;
 use embedps_table::batch::Page;
-use embedps_table::{Conversion, Cursor, Rate, Table, TableId, TableSpec, USE_FLOATS};
+use embedps_table::{Alteration, Aspects, Conversion, Cursor, Rate, Table, TableId, TableSpec, USE_FLOATS};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::columns::Columns;
@@ -33,6 +33,8 @@ pub struct Target {
     pub spec: TableSpec,
     /// Whether it starts with the source's present learning rate, and not with its definition's.
     pub keeps_rate: bool,
+    /// The aspects of `spec` that the caller has chosen. The others are the source's, as of the cut.
+    pub chosen: Aspects,
 }
 
 /// What a clone has made.
@@ -57,7 +59,9 @@ struct Cloning<'a> {
 pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Result<Cloned> {
     let failed = || Purpose::Clone.nothing_done();
     let (expected_rows, ticket) = prepare(job, source, &target).await.with_context(failed)?;
-    let Target { name, spec, keeps_rate } = target;
+    let spec = follow_alterations(source, &ticket.tables[0].1.definition, &target).with_context(failed)?;
+    let source = &Table { spec: ticket.tables[0].1.definition, ..source.clone() };
+    let Target { name, keeps_rate, .. } = target;
     let rate = if keeps_rate { ticket.tables[0].1.rate() } else { Rate::chosen(spec.optimizer.lr()) };
     let lowers_capacity = spec.max_rows() < source.spec.max_rows();
     let expected_rows = if lowers_capacity { expected_rows.min(spec.max_rows()) } else { expected_rows };
@@ -102,11 +106,21 @@ async fn prepare(job: &Job<'_>, source: &Table, Target { name, spec, .. }: &Targ
     let rows = job.usage(source).await?.rows;
     let notes = Notes { metadata: "{}".into(), dense: None };
     let ticket = cut(job, Some(slice::from_ref(&source.name)), notes).await?;
-    let (id, cut) = &ticket.tables[0];
-    ensure!(*id == source.id, "table {:?} has just been replaced; try again", source.name);
-    // The target's definition was made from the source's.
-    ensure!(cut.definition == source.spec, "table {:?} has just been altered; try again", source.name);
+    ensure!(ticket.tables[0].0 == source.id, "table {:?} has just been replaced; try again", source.name);
     Ok((rows, ticket))
+}
+
+/// The target's definition was made from the source's, which may have been altered before the cut.
+fn follow_alterations(source: &Table, at_cut: &TableSpec, target: &Target) -> Result<TableSpec> {
+    let Aspects { optimizer, lifetime, wire } = target.chosen;
+    let was_kept = source.spec.with(target.chosen, at_cut) == source.spec;
+    ensure!(
+        was_kept,
+        "table {:?} has just been altered in a setting that the clone changes; try again",
+        source.name
+    );
+    let aspects = Aspects { optimizer: !optimizer, lifetime: !lifetime, wire: !wire };
+    Ok(Alteration { aspects, model: *at_cut }.apply(&target.spec)?)
 }
 
 impl Filler for Cloning<'_> {

@@ -509,12 +509,15 @@ impl Client {
         source: &Table,
         name: String,
         definition: Definition,
-        keeps_rate: bool,
+        given: Vec<String>,
         timeout: f64,
     ) -> PyResult<Transfer> {
         let spec = TableSpec { altered: source.0.spec.altered, ..definition.spec()? };
         spec.validate().map_err(|why| PyValueError::new_err(format!("table {name:?}: {why}")))?;
-        let target = embedps_export::Target { name, spec, keeps_rate };
+        let [optimizer, lifetime, wire] =
+            ["optimizer", "lifetime", "wire"].map(|part| given.iter().any(|it| it == part));
+        let chosen = embedps_table::Aspects { optimizer, lifetime, wire };
+        let target = embedps_export::Target { name, spec, keeps_rate: !optimizer, chosen };
         Transfer::clone_table(self.home.config(), source.0.clone(), target, seconds(timeout))
     }
 

@@ -40,6 +40,10 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1782: A crash beside a reboot still needs an operator](1782-a-crash-beside-a-reboot.md)
 - [3136: The seal of a checkpoint](3136-the-seal-of-a-checkpoint.md)
 - [3340: One table in two lines of maps](3340-two-lines-of-maps.md)
+- [3606: An orderly stop leaves no token](3606-no-token-for-an-orderly-stop.md)
+- [3607: The last of two voters still does not go on alone](3607-the-last-voter-does-not-go-on.md)
+- [3684: Tombstones in the map](3684-tombstones-in-the-map.md)
+- [3688: Two limits that stay](3688-two-limits-that-stay.md)
 
 ## The link, flow control and overload
 
@@ -64,6 +68,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2190: Small parts beside the floor, and the kept relay](2190-small-parts-beside-the-floor.md)
 - [2192: Two waits that had grown](2192-two-waits-that-had-grown.md)
 - [2193: Overload on full CPUs](2193-overload-on-full-cpus.md)
+- [3645: Surges and a lost zone on 12 and 24 nodes](3645-surges-on-many-nodes.md)
 
 ## Slow and stuck nodes
 

@@ -66,6 +66,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3339: Removed nodes on old disks passed over a silent catalog](3339-removed-nodes-passed-over-the-catalog.md)
 - [3555: `recover` revived a bound that a rollback had undone, and evicted later rows](3555-recover-revived-a-bound.md)
 - [3556: `recover --name` gave the chosen name to another table](3556-recover-gave-a-chosen-name-away.md)
+- [3680: `recover` undid a `forget_writer`](3680-recover-undid-a-forget-writer.md)
+- [3681: `recover` of the catalog forgot drains and drops](3681-recover-forgot-drains-and-drops.md)
+- [3707: `recover --from` evicted rows after a split](3707-a-refill-evicted-rows-after-a-split.md)
+- [3708: After `recover --from`, a reused name skipped batches of a restored table](3708-a-reused-name-skipped-batches-of-a-restored-table.md)
 
 ## Old disks and former members
 
@@ -100,6 +104,12 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3133: A removed peer's checkpoint barred a rebuild](3133-a-removed-peers-checkpoint-barred-a-rebuild.md)
 - [3134: A replay after `recover` from a checkpoint was wrong](3134-a-replay-after-recover-from-a-checkpoint-was-wrong.md)
 - [3135: A writer skipped batches after a restore](3135-a-writer-skipped-batches-after-a-restore.md)
+- [3600: A replica that restarted before its check had to recover twice](3600-an-unchecked-replica-recovered-twice.md)
+- [3601: A deleted mark went unnoticed](3601-a-deleted-mark.md)
+- [3602: A worker halted a cluster that had gone back on purpose](3602-a-worker-halted-a-cluster-that-had-gone-back.md)
+- [3603: A forced `recover` left a sound shard on one node](3603-a-forced-shard-depended-on-one-node.md)
+- [3604: A split passed an unnoticed rollback on](3604-a-split-passed-a-rollback-on.md)
+- [3605: Former members with a longer log halted an idle shard](3605-former-members-halted-an-idle-shard.md)
 
 ## Damaged, full and unreadable disks
 
@@ -183,6 +193,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
 - [1223: Open: a sound node is given up across one cut lane](1223-open-a-sound-node-is-given-up-across-a-cut.md)
 - [1224: Open: five failing seeds that were not studied](1224-open-five-seeds-that-were-not-studied.md)
+- [3660: One cut link to the catalog's leader](3660-one-cut-link-to-the-catalogs-leader.md)
 
 ## Forming, draining and repairing a cluster
 
@@ -214,6 +225,14 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3541: Two forged frames](3541-forged-frames-at-level-1.md)
 - [3542: A split gave one zone a majority](3542-a-split-crowded-a-zone.md)
 - [3546: An added node came back undrained](3546-an-added-node-came-back-undrained.md)
+- [3620: A reboot beside a lost zone needed `recover`](3620-a-reboot-beside-a-lost-zone.md)
+- [3621: The late node of a returning zone was given up at once](3621-a-late-node-of-a-returning-zone.md)
+- [3622: Beside a slow disk, a rebuild deposed the leader again and again](3622-a-rebuild-beside-a-slow-disk.md)
+- [3623: A sound node that refilled many shards was called stalled](3623-a-refilled-node-was-called-stalled.md)
+- [3624: `EmbedpsReplicasMissing` was silent in a stuck rebuild](3624-a-silent-alert-in-a-stuck-rebuild.md)
+- [3625: `status` did not say that a copy lacked memory](3625-a-copy-without-memory-beside-a-restore.md)
+- [3626: While the hot shard kept changing, new nodes got no replicas](3626-a-hot-shard-that-keeps-changing.md)
+- [3627: Open: taking a silent voter's vote after a few seconds makes things worse](3627-taking-a-vote-after-seconds.md)
 
 ## Overload and narrow links
 
@@ -247,6 +266,11 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [2194: Four stories on an edge](2194-four-stories-on-an-edge.md)
 - [3031: Retries of declined pulls kept a cluster down](3031-declined-pulls-kept-a-cluster-down.md)
 - [3034: A full line starved some workers](3034-a-full-line-starved-workers.md)
+- [3640: Nodes with eight threads saved nothing over long round trips](3640-large-nodes-did-not-reach-far.md)
+- [3641: Overload raised no alert](3641-overload-raised-no-alert.md)
+- [3642: A relay lost its answers](3642-a-relay-lost-its-answers.md)
+- [3643: Pushes waited for many rounds at an overloaded shard](3643-pushes-waited-for-many-rounds.md)
+- [3644: Old delays excused a slow leader for good](3644-old-delays-excused-a-slow-leader.md)
 
 ## Memory
 
@@ -309,6 +333,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3433: Rows expired while their granted push was arriving](3433-rows-expired-while-their-push-arrived.md)
 - [3434: A new leader waited for only one push of each worker](3434-a-new-leader-waited-for-one-push.md)
 - [3435: A push whose session had ended kept no rows alive](3435-an-ended-session-kept-no-rows.md)
+- [3662: Sweeps of many tables held up every step](3662-sweeps-of-many-tables-held-up-steps.md)
 
 ## Hostile input, tokens and secrets
 
@@ -348,6 +373,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3430: A team could not restore its snapshot of many tables](3430-a-team-could-not-restore-many-tables.md)
 - [3431: A team's restore stopped writers without a warning](3431-a-teams-restore-did-not-warn.md)
 - [3432: A learning rate of -0.0 made replicas differ](3432-a-negative-zero-rate.md)
+- [3701: A rotation to a narrower token stopped the job](3701-a-narrower-token-stopped-the-job.md)
+- [3702: A byte order mark hid the first entry of a PEM file](3702-a-byte-order-mark-hid-a-certificate.md)
 
 ## The client and writers
 
@@ -373,6 +400,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [2032: A gateway served a swapped table](2032-a-gateway-served-a-swapped-table.md)
 - [3550: After a restore, a repeated batch passed the undone ones](3550-a-repeated-batch-passed-undone-ones.md)
 - [3551: A follower wiped a copy that was trained a second time](3551-a-follower-wiped-a-copy-trained-twice.md)
+- [3703: A forked child that closed its descriptors could not reconnect](3703-a-daemon-could-not-reconnect.md)
+- [3704: Commands refused `1y` and a trailing comma](3704-commands-refused-valid-values.md)
+- [3705: Each call after a pause waited 2 s in an outage](3705-calls-waited-for-wires-in-an-outage.md)
+- [3710: A young client failed when a former node's address was reused](3710-a-young-client-failed-when-a-former-node-was-reused.md)
 
 ## Changes to tables
 
@@ -403,6 +434,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3372: A deletion that was in doubt was applied in part](3372-a-deletion-was-applied-in-part.md)
 - [3560: A step's second table was rounded for a former wire](3560-a-second-table-after-a-pause.md)
 - [3561: A full node gave up a restore's empty tables](3561-a-full-node-gave-up-empty-tables.md)
+- [3661: Alterations restarted every rebuild](3661-alterations-restarted-every-rebuild.md)
+- [3663: More candidates forgot all counts](3663-more-candidates-forgot-all-counts.md)
+- [3664: Snapshots lack the admission counts from release 0.2.0 (open)](3664-open-snapshots-lack-the-counts-of-0.2.0.md)
+- [3665: An altered lifetime held up other tables' steps](3665-an-altered-lifetime-held-up-steps.md)
+- [3709: A lookup without IDs had the `dim` of a name's former table](3709-an-empty-lookup-had-a-former-dim.md)
+- [3711: A clone took a `max_rows` below the number of shards](3711-a-clone-took-too-few-rows.md)
+- [3712: An `alter` of its source failed a clone](3712-an-alter-failed-a-clone.md)
 
 ## PyTorch
 
@@ -501,6 +539,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3495: A save after a roll-back was taken for a replay](3495-a-save-after-a-roll-back-was-taken-for-a-replay.md)
 - [3496: A whole model was taken for a part](3496-a-whole-model-was-taken-for-a-part.md)
 - [3497: A squared gradient could not be kept](3497-a-squared-gradient-could-not-be-kept.md)
+- [3720: A wrapping optimizer pushed in parts](3720-a-wrapping-optimizer-pushed-in-parts.md)
+- [3721: A repeated batch ran half of the model twice](3721-a-repeated-batch-ran-half-of-the-model-twice.md)
+- [3722: A pipeline kept a failed step too long](3722-a-pipeline-kept-a-failed-step-too-long.md)
+- [3723: Prefetched rows outlived another client's restore](3723-prefetched-rows-outlived-another-clients-restore.md)
+- [3724: A save during a replay had later rows](3724-a-save-during-a-replay-had-later-rows.md)
+- [3725: A load left a frozen table empty](3725-a-load-left-a-frozen-table-empty.md)
+- [3726: A save misread its path and its timeout](3726-a-save-misread-its-path-and-its-timeout.md)
 
 ## Snapshots, restores and imports
 
@@ -546,6 +591,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3454: Rows expired early in a clone or a snapshot](3454-cuts-without-holds.md)
 - [3455: `restore --drop-first` was unsafe beside restarts and splits](3455-drop-first-beside-restarts-and-splits.md)
 - [3456: A checksum file or `chdir` made a backup fail](3456-stray-checksums-and-relative-paths.md)
+- [3682: After a swap, a restore gave an object the other table's rows](3682-a-restore-gave-an-object-another-tables-rows.md)
+- [3683: A failed `restore --drop-first` freed its tables' names](3683-a-failed-drop-first-freed-its-names.md)
+- [3685: Beside a lost shard, creating a table with `max_rows` timed out](3685-a-lost-shard-held-up-new-tables.md)
+- [3686: A restore outlasted its timeout](3686-a-restore-outlasted-its-timeout.md)
+- [3687: A team could not free the name of a table that had left its prefix](3687-a-team-could-not-free-a-former-name.md)
+- [3690: A restore replaced a table that was swapped in while it loaded](3690-a-restore-replaced-a-table-that-was-swapped-in.md)
+- [3706: Programs of 0.3.0 copied a part of a table after a split](3706-earlier-programs-copied-half-a-table-after-a-split.md)
 
 ## Following
 
@@ -597,6 +649,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3518: Beside a paused node, a gateway took seconds to refuse a token](3518-a-gateway-was-slow-to-refuse-a-token.md)
 - [3519: Ten seconds after SIGTERM, a gateway cut off calls that still had time](3519-a-stopping-gateway-cut-calls-off.md)
 - [3520: The error of a real bad sector ended the whole node](3520-a-bad-sector-ended-the-node.md)
+- [3700: A log that nobody read stopped the cluster](3700-an-unread-log-stopped-the-cluster.md)
 
 ## Tests and the simulator
 

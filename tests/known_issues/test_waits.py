@@ -64,7 +64,7 @@ class Lanes:
             pass_on(1, 0)
 
 
-@pytest.mark.open_bug("One cut or slow link can stop pushes or the creation of tables", always=False)
+@pytest.mark.open_bug("Three dead connections at once can delay a push for many seconds", always=False)
 @pytest.mark.parametrize("cuts", [1, 3], ids=["control", "three-cuts"])
 def test_a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, cuts: int

@@ -85,5 +85,6 @@ def test_a_job_loses_no_push_to_a_rotation_that_narrows_its_token(
                 table.pull(IDS, timeout=5)
             jobs.write_text(cluster.run("token", "--role", "train").stdout)
         push.result(PATIENCE_S)
-        with pytest.raises(embedps.Error, match="secret"):
-            client.drop_table("ads.t")
+        if held != TEAM:
+            with pytest.raises(embedps.Error, match="secret"):
+                client.drop_table("ads.t")

@@ -23,10 +23,14 @@ def test_empty_tables_take_about_the_memory_that_is_counted(start_cluster: Start
 
 
 @pytest.mark.heavy
-def test_many_writers_of_many_tables_can_push(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize(("tables", "all_fit"), [(100, True), (400, False)])
+def test_many_writers_of_many_tables_can_push(
+    start_cluster: StartCluster, tables: int, all_fit: bool
+) -> None:
+    """A writer for which there is no room may be turned away by `connect` or `resume`, but not later."""
     cluster = start_cluster(3, shards=48, serve_arguments=["--memory-limit", "512MiB"])
     with cluster.connect() as client:
-        for nth in range(100):
+        for nth in range(tables):
             client.table(f"table-{nth}", dim=8)
 
     def join(nth: int) -> embedps.Client | None:
@@ -46,7 +50,7 @@ def test_many_writers_of_many_tables_can_push(start_cluster: StartCluster) -> No
     with ThreadPoolExecutor(16) as pool:
         writers = [writer for writer in pool.map(join, range(128)) if writer]
         errors = [error for error in pool.map(push, writers) if error]
-    assert len(writers) == 128
+    assert writers and (len(writers) == 128) == all_fit
     assert not errors, (
         f"{len(errors)} of {len(writers)} writers that were let in cannot push: {str(errors[0])[-200:]}"
     )

@@ -331,6 +331,7 @@ class Client:
             ShardUnavailable: Some shards did not answer within `timeout` seconds.
             TableNotFound: A table has been dropped, even if another now has its name.
             Error: A restore has left the position unknown. It stays so until `forget_writer`.
+                Or a shard has no room for this writer's positions in these tables.
 
         Examples:
             >>> for restart in range(2):

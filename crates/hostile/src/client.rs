@@ -203,6 +203,9 @@ impl Client {
                 writers: vec![WriterState { name, holder: None, positions: vec![(self.table, 3)] }],
             },
             4 if self.tag.sequence % 2 == 1 => WriterOp::ForgetUnlisted { tables: vec![self.table] },
+            5 if self.tag.sequence % 2 == 1 => {
+                WriterOp::Reserve { name, holder: KEY, tables: vec![self.table] }
+            }
             _ => WriterOp::Take { name, holder: KEY, seen },
         }
     }

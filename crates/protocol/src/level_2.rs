@@ -8,7 +8,9 @@ use std::sync::Arc;
 use embedps_table::{StateStorage, Table, TableEdit, TableSpec};
 
 use crate::layout::Layout;
-use crate::{Address, Answer, Change, CutFate, Decline, Level, Levels, Op, Order, Refusal, RestoreStep};
+use crate::{
+    Address, Answer, Change, CutFate, Decline, Level, Levels, Op, Order, Refusal, RestoreStep, WriterOp,
+};
 
 impl Level {
     /// That of release 0.4.0.
@@ -96,6 +98,17 @@ impl Change {
     }
 }
 
+impl WriterOp {
+    /// Makes it one that this level has.
+    pub fn adapt_to(&mut self, level: Level) {
+        if let Self::Reserve { name, .. } = self
+            && level < Level::SECOND
+        {
+            *self = Self::Look { name: name.clone() };
+        }
+    }
+}
+
 impl Op {
     /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
     pub fn adapt_to(&mut self, levels: Levels) {
@@ -103,6 +116,7 @@ impl Op {
             _ if levels.newest >= Level::SECOND => {}
             Self::Scan { then, .. } => then.clear(),
             Self::Changes { queries, .. } => queries.truncate(1),
+            Self::Writers { op, .. } => op.adapt_to(levels.newest),
             _ => {}
         }
     }
@@ -121,6 +135,7 @@ impl Op {
     pub fn level(&self) -> Level {
         match self {
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
+            Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),

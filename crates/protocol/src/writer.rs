@@ -139,9 +139,20 @@ pub enum WriterOp {
     ForgetUnlisted {
         tables: Vec<TableId>,
     },
+    /// A look that also sets room aside for positions in these tables, if `holder` still has the name. Level 1 takes it for a look.
+    Reserve {
+        name: Arc<str>,
+        holder: u64,
+        tables: Vec<TableId>,
+    },
 }
 
 impl WriterOp {
+    /// Whether it may change a holder or a position.
+    pub fn is_update(&self) -> bool {
+        !matches!(self, Self::Look { .. } | Self::List { .. } | Self::Reserve { .. })
+    }
+
     /// What it takes, in memory or encoded.
     pub(crate) fn bytes(&self) -> usize {
         let held_bytes = match self {
@@ -150,6 +161,7 @@ impl WriterOp {
             | Self::Take { name, .. }
             | Self::Forget { name, .. } => name.len(),
             Self::ForgetUnlisted { tables } => list_bytes(tables),
+            Self::Reserve { name, tables, .. } => name.len() + list_bytes(tables),
             Self::Raise { writers } => {
                 list_bytes(writers)
                     + writers.iter().map(|writer| size_of_val(&*writer.positions)).sum::<usize>()

@@ -26,7 +26,7 @@ use crate::Error;
 pub enum WriterCall {
     /// Makes this client the writer of that name, and fences the process that was.
     Take(Arc<str>),
-    /// Reads this writer's positions in these tables, and lets their numbers begin again.
+    /// Reads this writer's positions in these tables, reserves room for those that it lacks, and lets their numbers begin again.
     Resume(Vec<TableId>),
     /// Reads all writers' positions.
     List,
@@ -59,6 +59,8 @@ struct Call {
     what: WriterCall,
     /// The name that it is about, or where its list starts.
     name: Arc<str>,
+    /// The request of its first round.
+    look: WriterOp,
     deadline: Time,
     /// When it is to start with a look.
     starts_at: Option<Time>,
@@ -145,10 +147,19 @@ impl WriterCalls {
             WriterCall::Resume(_) | WriterCall::Join(_) => writer.ok_or_else(Error::no_writer)?.name.clone(),
             WriterCall::List => "".into(),
         };
+        let look = match (&what, writer) {
+            (WriterCall::List, _) => WriterOp::List { after: name.clone() },
+            (WriterCall::Resume(tables), Some(writer)) => {
+                let tables = Vec::from_iter(BTreeSet::from_iter(tables.iter().copied()));
+                WriterOp::Reserve { name: name.clone(), holder: writer.holder, tables }
+            }
+            _ => WriterOp::Look { name: name.clone() },
+        };
         let (starts_at, ranges, round) = (Some(cx.now), cx.routing().ranges.clone(), Round::default());
         let call = Call {
             what,
             name,
+            look,
             deadline,
             starts_at,
             ranges,
@@ -182,15 +193,10 @@ impl WriterCalls {
             self.end(cx, id, Err(Error::Unavailable(outages)));
             return None;
         }
-        let (deadline, name) = (call.deadline, call.name.clone());
+        let (deadline, op) = (call.deadline, call.look.clone());
         if call.starts_at.take_if(|at| *at <= cx.now).is_none() {
             return Some(call.starts_at.map_or(deadline, |at| at.min(deadline)));
         }
-        let op = if call.what == WriterCall::List {
-            WriterOp::List { after: name }
-        } else {
-            WriterOp::Look { name }
-        };
         call.ranges = cx.routing().ranges.clone();
         let in_place = cx.map.current.iter().flat_map(|map| map.tables.visible());
         call.tables = in_place.cloned().collect();

@@ -352,7 +352,8 @@ impl Driver {
     pub(super) fn release_held(self: &Arc<Self>, node: &Address, levels: Levels) {
         let _ = self.act(|state, now| {
             let Some(link) = state.links.get_mut(node) else { return };
-            for request in link.held.drain(..) {
+            for mut request in link.held.drain(..) {
+                request.op.adapt_to(levels);
                 match levels.refuse_for(node, &request.op).map(|it| Response::bare(request.id, Ok(it))) {
                     Some(refusal) => state.core.handle_response(now, node, refusal),
                     None => _ = link.outbox.send(request),

@@ -209,6 +209,11 @@ impl Within<'_> {
             WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
                 self.name(name)
             }
+            // A table that has left the prefix fails its first batch, and not this.
+            WriterOp::Reserve { name, tables, .. } => {
+                tables.retain(|id| self.tables.get(*id).is_none_or(|table| self.prefix.covers(&table.name)));
+                self.name(name)
+            }
             WriterOp::List { after } => {
                 if !self.prefix.covers(after) {
                     after.clone_from(&self.prefix.0);

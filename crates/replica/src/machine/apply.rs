@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use embedps_protocol::{
     Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Level, Loss, MapDelta, Position,
-    PushTag, Refusal, SessionId, ShardId, Team, WriterOp, WriterTag,
+    PushTag, Refusal, SessionId, ShardId, Team, WriterTag,
 };
 use embedps_table::{Cursor, Table, TableChanges, TableId, batch, mix};
 
@@ -360,7 +360,7 @@ fn is_visible(command: &Command) -> bool {
         | Command::LaggingSweep { .. }
         | Command::Shrink(..)
         | Command::AddTables(_) => true,
-        Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),
+        Command::Writers { op, .. } => op.is_update(),
         Command::Catalog(changes) => changes.iter().any(is_of_tables),
         _ => false,
     }

@@ -102,10 +102,13 @@ impl Node {
         &mut self,
         map: &Arc<ClusterMap>,
         mut asker: Asker,
-        op: Op,
+        mut op: Op,
         screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
         // Nothing of a later level is relayed or logged.
+        if let Op::Writers { op, .. } = &mut op {
+            op.adapt_to(self.cx.levels.active);
+        }
         if op.level() > self.cx.levels.active {
             return self.ask_catalog(map, asker, |it| it.refuse_early(op.level()));
         }

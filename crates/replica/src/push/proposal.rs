@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::{
-    Change, Claims, Command, CutStep, PushTag, RestoreStep, SessionId, SplitChange, SplitStep, WriterOp,
-    WriterTag,
+    Change, Claims, Command, CutStep, PushTag, RestoreStep, SessionId, SplitChange, SplitStep, WriterTag,
 };
 
 use super::Attempt;
@@ -75,9 +74,7 @@ impl Proposal {
                     Change::Node(..) | Change::Repairs { .. } | Change::Split(SplitChange::Abandon(_))
                 )
             }),
-            Self::Command(Command::Writers { op, .. }) => {
-                !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. })
-            }
+            Self::Command(Command::Writers { op, .. }) => op.is_update(),
             Self::Command(Command::Digest(_) | Command::Cut(_) | Command::CloseSession(_)) => false,
             Self::Push { .. } | Self::Command(_) | Self::Split(..) => true,
         }

@@ -10,6 +10,7 @@
 //! Even a restore's room ends. The writers that find none are stopped all together, by the [name](WriterState::UNLISTED)
 //! that stands for them and always has room.
 
+mod reserved;
 mod share;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
+use self::reserved::Reserved;
 pub(crate) use self::share::Addition;
 use super::stairs::Stairs;
 
@@ -52,6 +54,9 @@ pub(crate) struct Writers {
     /// Where some rows are beyond a position.
     #[serde(skip)]
     pub(crate) stairs: Stairs,
+    /// `bytes` counts these as positions.
+    #[serde(skip)]
+    reserved: Reserved,
 }
 
 /// What the first level lacks, so that the state encodes it apart.
@@ -60,6 +65,7 @@ pub(crate) struct Additions {
     stairs: Stairs,
     /// In order of name.
     births: Vec<u64>,
+    reserved: Reserved,
 }
 
 /// What a checkpoint's pieces hold of the writers, beyond what its head says.
@@ -104,17 +110,22 @@ impl Writer {
 
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.bytes + self.stairs.memory_bytes()
+        self.bytes + self.stairs.memory_bytes() + self.reserved.memory_bytes()
     }
 
     pub(crate) fn additions(&self) -> Option<Additions> {
         let births = self.by_name.values().map(|writer| writer.born);
-        (!self.stairs.is_empty() || births.clone().any(|born| born > 0))
-            .then(|| Additions { stairs: self.stairs.clone(), births: births.collect() })
+        (!self.stairs.is_empty() || !self.reserved.is_empty() || births.clone().any(|born| born > 0)).then(
+            || Additions {
+                stairs: self.stairs.clone(),
+                births: births.collect(),
+                reserved: self.reserved.clone(),
+            },
+        )
     }
 
-    pub(crate) fn set_additions(&mut self, Additions { stairs, births }: Additions) {
-        self.stairs = stairs;
+    pub(crate) fn set_additions(&mut self, Additions { stairs, births, reserved }: Additions) {
+        (self.stairs, self.reserved) = (stairs, reserved);
         self.by_name.values_mut().zip(births).for_each(|(writer, born)| writer.born = born);
     }
 
@@ -129,6 +140,10 @@ impl Writers {
         let new = match op {
             WriterOp::Take { name, .. } if self.forgotten > 0 && !self.by_name.contains_key(name) => {
                 Some(name)
+            }
+            // The shard's log may come to level 2 later than its leader's node.
+            WriterOp::Reserve { name, .. } if level == Level::FIRST => {
+                return self.apply(index, &WriterOp::Look { name: name.clone() }, max_bytes);
             }
             _ => None,
         };
@@ -200,7 +215,10 @@ impl Writers {
     /// About what the answer to this request will take.
     pub(crate) fn answer_bytes(&self, op: &WriterOp) -> usize {
         match op {
-            WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
+            WriterOp::Look { name }
+            | WriterOp::Take { name, .. }
+            | WriterOp::Forget { name, .. }
+            | WriterOp::Reserve { name, .. } => {
                 let own = self.by_name.get(name).map_or(0, |writer| writer.positions.len());
                 (own + self.unlisted_tables().count()) * size_of::<(TableId, u64)>()
             }
@@ -215,6 +233,15 @@ impl Writers {
         let mut page = WriterPage { index, writers: Vec::new(), more: false, births: Vec::new() };
         let name = match op {
             WriterOp::Look { name } => name,
+            WriterOp::Reserve { name, holder, tables } => {
+                if self.held_by(name, *holder).is_some() {
+                    let new = BTreeSet::from_iter(self.without_room(name, tables.iter().copied()));
+                    self.check_room_for(name, new.iter().copied())?;
+                    self.bytes += new.len() * POSITION_BYTES;
+                    self.reserved.add(name, new);
+                }
+                name
+            }
             WriterOp::Take { name, holder, seen } => {
                 if self.changed_hands(name) <= *seen {
                     let writer = self.enrol(name, false)?;
@@ -257,7 +284,7 @@ impl Writers {
                     for (table, position) in positions {
                         let writer = &self.by_name[name];
                         if !is_exempt || writer.positions.len() >= MAX_UNLISTED_POSITIONS {
-                            self.check_room_for(writer, [*table].into_iter())?;
+                            self.check_room_for(name, [*table].into_iter())?;
                         }
                         self.raise(name, *table, (*position).min(Batch::UNKNOWN_POSITION));
                     }
@@ -283,7 +310,7 @@ impl Writers {
 
     /// The tables in which the shard has this push already, or why it must not be applied.
     pub(crate) fn judge(&self, tag: &WriterTag) -> Result<Vec<TableId>, Refusal> {
-        let writer = self.by_name.get(&tag.name).filter(|writer| writer.holder == Some(tag.holder));
+        let writer = self.held_by(&tag.name, tag.holder);
         let (writer, Some(batch)) = (writer.ok_or(Refusal::Fenced)?, &tag.batch) else {
             return Ok(Vec::new());
         };
@@ -297,7 +324,7 @@ impl Writers {
                 _ => {}
             }
         }
-        self.check_room_for(writer, batch.tables.iter().map(|(table, _)| *table))?;
+        self.check_room_for(&tag.name, batch.tables.iter().map(|(table, _)| *table))?;
         Ok(held)
     }
 
@@ -351,6 +378,8 @@ impl Writers {
     /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.
     pub(crate) fn follow_tables(&mut self, tables: &TableSet) {
         self.stairs.remove(|table, _| tables.has_dropped(table));
+        let released = self.reserved.remove_tables(|table| tables.has_dropped(table));
+        self.bytes = self.bytes.saturating_sub(released * POSITION_BYTES);
         for writer in self.by_name.values_mut() {
             let dropped = writer.positions.extract_if(.., |(table, _)| tables.has_dropped(*table)).count();
             writer.positions.shrink_to_fit();
@@ -371,7 +400,8 @@ impl Writers {
 
     fn remove(&mut self, name: &str) {
         let freed_bytes = self.by_name.remove(name).map_or(0, |writer| writer.bytes(name));
-        self.bytes = self.bytes.saturating_sub(freed_bytes);
+        self.bytes =
+            self.bytes.saturating_sub(freed_bytes + self.reserved.remove_writer(name) * POSITION_BYTES);
         self.stairs.remove(|_, of| of == name);
     }
 
@@ -392,8 +422,24 @@ impl Writers {
         Ok(self.by_name.entry(name.clone()).or_insert(new))
     }
 
-    fn check_room_for(&self, writer: &Writer, tables: impl Iterator<Item = TableId>) -> Result<(), Refusal> {
-        let new = tables.filter(|table| writer.position(*table).is_none()).count();
+    fn held_by(&self, name: &str, holder: u64) -> Option<&Writer> {
+        self.by_name.get(name).filter(|writer| writer.holder == Some(holder))
+    }
+
+    /// Those in which the writer has neither a position nor a reservation.
+    fn without_room(
+        &self,
+        name: &str,
+        tables: impl Iterator<Item = TableId>,
+    ) -> impl Iterator<Item = TableId> {
+        let (writer, reserved) = (self.by_name.get(name), self.reserved.of(name));
+        tables.filter(move |id| {
+            writer.and_then(|it| it.position(*id)).is_none() && reserved.binary_search(id).is_err()
+        })
+    }
+
+    fn check_room_for(&self, name: &str, tables: impl Iterator<Item = TableId>) -> Result<(), Refusal> {
+        let new = self.without_room(name, tables).count();
         let fits = new == 0 || self.bytes + new * POSITION_BYTES <= self.max_bytes;
         fits.then_some(()).ok_or(Refusal::TooManyWriters)
     }
@@ -406,7 +452,9 @@ impl Writers {
             Err(at) => {
                 positions.reserve_exact(1);
                 positions.insert(at, (table, position));
-                self.bytes += POSITION_BYTES;
+                if !self.reserved.take(name, table) {
+                    self.bytes += POSITION_BYTES;
+                }
             }
         }
     }
@@ -436,6 +484,31 @@ mod tests {
         let tag =
             WriterTag { name: "w".into(), holder, batch: Some(Batch { number, tables: tables.into() }) };
         writers.judge(&tag).inspect(|_| writers.advance(&tag))
+    }
+
+    #[test]
+    fn a_reservation_holds_room_for_the_first_batch_until_its_table_or_writer_goes() {
+        let reserve = |writers: &mut Writers, holder, tables: &[TableId], max_bytes| {
+            let op = WriterOp::Reserve { name: "w".into(), holder, tables: tables.into() };
+            writers.apply_at(Level::SECOND, 3, &op, max_bytes).map(|_| writers.bytes)
+        };
+        let writers = &mut Writers::default();
+        assert!(take(writers, 2, 7, 1));
+        let bytes = |positions| WriterState::room_bytes("w", positions);
+        assert_eq!(reserve(writers, 8, &[USERS], ROOM_BYTES), Ok(bytes(0)), "it is fenced");
+        assert_eq!(reserve(writers, 7, &[USERS], 0), Err(Refusal::TooManyWriters));
+        assert_eq!(reserve(writers, 7, &[VIDEOS, USERS, VIDEOS], ROOM_BYTES), Ok(bytes(2)));
+        assert_eq!(reserve(writers, 7, &[USERS], 0), Ok(bytes(2)));
+        assert!(writers.for_snapshot().all(|it| it.positions.is_empty()));
+
+        let loaded = &mut postcard::from_bytes::<Writers>(&postcard::to_stdvec(writers).unwrap()).unwrap();
+        loaded.set_additions(writers.additions().unwrap());
+        assert_eq!((push(loaded, 7, 0, &[(USERS, 0)]), loaded.bytes), (Ok(vec![]), bytes(2)));
+        assert_eq!(push(loaded, 7, 0, &[(TableId(3), 0)]), Err(Refusal::TooManyWriters));
+        loaded.follow_tables(&TableSet { version: 9, tables: Vec::new() });
+        assert_eq!(loaded.memory_bytes(), bytes(0));
+        writers.remove("w");
+        assert_eq!(writers.memory_bytes(), 0);
     }
 
     #[test]

@@ -31,33 +31,33 @@ impl Addition<'_> {
 impl Writers {
     pub(crate) fn added_by_request<'a>(&self, team: Team, op: &'a WriterOp) -> Option<Addition<'a>> {
         match op {
-            WriterOp::Take { name, .. } => self.added_by(team, [(&**name, &[][..])]),
+            WriterOp::Take { name, .. } => self.added_by(team, [(&**name, std::iter::empty())]),
             WriterOp::Raise { writers } => {
-                self.added_by(team, writers.iter().map(|it| (&*it.name, &*it.positions)))
+                self.added_by(team, writers.iter().map(|it| (&*it.name, ids(&it.positions))))
+            }
+            WriterOp::Reserve { name, holder, tables } if self.held_by(name, *holder).is_some() => {
+                self.added_by(team, [(&**name, tables.iter().copied())])
             }
             _ => None,
         }
     }
 
     pub(crate) fn added_by_push<'a>(&self, team: Team, tag: &'a WriterTag) -> Option<Addition<'a>> {
-        self.added_by(team, [(&*tag.name, &*tag.batch.as_ref()?.tables)])
+        self.added_by(team, [(&*tag.name, ids(&tag.batch.as_ref()?.tables))])
     }
 
     fn added_by<'a>(
         &self,
         team: Team,
-        wanted: impl IntoIterator<Item = (&'a str, &'a [(TableId, u64)])>,
+        wanted: impl IntoIterator<Item = (&'a str, impl Iterator<Item = TableId>)>,
     ) -> Option<Addition<'a>> {
         if team == Team::UNCONFINED {
             return None;
         }
         let mut added = Addition { prefix: "", names: BTreeSet::new(), positions: Vec::new() };
-        for (name, positions) in wanted.into_iter().filter(|(name, _)| *name != WriterState::UNLISTED) {
-            let (writer, tables) = (self.by_name.get(name), positions.iter().map(|(table, _)| *table));
-            added.names.extend(writer.is_none().then_some(name));
-            added
-                .positions
-                .extend(tables.filter(|table| writer.and_then(|it| it.position(*table)).is_none()));
+        for (name, tables) in wanted.into_iter().filter(|(name, _)| *name != WriterState::UNLISTED) {
+            added.names.extend((!self.by_name.contains_key(name)).then_some(name));
+            added.positions.extend(self.without_room(name, tables));
             if added.prefix.is_empty() && !(added.names.is_empty() && added.positions.is_empty()) {
                 added.prefix = team.prefix_in(name).unwrap_or(name);
             }
@@ -81,8 +81,9 @@ impl Writers {
         let (mut name_bytes, mut all_bytes, mut counts) = (0, 0, BTreeMap::<TableId, usize>::new());
         for (name, writer) in self.by_name.iter().filter(|(name, _)| name.starts_with(added.prefix)) {
             name_bytes += WriterState::room_bytes(name, 0);
-            all_bytes += writer.bytes(name);
-            writer.positions.iter().for_each(|(table, _)| *counts.entry(*table).or_default() += 1);
+            let reserved = self.reserved.of(name).iter().copied();
+            all_bytes += writer.bytes(name) + reserved.len() * POSITION_BYTES;
+            ids(&writer.positions).chain(reserved).for_each(|table| *counts.entry(table).or_default() += 1);
         }
         let old_bytes = name_bytes + lasting_bytes(&counts, tables);
         added.positions.iter().for_each(|table| *counts.entry(*table).or_default() += 1);
@@ -93,6 +94,10 @@ impl Writers {
         let is_modest = added.names.is_empty() && others_bytes + 3 * new_bytes <= room_bytes;
         new_bytes <= old_bytes.max(share_bytes(others_bytes)) || is_modest
     }
+}
+
+fn ids(positions: &[(TableId, u64)]) -> impl Iterator<Item = TableId> {
+    positions.iter().map(|(table, _)| *table)
 }
 
 /// The most that so many positions in each table take once all restores have ended, one way or the other.

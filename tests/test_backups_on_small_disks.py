@@ -32,9 +32,6 @@ def test_a_snapshot_replaces_its_table_on_disks_of_five_times_the_rows_or_seven_
         assert (counts(client).pull(rows) == 1).all()
 
 
-@pytest.mark.open_bug(
-    "A tiny disk with one shard can refuse an import right after a drop", but=["12"], always=False
-)
 def test_the_backups_of_disks_that_refuse_new_rows_fit_back_in(
     start_cluster: StartCluster, mounts: list[Path], tmp_path: Path, shards: int
 ) -> None:

@@ -116,7 +116,6 @@ def test_one_small_disk_of_three_has_no_row_refused(start_cluster: StartCluster,
     eventually(lambda: "too small for more rows" in cluster.run("status", check=False).stdout, "the reason")
 
 
-@pytest.mark.open_bug("Nodes that share a disk refuse new rows too late", always=False)
 @pytest.mark.isolated
 def test_nodes_that_share_a_disk_refuse_new_rows_while_their_checkpoints_fit(
     start_cluster: StartCluster, mounts: list[Path], tmp_path: Path

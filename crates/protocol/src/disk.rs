@@ -287,13 +287,19 @@ pub enum DiskEvent {
 pub struct DiskRoom {
     /// What is free, or lies in the log's spare files.
     pub free_bytes: u64,
+    /// The part of that in the spare files, which no other node can take.
+    pub spare_bytes: u64,
+    /// What is left of replaced checkpoints, which are kept for a moment to be overwritten.
+    pub replaced_bytes: u64,
+    /// See [`crate::peer::Announcement::file_system`].
+    pub file_system: Option<u64>,
     /// What the log's files take besides the node's records: each begins with the map and all replicas' states.
     pub summary_bytes: u64,
 }
 
 impl Default for DiskRoom {
     fn default() -> Self {
-        Self { free_bytes: u64::MAX, summary_bytes: 0 }
+        Self { free_bytes: u64::MAX, spare_bytes: 0, replaced_bytes: 0, file_system: None, summary_bytes: 0 }
     }
 }
 

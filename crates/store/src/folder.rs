@@ -7,6 +7,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use embedps_protocol::{Address, FolderLevels, Level, Levels};
@@ -43,6 +44,11 @@ pub(crate) fn lock(disk: &Disk, folder: &Path) -> Result<Lock, OpenError> {
         Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: folder.into() }),
         Err(TryLockError::Error(cause)) => Err(FileError::new(Action::Lock, &path, cause).into()),
     }
+}
+
+/// Stands for the file system that holds the folder's log, until the machine reboots.
+pub(crate) fn file_system(folder: &Path) -> Option<u64> {
+    Some(checksum(folder.join("log").metadata().ok()?.dev(), &fs::read(crate::mark::BOOT_ID).ok()?))
 }
 
 /// What the file of that name says.

@@ -104,6 +104,8 @@ pub struct Store {
     written_bytes: Arc<AtomicU64>,
     mark: Mark,
     room: Arc<Mutex<DiskRoom>>,
+    replaced_bytes: Arc<AtomicU64>,
+    file_system: Option<u64>,
     _threads: Threads,
     _lock: Lock,
 }
@@ -170,6 +172,7 @@ impl Store {
         let (reader, reads) = mpsc::channel();
         let (checkpoint_queue, checkpoint_ops) = mpsc::channel();
         let (disk, written_bytes) = (disk.clone(), Arc::clone(&disk.written_bytes));
+        let replaced_bytes = Arc::clone(&checkpoints.replaced_bytes);
         threads.start("log-writer", &outbox, move |outbox| log::serve(writer, &log_ops, &reader, outbox))?;
         threads
             .start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &readers, &reads, outbox))?;
@@ -181,6 +184,8 @@ impl Store {
                 written_bytes,
                 mark,
                 room: Arc::clone(&outbox.room),
+                replaced_bytes,
+                file_system: folder::file_system(folder),
                 _threads: threads,
                 _lock: lock,
             },
@@ -195,7 +200,11 @@ impl Store {
 
     /// As of a moment ago. It does not wait for the disk.
     pub fn room(&self) -> DiskRoom {
-        *self.room.lock().unwrap_or_else(PoisonError::into_inner)
+        DiskRoom {
+            replaced_bytes: self.replaced_bytes.load(Ordering::Relaxed),
+            file_system: self.file_system,
+            ..*self.room.lock().unwrap_or_else(PoisonError::into_inner)
+        }
     }
 
     /// Queues a request to the log, and returns at once.

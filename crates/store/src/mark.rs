@@ -30,7 +30,7 @@ use crate::error::Action;
 use crate::files::Result;
 use crate::log::BatchId;
 
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+pub(crate) const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MARK_BYTES: usize = 24;
 const LIFE_BYTES: usize = 32;
 /// What `statfs` calls tmpfs and ramfs.

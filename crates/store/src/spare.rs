@@ -16,39 +16,48 @@ pub(crate) struct Spare {
     disk: Disk,
     /// It ends like a draft's, so a restart deletes the file.
     path: PathBuf,
-    kept_at: Option<Instant>,
+    /// Since when, and its length.
+    kept: Option<(Instant, u64)>,
 }
 
 impl Spare {
     pub(crate) fn new(disk: &Disk, folder: &Path) -> Self {
-        Self { disk: disk.clone(), path: folder.join("spare.draft"), kept_at: None }
+        Self { disk: disk.clone(), path: folder.join("spare.draft"), kept: None }
     }
 
     /// Takes the file away from its name, if there is one, and keeps it unless the spare is larger. No restart may be
     /// able to find it as a checkpoint any more.
     pub(crate) fn keep(&mut self, file: &Path, now: Instant) -> Result<()> {
-        if byte_len(file) > byte_len(&self.path) && self.disk.rename(file, &self.path).is_ok() {
-            self.kept_at = Some(now);
+        let bytes = byte_len(file);
+        if bytes > byte_len(&self.path) && self.disk.rename(file, &self.path).is_ok() {
+            self.kept = Some((now, bytes));
             return Ok(());
         }
         self.disk.remove(file).map(drop)
     }
 
+    pub(crate) fn bytes(&self) -> u64 {
+        self.kept.map_or(0, |(_, bytes)| bytes)
+    }
+
     /// Makes the spare the draft, unless most of it would be cut off again, to judge by the draft's predecessor.
-    pub(crate) fn hand_over(&mut self, draft: &Path, predecessor: &Path) -> Result<()> {
-        if self.kept_at.is_some() && byte_len(predecessor) >= byte_len(&self.path) / 2 {
-            self.disk.rename(&self.path, draft)?;
-            self.kept_at = None;
+    /// Returns how long the draft's file is then.
+    pub(crate) fn hand_over(&mut self, draft: &Path, predecessor: &Path) -> Result<u64> {
+        let bytes = self.bytes();
+        if bytes == 0 || byte_len(predecessor) < bytes / 2 {
+            return Ok(0);
         }
-        Ok(())
+        self.disk.rename(&self.path, draft)?;
+        self.kept = None;
+        Ok(bytes)
     }
 
     pub(crate) fn expire(&mut self, now: Instant) -> Result<()> {
-        if self.kept_at.is_some_and(|at| now - at >= PATIENCE) { self.delete() } else { Ok(()) }
+        if self.kept.is_some_and(|(at, _)| now - at >= PATIENCE) { self.delete() } else { Ok(()) }
     }
 
     pub(crate) fn delete(&mut self) -> Result<()> {
-        self.kept_at.take().map_or(Ok(()), |_| self.disk.remove(&self.path).map(drop))
+        self.kept.take().map_or(Ok(()), |_| self.disk.remove(&self.path).map(drop))
     }
 }
 

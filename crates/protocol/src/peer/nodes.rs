@@ -81,6 +81,12 @@ pub struct Announcement {
     /// Drawn at each start. Only the process that the catalog has heard may found a child's replica.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub process: u64,
+    /// Stands for the one that holds its folder. It is the same for all nodes there, even in different containers.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub file_system: Option<u64>,
+    /// What the last [`Note::DiskSharers`] has told it.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub disk_sharers: u32,
     /// The pending children that it leads, and that a majority know to be open.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub opened: Vec<(ShardId, HistoryId)>,

@@ -119,6 +119,8 @@ pub enum Note {
     Ping,
     /// Answers `Ping`, by the echo in its frame.
     Pong,
+    /// From the catalog's leader, from level 2 on: how many other nodes keep rows on this one's file system.
+    DiskSharers(u32),
 }
 
 impl Note {

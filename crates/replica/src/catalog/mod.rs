@@ -7,6 +7,7 @@ mod records;
 mod requests;
 mod reservations;
 mod roster;
+mod shared_disks;
 mod silences;
 mod splits;
 mod steward;

@@ -30,6 +30,8 @@ pub(crate) struct Steward {
     relief: Relief,
     planner: Planner,
     next_sample: Time,
+    /// A node has named a file system since their nodes were last counted. A small one can fill up before the next sample.
+    has_new_disks: bool,
     /// When the nodes that have not been heard are next called on.
     next_call: Time,
     /// A version of the map and the facts, for which there was nothing to do.
@@ -50,6 +52,7 @@ impl Steward {
             heat: Heat::default(),
             relief: Relief::default(),
             planner: Planner::default(),
+            has_new_disks: false,
             next_sample: now,
             next_call: now,
             settled: Default::default(),
@@ -71,6 +74,7 @@ impl Steward {
         said.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == env.address);
         self.groups.extend(std::mem::take(&mut said.groups));
         let holds_silences = !said.silences.is_empty();
+        self.has_new_disks |= self.roster.said(node).and_then(|it| it.file_system) != said.file_system;
         self.roster.hear(env, map, node, said);
         let is_member = map.catalog.members.members().any(|member| member.node == *node);
         let silences = if is_member { self.roster.silences(env, map) } else { Vec::new() };
@@ -243,6 +247,11 @@ impl Steward {
 
     /// Samples the loads of shards and nodes once in each period of announcements.
     fn weigh(&mut self, env: &Env, out: &mut Outbox, map: &ClusterMap) {
+        if std::mem::take(&mut self.has_new_disks) || env.now >= self.next_sample {
+            for (node, others) in super::shared_disks::corrections(env, map, &self.roster) {
+                out.send(node, Note::DiskSharers(others));
+            }
+        }
         if env.now >= self.next_sample {
             self.next_sample = env.now + env.announce_period(map.nodes.len());
             let mut sums = vec![0; map.shards.len()];

@@ -431,6 +431,7 @@ fn waits_for_turn(note: &Note) -> bool {
         | Note::Silences(_)
         | Note::Relief(_)
         | Note::Crowded(_)
+        | Note::DiskSharers(_)
         | Note::Report { .. }
         | Note::Recorded { .. } => true,
         _ => false,

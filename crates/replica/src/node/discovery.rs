@@ -268,6 +268,8 @@ impl Node {
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
             disk_free_bytes: if is_cramped { Some(0) } else { self.disk_capacity.free_row_bytes },
+            file_system: self.disk_room.file_system,
+            disk_sharers: self.disk_capacity.sharers(),
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),

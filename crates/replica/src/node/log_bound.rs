@@ -8,6 +8,8 @@
 //!
 //! What a restore has staged does not count for that, since it soon replaces other rows or goes. Imports and restores go on until
 //! the checkpoints would hardly fit. So a backup fits where it came from, even beside the tables that it replaces.
+//!
+//! Nodes that share a disk each go by their own files and an equal part of the free space, so together they count it once.
 
 use std::collections::VecDeque;
 
@@ -57,16 +59,43 @@ impl Usage {
 #[derive(Default)]
 pub(super) struct Capacity {
     looks: VecDeque<u64>,
+    /// The other nodes that keep rows on this disk.
+    sharers: u32,
     pub(super) has_rows_without_log: bool,
     /// The rows that may come before pushes are refused.
     pub(super) free_row_bytes: Option<u64>,
 }
 
 impl Capacity {
+    pub(super) fn share_with(&mut self, others: u32) {
+        if std::mem::replace(&mut self.sharers, others) != others {
+            tracing::info!(others, "this node shares its disk's free space with other nodes");
+            self.looks.clear();
+        }
+    }
+
+    pub(super) fn sharers(&self) -> u32 {
+        self.sharers
+    }
+
+    /// With this one.
+    pub(super) fn nodes(&self) -> u64 {
+        u64::from(self.sharers) + 1
+    }
+
+    pub(super) fn own_free_bytes(&self, disk: DiskRoom) -> u64 {
+        match disk.free_bytes {
+            u64::MAX => u64::MAX,
+            free_bytes => disk.spare_bytes + free_bytes.saturating_sub(disk.spare_bytes) / self.nodes(),
+        }
+    }
+
     /// At each tick.
     pub(super) fn judge(&mut self, limits: &Limits, disk: DiskRoom, usage: &Usage) -> DiskShortage {
         if disk.free_bytes != u64::MAX {
-            self.looks.push_front(usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes));
+            self.looks.push_front(
+                usage.room_bytes(disk).saturating_add(usage.checkpoint_bytes + disk.replaced_bytes),
+            );
             self.looks.truncate(MAX_LOOKS);
         }
         let DiskSize { bytes, limits_rows } = self.size(limits);
@@ -149,9 +178,27 @@ mod tests {
             draft_bytes: drafts * GIB,
             log_bytes: 20 * GIB,
         };
-        let disk = DiskRoom { free_bytes: (disk - checkpoints - drafts - 20) * GIB, summary_bytes: 0 };
+        let disk = DiskRoom { free_bytes: (disk - checkpoints - drafts - 20) * GIB, ..DiskRoom::default() };
         let shortage = Capacity::default().judge(&limits, disk, &usage);
         (log_bound(&limits, disk, &usage) / GIB, shortage.for_pushes)
+    }
+
+    #[test]
+    fn a_node_counts_its_own_spare_files_and_its_part_of_the_free_space() {
+        let (mut capacity, limits) = (Capacity::default(), Limits::default());
+        let disk = DiskRoom {
+            free_bytes: 10 * GIB,
+            spare_bytes: GIB,
+            replaced_bytes: 2 * GIB,
+            ..DiskRoom::default()
+        };
+        let sizes = [0, 0, 2].map(|others| {
+            capacity.share_with(others);
+            let free_bytes = capacity.own_free_bytes(disk);
+            capacity.judge(&limits, DiskRoom { free_bytes, ..disk }, &Usage::default());
+            capacity.size(&limits).bytes / GIB
+        });
+        assert_eq!(sizes, [12, 12, 6]);
     }
 
     #[test]
@@ -161,7 +208,7 @@ mod tests {
         let (mut capacity, usage) =
             (Capacity::default(), Usage { all: rows, in_use: rows, ..Usage::default() });
         let refusals = [(200, 5), (40, 3), (200, 5), (100, 3), (10, 5), (100, 5)].map(|(ticks, free)| {
-            let disk = DiskRoom { free_bytes: free * GIB, summary_bytes: 0 };
+            let disk = DiskRoom { free_bytes: free * GIB, ..DiskRoom::default() };
             (0..ticks).fold(false, |_, _| capacity.judge(&limits, disk, &usage).for_pushes)
         });
         assert_eq!(refusals, [false, false, false, true, true, false]);

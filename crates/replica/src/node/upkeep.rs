@@ -148,7 +148,7 @@ impl Node {
         cx.memory.spools.limit(SpoolBounds {
             run_bytes: cx.limits.spool_run_bytes.max(row_bytes / ROW_BYTES_PER_RUN_BYTE),
             memory_bytes: cx.memory.ledger.for_cuts(&cx.limits),
-            spare_disk_bytes: kept_from_spools(disk_room, usage),
+            spare_disk_bytes: kept_from_spools(disk_room, usage).saturating_mul(self.disk_capacity.nodes()),
         });
     }
 
@@ -181,7 +181,8 @@ impl Node {
             usage.checkpoint_bytes += replica.checkpoint_bytes() + draft_bytes.saturating_sub(bytes);
         }
         // Spools give way, so what they take counts as free.
-        let free_bytes = self.disk_room.free_bytes.saturating_add(self.spools().disk_bytes());
+        let free_bytes =
+            self.disk_capacity.own_free_bytes(self.disk_room).saturating_add(self.spools().disk_bytes());
         let disk_room = DiskRoom { free_bytes, ..self.disk_room };
         self.limit_spools(disk_room, &usage);
         self.disk_capacity.has_rows_without_log = !self.replicas.values().all(Replica::is_durable);

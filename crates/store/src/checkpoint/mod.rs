@@ -6,7 +6,8 @@ mod frame;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,8 @@ type Reading<T> = Pending<Result<Option<(T, Bytes)>>>;
 struct Draft {
     end: Place,
     synced_bytes: u64,
+    /// The length of the spare that it overwrites.
+    spare_bytes: u64,
     is_of_level_1: bool,
 }
 
@@ -65,6 +68,8 @@ pub(crate) struct Checkpoints {
     /// Those of the drafts that were written last, the newest at the back. The others are synced.
     open_files: VecDeque<(ShardId, File)>,
     spare: Spare,
+    /// See [`embedps_protocol::disk::DiskRoom::replaced_bytes`].
+    pub(crate) replaced_bytes: Arc<AtomicU64>,
     readers: Readers,
     /// They are answered in order, and before anything else is done.
     reads: VecDeque<(ShardId, Ticket, Reading<Piece>)>,
@@ -93,6 +98,7 @@ impl Checkpoints {
             drafts,
             open_files,
             spare,
+            replaced_bytes: Arc::default(),
             readers,
             reads,
             bookmarks,
@@ -119,6 +125,8 @@ impl Checkpoints {
         loop {
             self.close_files(outbox)?;
             self.spare.expire(Instant::now())?;
+            let tails = self.drafts.values().map(|it| it.spare_bytes.saturating_sub(it.end.offset));
+            self.replaced_bytes.store(self.spare.bytes() + tails.sum::<u64>(), Ordering::Relaxed);
             let patience = if self.reads.is_empty() { spare::PATIENCE } else { Duration::ZERO };
             let (shard, op) = match ops.recv_timeout(patience) {
                 _ if outbox.has_failed() => return Ok(()),
@@ -205,9 +213,10 @@ impl Checkpoints {
 
     fn begin(&mut self, shard: ShardId, head: &CheckpointHead) -> Result<bool> {
         let path = self.path(shard, "draft");
-        self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
+        let spare_bytes = self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         let is_of_level_1 = !self.disk.is_past_level_1.load(Ordering::Acquire);
-        self.drafts.insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0 });
+        self.drafts
+            .insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0, spare_bytes });
         // Release 0.3.0 reads the first word and the flag, and passes over any words between.
         let words = head
             .cluster

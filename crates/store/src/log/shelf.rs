@@ -98,12 +98,13 @@ impl Shelf {
     /// If each live file begins with so many bytes.
     pub(super) fn room(&self, summary_bytes: u64) -> DiskRoom {
         let free_bytes = crate::available_bytes(&self.folder).unwrap_or(u64::MAX);
-        let spare_bytes = self.spares.saturating_mul(self.file_bytes);
+        let spare_bytes =
+            self.spares.saturating_mul(self.file_bytes).saturating_add(self.excess_bytes.values().sum());
         DiskRoom {
-            free_bytes: free_bytes
-                .saturating_add(spare_bytes)
-                .saturating_add(self.excess_bytes.values().sum()),
+            free_bytes: free_bytes.saturating_add(spare_bytes),
+            spare_bytes,
             summary_bytes: summary_bytes * self.live.len() as u64,
+            ..DiskRoom::default()
         }
     }
 

@@ -5,16 +5,15 @@ leak shows there. It fails if a push is refused, a table passes its size, or a h
 """
 
 import itertools
-import re
 import sys
 import time
 from contextlib import closing
-from pathlib import Path
 
 import numpy as np
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node
+from process_memory import status_kib
 
 MAX_ROWS = 150_000
 STEPS_PER_S = 25
@@ -22,9 +21,7 @@ HOT = np.arange(200)
 
 
 def resident_mib(node: Node) -> float:
-    assert node.process is not None
-    found = re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())
-    return round(int(found[0]) / 1024, 1)
+    return round(status_kib(node)["RssAnon"] / 1024, 1)
 
 
 def run(cluster: Cluster, client: embedps.Client, minutes: int) -> None:

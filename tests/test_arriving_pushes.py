@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 import embedps
-from capped_links import limit_links, peak_mib, three_zones
+from capped_links import limit_links, three_zones
 from cluster import StartCluster
+from process_memory import peak_mib
 
 LIMIT_MIB, SHARDS, WORKERS, ROWS = 256, 24, 200, 15_000
 SECRET = "a secret that is long enough for this test"
@@ -48,7 +49,10 @@ def test_a_burst_of_pushes_on_a_full_link_stays_within_the_memory_limit(
         while time.monotonic() < deadline and not all(push.done() for push in pushes):
             time.sleep(1)
         outcomes = [push.exception() for push in pushes if push.done()]
-        peak, refused = peak_mib(cluster), sum(error is not None for error in outcomes)
+        peak, refused = (
+            max(peak_mib(node, with_files=True) for node in cluster.nodes),
+            sum(error is not None for error in outcomes),
+        )
         assert peak <= LIMIT_MIB and not refused, (
             f"pushes that were still arriving took a node to {peak} of its {LIMIT_MIB} MiB, "
             f"and {refused} were refused for memory though the rows have room"

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
-from test_hostile_tokens import peak_mib
+from process_memory import peak_mib
 from wires import give_up
 
 # An acknowledgement takes 63 to 65.

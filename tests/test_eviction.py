@@ -8,11 +8,11 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from process_memory import peak_mib
 from small_disks import mount
 from snapshots import count
 from test_follow import Follower
 from test_full_cluster import fill
-from test_table_room import peak_mib
 from web import get, open_http
 
 HOT = np.arange(500)

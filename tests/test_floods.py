@@ -16,6 +16,7 @@ import pytest
 from cluster import PATIENCE_S, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_READER, AS_TRAINER, Authority, is_closed, prove, token
 from load import StartLoad
+from process_memory import status_kib
 from web import free_address, needs
 
 SECRET = secrets.token_hex(32)
@@ -26,11 +27,6 @@ MIB = 1 << 20
 def limit_descriptors(node: Node) -> None:
     node.wrapper = [needs("prlimit"), f"--nofile={DESCRIPTORS}"]
     node.restart()
-
-
-def peak_bytes(node: Node) -> int:
-    assert node.process is not None
-    return int(Path(f"/proc/{node.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) << 10
 
 
 @contextmanager
@@ -111,7 +107,7 @@ def test_a_read_token_cannot_use_up_descriptors_or_memory(
     node, read, train = cluster.nodes[0], token(cluster, "read"), token(cluster, "train")
     limit_descriptors(node)
     monkeypatch.setenv("EMBEDPS_TOKEN", train)
-    before = peak_bytes(node)
+    before_kib = status_kib(node)["VmHWM"]
 
     with ExitStack() as closing:
 
@@ -132,7 +128,7 @@ def test_a_read_token_cannot_use_up_descriptors_or_memory(
             reader.settimeout(0.2)
             with suppress(OSError):
                 reader.sendall(unfinished)
-        assert peak_bytes(node) - before < 200 * MIB
+        assert status_kib(node)["VmHWM"] - before_kib < 200 << 10
 
         with cluster.connect() as client:
             table, ids = client.table("t", dim=64), np.arange(20_000)

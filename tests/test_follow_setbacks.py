@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +14,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from intruder import token
 from network import Network, shell
+from process_memory import peak_mib
 from test_changes import count
 from test_follow import Follow, assert_level, contents
 from test_follow import follow as follow
@@ -39,13 +39,6 @@ def is_full(cluster: Cluster) -> bool:
 def make_tables(client: embedps.Client, tables: int) -> None:
     with ThreadPoolExecutor(16) as threads:
         list(threads.map(lambda nth: client.table(f"t{nth}", 4), range(tables)))
-
-
-def peak_mib(process: subprocess.Popen[bytes] | None) -> int:
-    """The most that was resident, less the program's own pages, which a node does not count either."""
-    assert process is not None
-    fields = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text()))
-    return (int(fields["VmHWM"]) - int(fields["RssFile"])) >> 10
 
 
 def test_a_copy_that_was_once_full_becomes_equal_when_the_source_has_shrunk(
@@ -240,7 +233,7 @@ def test_a_followers_memory_does_not_grow_with_the_number_of_tables(
     follower = follow(source, destination)
     for nth in range(tables):
         follower.wait_until_level(f"t{nth}")
-    peak = peak_mib(follower.process)
+    peak = peak_mib(follower)
     print(f"the follower took {peak} MiB")
     assert peak <= 512
 

@@ -1,6 +1,5 @@
 """No caller takes more of a gateway than its share, or keeps others out."""
 
-import re
 import resource
 import secrets
 import signal
@@ -8,14 +7,14 @@ import socket
 import struct
 import time
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
 import pytest
 
 import embedps
 import grpc_calls as calls
 from cluster import Cluster, StartCluster
-from gateway import Failure, Gateway, start_gateway
+from gateway import Failure, start_gateway
+from process_memory import peak_mib
 
 SECRET = secrets.token_hex(32)
 
@@ -58,11 +57,6 @@ def test_a_new_channel_may_begin_with_many_calls(cluster: Cluster, client: embed
             assert next(channel.frames())[0] not in (calls.RESET, calls.GO_AWAY)
 
 
-def peak_mib(gateway: Gateway) -> int:
-    status = Path(f"/proc/{gateway.process.pid}/status").read_text()
-    return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10
-
-
 PATHS = {
     "lookup": calls.LOOKUP,
     "health": "/grpc.health.v1.Health/Check",
@@ -76,13 +70,13 @@ def test_a_caller_without_a_token_takes_little_memory(start_cluster: StartCluste
     cluster = start_cluster(1, shards=1, replicas=1, token=SECRET)
     unfinished = struct.pack(">xI", 4 << 20) + bytes((4 << 20) - 100)
     with start_gateway(cluster.environment) as gateway, calls.Channel(gateway.address) as channel:
-        before = peak_mib(gateway)
+        before = peak_mib(gateway, with_files=True)
         channel.settimeout(20)
         # To be turned away or kept waiting is right.
         with suppress(ConnectionError, TimeoutError):
             for stream in range(1, 256, 2):
                 channel.call(stream, path, unfinished, ends=False)
-        grown = peak_mib(gateway) - before
+        grown = peak_mib(gateway, with_files=True) - before
     assert grown < 100, f"one connection without a token has made the gateway take {grown} MiB"
 
 
@@ -92,7 +86,7 @@ def test_a_stranger_who_reads_no_answers_takes_little_memory(start_cluster: Star
     questions = (struct.pack(">xI", len(question)) + question) * 130
     with start_gateway(cluster.environment) as gateway, gateway.ranker() as ranker, ExitStack() as channels:
         ranker.call("Check", {})
-        before = peak_mib(gateway)
+        before = peak_mib(gateway, with_files=True)
         for _ in range(4):
             channel = channels.enter_context(calls.Channel(gateway.address))
             channel.settimeout(2)
@@ -100,7 +94,7 @@ def test_a_stranger_who_reads_no_answers_takes_little_memory(start_cluster: Star
                 for stream in range(1, 500, 2):
                     channel.call(stream, PATHS["reflection"], questions, ends=False)
         ranker.call("Reflect", {"list_services": ""})
-        assert peak_mib(gateway) - before < 100
+        assert peak_mib(gateway, with_files=True) - before < 100
 
 
 @pytest.mark.parametrize("dim", [32, 1])
@@ -118,13 +112,13 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
         channel.sendall(calls.lookup(1, "users"))
         assert channel.outcome(1) == "rows"
         cluster.nodes[0].kill()
-        before = peak_mib(gateway)
+        before = peak_mib(gateway, with_files=True)
         channel.settimeout(20)
         with suppress(TimeoutError):
             for stream in range(3, 503, 2):
                 channel.call(stream, calls.LOOKUP, request)
         time.sleep(2)
-        grown = peak_mib(gateway) - before
+        grown = peak_mib(gateway, with_files=True) - before
     assert grown < 3 * 128, f"waiting calls have made the gateway take {grown} MiB"
 
 

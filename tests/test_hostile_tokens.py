@@ -5,7 +5,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -14,23 +13,13 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_READER, AS_TRAINER, prove, token
+from process_memory import peak_mib, status_kib
 from raw import SESSION, Raw, create_table, frame, ids_with_hashes, mix, pull, push, section, text, var
 
 SECRET = secrets.token_hex(32)
 MIB = 1 << 20
 IDS = np.arange(3000)
 NO_IDS = np.arange(0)
-
-
-def memory_mib(node: Node, field: str = "VmHWM") -> int:
-    """By default the most that the process has held."""
-    assert node.process is not None
-    return int(Path(f"/proc/{node.process.pid}/status").read_text().split(f"{field}:")[1].split()[0]) >> 10
-
-
-def peak_mib(node: Node) -> int:
-    """The most that was resident, less the program's own pages, which the node does not count either."""
-    return memory_mib(node) - memory_mib(node, "RssFile")
 
 
 def one_node(start: StartCluster, use: pytest.MonkeyPatch, limit_mib: int, shards: int = 1) -> Cluster:
@@ -49,7 +38,7 @@ def peaks_now_and_after_a_restart(cluster: Cluster) -> list[int]:
         with cluster.connect() as client:
             for table in client.tables().values():
                 table.pull(np.arange(1000), PATIENCE_S)
-        peaks.append(memory_mib(node))
+        peaks.append(peak_mib(node, with_files=True))
         node.restart()
     return peaks
 
@@ -120,7 +109,7 @@ def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
     for first in range(0, 750_000, 50_000):
         try_push(cluster, np.arange(first, first + 50_000), 64)
     try_push(cluster, np.arange(160_000), 1, name="narrow")
-    assert memory_mib(node) < 400
+    assert peak_mib(node, with_files=True) < 400
 
     def ask(shard: int) -> None:
         with Raw(node, read, AS_READER) as reader:
@@ -131,7 +120,7 @@ def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(ask, range(8)))
-    assert memory_mib(node) <= 512
+    assert peak_mib(node, with_files=True) <= 512
 
 
 def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
@@ -146,10 +135,10 @@ def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
             trainer.socket.sendall(look * 16)
             for _ in range(16):
                 trainer.receive()
-    assert memory_mib(node) <= 128
+    assert peak_mib(node, with_files=True) <= 128
     node.restart()
     cluster.wait_healthy()
-    assert memory_mib(node) <= 128, "at the restart"
+    assert peak_mib(node, with_files=True) <= 128, "at the restart"
 
 
 def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
@@ -173,7 +162,7 @@ def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
             with suppress(TimeoutError):
                 while reader.socket.recv(MIB):
                     pass
-            held.append(memory_mib(node, "RssAnon"))
+            held.append(status_kib(node)["RssAnon"] >> 10)
     all_mib = (held[-1] - held[9]) / 100 * 1024
     assert all_mib <= 512 / 5, (
         f"100 idle connections hold {held[-1] - held[9]} MiB, so 1,024 hold {all_mib:.0f}"

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 import embedps
-from capped_links import peak_mib
 from cluster import PATIENCE_S, StartCluster
+from process_memory import peak_mib
 
 
 @pytest.mark.heavy
@@ -19,7 +19,7 @@ def test_empty_tables_take_about_the_memory_that_is_counted(start_cluster: Start
         for nth in range(300):
             client.table(f"table-{nth}", dim=8, timeout=PATIENCE_S)
     cluster.verify()
-    assert peak_mib(cluster) <= 1024
+    assert max(peak_mib(node, with_files=True) for node in cluster.nodes) <= 1024
 
 
 @pytest.mark.heavy

@@ -14,6 +14,7 @@ from cluster import PATIENCE_S, Node, StartCluster, eventually
 from embedps._definitions import Wire
 from intruder import AS_OWNER
 from network import shell
+from process_memory import peak_mib
 from raw import Raw, push, section
 from scenario import assert_holds
 from test_changes import count
@@ -21,7 +22,6 @@ from test_hostile_tokens import SECRET, one_node, peaks_now_and_after_a_restart,
 from test_machines import control_groups as control_groups
 from test_machines import fill as fill_disk
 from test_machines import limit_memory
-from test_table_room import peak_mib
 
 IDS = np.arange(3000)
 MIB = 1 << 20

@@ -7,9 +7,9 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from process_memory import peak_mib
 from test_changes import count
 from test_memory_limit import close_quietly, fill
-from test_table_room import peak_mib
 
 
 def assert_a_drop_ends_the_refusals(cluster: Cluster, client: embedps.Client) -> None:

@@ -1,13 +1,12 @@
 """The checkpoints that end a node's copies share one room for their pieces."""
 
-import re
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
 import numpy as np
 
 import embedps
 from cluster import StartCluster, eventually
+from process_memory import peak_mib
 from slow_disks import delayed
 
 LIMIT_MIB, DIM, BATCH = 256, 1024, 256
@@ -34,10 +33,5 @@ def test_a_node_stays_within_its_memory_while_it_is_rebuilt(start_cluster: Start
             other.resume()
         eventually(lambda: node.log.read_text().count("the copy is complete") > 72, "all copies")
 
-    assert node.process
-    peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())
-    assert peak
-    peak_mib = int(peak[1]) >> 10
-    assert peak_mib <= LIMIT_MIB, (
-        f"the rebuild took the node to {peak_mib} MiB, past its limit of {LIMIT_MIB}"
-    )
+    peak = peak_mib(node, with_files=True)
+    assert peak <= LIMIT_MIB, f"the rebuild took the node to {peak} MiB, past its limit of {LIMIT_MIB}"

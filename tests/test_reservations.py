@@ -11,9 +11,9 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, StartCluster
 from embedps import Lifetime
+from process_memory import peak_mib
 from slow_disks import delayed
 from snapshots import count
-from test_table_room import peak_mib
 
 
 def fill(client: embedps.Client, table: embedps.Table, rows: int, step: int, first: int = 0) -> None:

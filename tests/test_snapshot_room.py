@@ -19,13 +19,13 @@ import embedps
 from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, despite_failed_pushes, eventually
 from intruder import AS_OWNER
+from process_memory import peak_mib
 from raw import REFUSED, Raw, frame, text, var
 from test_backups import count
 from test_follow_setbacks import make_tables
 from test_memory_limit import close_quietly
 from test_snapshots import remote as remote
 from test_snapshots import s3 as s3
-from test_table_room import peak_mib
 
 IDS = np.arange(3000)
 

@@ -1,6 +1,5 @@
 """Tables take memory before they have a row. Those that do not fit are refused, and none kills a node."""
 
-import re
 import secrets
 import shutil
 import time
@@ -14,18 +13,12 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_TRAINER, token
+from process_memory import peak_mib
 from raw import DONE, REFUSED, TABLE, Raw, create_table, frame, text, var
 
 SECRET = secrets.token_hex(32)
 # The variant of `Op`.
 RESTORE = 20
-
-
-def peak_mib(node: Node) -> int:
-    """The most that was resident, less the program's own pages, which the node does not count either."""
-    assert node.process is not None
-    fields = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{node.process.pid}/status").read_text()))
-    return (int(fields["VmHWM"]) - int(fields["RssFile"])) >> 10
 
 
 def counting(client: embedps.Client, name: str, candidates: int) -> embedps.Table:

@@ -14,8 +14,8 @@ import embedps
 import raw
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from intruder import AS_TRAINER
+from process_memory import peak_mib
 from snapshots import count
-from test_hostile_tokens import peak_mib
 from token_holders import IDS, Holder, failure, ones
 
 SMALL = embedps.Lifetime(max_rows=1000)

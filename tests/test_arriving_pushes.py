@@ -9,6 +9,7 @@ import pytest
 import embedps
 from capped_links import limit_links, three_zones
 from cluster import StartCluster
+from intruder import token
 from process_memory import peak_mib
 
 LIMIT_MIB, SHARDS, WORKERS, ROWS = 256, 24, 200, 15_000
@@ -22,12 +23,13 @@ def close(client: embedps.Client) -> None:
 
 @pytest.mark.isolated
 @pytest.mark.heavy
+@pytest.mark.parametrize("has_secret", [True, False], ids=["secret", "train_token"])
 def test_a_burst_of_pushes_on_a_full_link_stays_within_the_memory_limit(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, has_secret: bool
 ) -> None:
     """Each worker pushes 4 MB to a shard of one leader. The rows take three quarters of their room."""
     cluster, _ = three_zones(start_cluster, f"{LIMIT_MIB}MiB", shards=SHARDS, token=SECRET)
-    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET if has_secret else token(cluster, "train"))
     with ExitStack() as closing:
         clients = [cluster.connect() for _ in range(WORKERS)]
         for client in clients:

@@ -140,6 +140,17 @@ def test_turning_admission_on_evicts_no_row(start_cluster: StartCluster) -> None
         assert table.stats(PATIENCE_S)["rows"] == 3000
 
 
+@pytest.mark.heavy
+def test_a_split_into_many_shards_keeps_the_rows_of_small_tables(start_cluster: StartCluster) -> None:
+    cluster, sizes = start_cluster(1, shards=4, replicas=1), {10_000: 8000, 2000: 1400, 1000: 500}
+    with cluster.connect() as client:
+        tables = {it: client.table(f"t{it}", 4, lifetime=Lifetime(max_rows=it)) for it in sizes}
+        for max_rows, rows in sizes.items():
+            tables[max_rows].load(np.ones((rows, 4)), timeout=PATIENCE_S)
+        cluster.run("split", "--shards", "128")
+        assert {it: table.stats(PATIENCE_S)["rows"] for it, table in tables.items()} == sizes
+
+
 def test_a_split_evicts_no_row(start_cluster: StartCluster) -> None:
     cluster = start_cluster(shards=1)
     with cluster.connect() as client:

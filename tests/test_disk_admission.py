@@ -1,21 +1,23 @@
 """What the disks cannot hold is refused beforehand. So training goes on, and nodes can stop."""
 
+import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Node, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Node, StartCluster, eventually
 from small_disks import mount
 from test_disk_room import close_quietly
 
 pytestmark = [pytest.mark.isolated, pytest.mark.parametrize("durability", ["disk", "memory"])]
 
 
-def push(table: embedps.Table, ids: np.ndarray) -> None:
-    table.push(ids, np.ones((len(ids), table.dim), np.float32)).result(PATIENCE_S)
+def push(table: embedps.Table, ids: np.ndarray, timeout: float = PATIENCE_S) -> None:
+    table.push(ids, np.ones((len(ids), table.dim), np.float32)).result(timeout)
 
 
 def test_a_drain_onto_disks_that_hold_each_shard_but_not_all_is_refused(
@@ -60,6 +62,51 @@ def test_one_push_that_the_disks_cannot_hold_is_refused(
         push(client.table("t"), np.arange(100))
     for node in cluster.nodes:
         assert node.stop() == 0
+
+
+@pytest.mark.heavy
+def test_a_drain_of_most_nodes_stops_no_push(
+    start_cluster: StartCluster, mounts: list[Path], durability: str
+) -> None:
+    """Twelve nodes hold 26 MiB each, on disks of four times that, and nine are to go."""
+
+    def prepare(node: Node) -> None:
+        node.threads = 1
+        mount(node, 106, mounts)
+
+    cluster = start_cluster(12, shards=4, init_arguments=["--durability", durability], prepare=prepare)
+    batches = np.arange(78 * 4096).reshape(78, -1)
+    with cluster.connect() as client:
+        table = client.table("t", 64)
+        for ids in batches:
+            push(table, ids, 25)
+        cluster.wait_healthy()
+        drain = [PROGRAM, "drain", *(node.address for node in cluster.nodes[3:])]
+        # It is refused, or it waits for room.
+        with suppress(subprocess.TimeoutExpired):
+            subprocess.run(drain, env=cluster.environment, capture_output=True, timeout=40)
+        for ids in batches:
+            push(table, ids, 25)
+
+
+@pytest.mark.heavy
+def test_a_push_that_is_larger_than_the_disks_stops_no_other_table(
+    start_cluster: StartCluster, mounts: list[Path], durability: str
+) -> None:
+    cluster = start_cluster(
+        serve_arguments=["--memory-limit", "2GiB"],
+        init_arguments=["--durability", durability],
+        prepare=lambda node: mount(node, 128, mounts),
+    )
+    large = (greedy := cluster.connect()).table("large", 256)
+    with cluster.connect() as modest:
+        (small := modest.table("small", 1)).load(np.ones((100, 1)))
+        try:
+            with pytest.raises(embedps.PushError, match="disks are too small"):
+                push(large, np.arange(150 * 1024))
+        finally:
+            close_quietly(greedy)
+        push(small, np.arange(100), 30)
 
 
 def test_a_node_with_a_full_disk_can_be_replaced_by_its_like(

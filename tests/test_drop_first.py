@@ -10,9 +10,10 @@ import embedps
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster, eventually
 from snapshots import count, counts, remote, s3
+from test_follow import Follow, follow
 from test_large_backups import running
 
-__all__ = ["remote", "s3"]  # fixtures
+__all__ = ["follow", "remote", "s3"]  # fixtures
 
 
 def filled(start_cluster: StartCluster, percent: int = 60, row_bytes: int = 4096, **definition):
@@ -25,9 +26,10 @@ def filled(start_cluster: StartCluster, percent: int = 60, row_bytes: int = 4096
 
 
 def test_a_worker_that_restarts_after_the_drop_gets_no_empty_table(
-    s3: S3, remote: str, start_cluster: StartCluster
+    s3: S3, remote: str, start_cluster: StartCluster, follow: Follow
 ) -> None:
-    cluster, ids = filled(start_cluster)
+    (cluster, ids), serving = filled(start_cluster), start_cluster(1, shards=1, replicas=1)
+    follow(cluster, serving).wait_until_level()
     cluster.run("snapshot", remote)
     s3.hang_at("-00000-00000.parquet", 1)  # The check passes, and the load is slow.
     with running(cluster, "restore", remote, "--drop-first") as restore, cluster.connect() as worker:
@@ -35,6 +37,9 @@ def test_a_worker_that_restarts_after_the_drop_gets_no_empty_table(
         assert "t" not in worker.tables()
         with pytest.raises(embedps.ShardUnavailable):
             worker.table("t", 1024, timeout=1)
+        time.sleep(8)
+        with serving.connect() as ranker:
+            assert ranker.table("t").stats(PATIENCE_S)["rows"] == len(ids), "the serving copy has lost rows"
         s3.wake.set()
         assert counts(worker.table("t", 1024, timeout=PATIENCE_S), ids=ids[:9]) == {1}
         assert restore.wait(PATIENCE_S) == 0, restore.stderr.read()

@@ -48,6 +48,7 @@ def test_calls_that_wait_for_a_dead_shard_leave_room_for_the_others(start_cluste
             calls.enter_context(gateway.unread_lookup("t", 1024))
         time.sleep(5)
         assert code(ranker, sound) == "OK", "a lookup of a sound shard fails because another shard is down"
+        assert ranker.seconds < 5, "it has waited behind the calls for the dead shard"
 
 
 def test_an_expired_token_is_called_so(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -63,10 +64,10 @@ def test_an_expired_token_is_called_so(start_cluster: StartCluster, monkeypatch:
         time.sleep(3)
         cluster.nodes[2].pause()
         # On a machine that stalls, a deadline can pass before the answer arrives. Each token is checked anew.
+        codes = []
         for ranker.token in tokens:
-            if code(ranker, timeout=2).startswith("Unauthenticated"):
-                return
-        pytest.fail("the gateway has refused no token in time")
+            codes.append(code(ranker, timeout=2).partition(":")[0])
+        assert codes.count("Unauthenticated") >= 4 and set(codes) <= {"Unauthenticated", "DeadlineExceeded"}
 
 
 def test_sigterm_lets_a_call_finish(start_cluster: StartCluster) -> None:

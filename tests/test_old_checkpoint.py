@@ -51,10 +51,12 @@ def test_old_checkpoints_on_one_disk_neither_lose_a_push_nor_halt_the_shard(
     c.start()
     deadline, has_read_old_rows = time.monotonic() + 12, False
     with cluster.connect() as client:
+        # If all of B's checkpoints are old, no group can serve, not even to open the table.
+        table = None if "log/*" in old_files else client.table("t")
         while time.monotonic() < deadline and not has_read_old_rows:
             with contextlib.suppress(embedps.ShardUnavailable):
-                # If all of B's checkpoints are old, no group can serve, not even to open the table.
-                has_read_old_rows = (client.table("t", timeout=3).pull(cold, timeout=1) != 1).any()
+                table = client.table("t", timeout=3) if table is None else table
+                has_read_old_rows = (table.pull(cold, timeout=1) != 1).any()
             time.sleep(0.1)
     assert not has_read_old_rows, "a pull lacks a push that was acknowledged seconds earlier"
 

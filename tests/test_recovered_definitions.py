@@ -177,20 +177,32 @@ def test_the_operator_chooses_between_two_names(start_cluster: StartCluster, kee
 
 
 @pytest.mark.heavy
-def test_a_node_that_was_long_away_brings_no_table_back(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """After a power cut, a machine that was given up boots again, and another never does."""
-    cluster = start_cluster(4, shards=1)
+@pytest.mark.parametrize("is_backup", [False, True], ids=["long_away", "backup"])
+def test_a_node_with_an_old_disk_brings_no_table_back(
+    start_cluster: StartCluster, tmp_path: Path, is_backup: bool
+) -> None:
+    """After a power cut, a machine that was given up boots again, and another never does.
+
+    Or all boot, and one has a backup from before its last rebuild."""
+    cluster = start_cluster(3 if is_backup else 4, shards=1)
     with cluster.connect() as client:
         for name in "t", "dropped":
             fill(client.table(name, 1), 0)
     cluster.verify()
     with cluster.connect() as reader:
         table = reader.table("t")
-        (away := cluster.replicas(0)[0]).power_off()
-        cluster.leader(0).restart()
-        cluster.run("repairs", "--grace", "2s")
-        cluster.wait_settled(away_from=[away])
-        cluster.run("repairs", "--grace", "60s")
+        if is_backup:
+            backup = (old := cluster.nodes[1]).save_disk()
+            cluster.leader(0).restart()
+            old.wipe()
+            old.start()
+            cluster.wait_settled()
+        else:
+            (old := cluster.replicas(0)[0]).power_off()
+            cluster.leader(0).restart()
+            cluster.run("repairs", "--grace", "2s")
+            cluster.wait_settled(away_from=[old])
+            cluster.run("repairs", "--grace", "60s")
         with cluster.connect() as client:
             client.drop_table("dropped")
             client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
@@ -203,13 +215,18 @@ def test_a_node_that_was_long_away_brings_no_table_back(start_cluster: StartClus
             cluster.run("repairs", "--grace", f"{100 + nth}s")
         assert values(table, 0) == {1}
 
-        lost = cluster.replicas(0)[0]
+        lost = None if is_backup else cluster.replicas(0)[0]
         for node in cluster.nodes:
             node.power_off()
+        if is_backup:
+            old.restore_disk(backup)
         for node in cluster.nodes:
             if node is not lost:
                 node.start()
         time.sleep(3)
         cluster.run("recover", "--yes")
         assert [it["name"] for it in cluster.wait_healthy()["tables"]] == ["t"]
+        for _ in range(20):
+            assert values(table, 0) == {1}
+            time.sleep(0.25)
         assert list(reader.tables(PATIENCE_S)) == ["t"] and values(table, 0) == {1}

@@ -123,6 +123,22 @@ def test_a_push_that_doubles_the_index_is_charged_for_that(start_cluster: StartC
         fill(client, table, 580_000, 580_000, first=6_500_000)
         # The pushes that fill a node may take a quarter of its slack.
         assert table.stats(PATIENCE_S)["bytes"] >> 20 <= 170 + 170 // 4
+        assert peak_mib(cluster.nodes[0]) <= 340, "the node has passed its memory limit"
+
+
+@pytest.mark.heavy
+def test_a_push_that_doubles_the_index_stays_within_the_memory_limit(start_cluster: StartCluster) -> None:
+    """It needs 5 GB of memory, since smaller nodes keep half of theirs as slack."""
+    memory = ["--durability", "memory"]
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "4GiB"], init_arguments=memory)
+    with cluster.connect() as client:
+        # Each of the four shards has 8,192 segments, which split at 3,328 rows: 109 million in all.
+        table = client.table("t", 1)
+        fill(client, table, 104_000_000, 1_000_000)
+        time.sleep(1)
+        fill(client, table, 9_300_000, 9_300_000, first=104_000_000)
+        assert table.stats(PATIENCE_S)["rows"] >= 104_000_000
+        assert peak_mib(cluster.nodes[0]) <= 4096, "the node has passed its memory limit"
 
 
 @pytest.mark.parametrize("relief", ["alter", "delete"])

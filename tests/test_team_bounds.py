@@ -13,9 +13,10 @@ import pytest
 import embedps
 import raw
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
-from intruder import AS_TRAINER
+from intruder import AS_TRAINER, token
 from process_memory import peak_mib
 from snapshots import count
+from test_hostile_tokens import one_node
 from token_holders import IDS, Holder, failure, ones
 
 SMALL = embedps.Lifetime(max_rows=1000)
@@ -215,6 +216,29 @@ def test_a_teams_cuts_do_not_end_another_teams_snapshot(start_cluster: StartClus
         own = [ads.cut(tables=[ads.table(f"ads.{nth}", 1)]) for nth in range(70)]
         feed.snapshot(tmp_path / "feed", ticket=ticket).result(PATIENCE_S)
         ads.snapshot(tmp_path / "ads", ticket=own[-1]).result(PATIENCE_S)
+
+
+def test_offers_without_a_prefix_keep_rows_alive_only_until_they_end(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Such a token may push to any table, so any row may be in the push that it offers and never sends."""
+    cluster = one_node(start_cluster, monkeypatch, 1024)
+    with (
+        cluster.connect() as client,
+        raw.Raw(cluster.nodes[0], token(cluster, "train"), AS_TRAINER) as trainer,
+    ):
+        offer = raw.frame(raw.var(23, 0) + trainer.open_session(0) + raw.var(0, 0, 100))
+        table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
+        # A leader notes no offer until it has begun to count the seconds, as rows that expire show.
+        assert failure(table) is None
+        eventually(lambda: not table.pull(IDS, PATIENCE_S).any(), "the first rows to expire")
+        trainer.ask(offer)
+        assert failure(table) is None
+        for _ in range(60):
+            trainer.ask(offer)
+            time.sleep(0.1)
+        assert table.pull(IDS, PATIENCE_S).all(), "a row has expired that the offered push may name"
+        eventually(lambda: not table.pull(IDS, PATIENCE_S).any(), "expiry, though the session is still open")
 
 
 @pytest.mark.parametrize("relay", [False, True], ids=["direct", "relayed"])

@@ -33,20 +33,26 @@ def as_writer(cluster: Cluster) -> embedps.Client:
 
 def crash_after_a_checkpoint_under_training(cluster: Cluster) -> int:
     """Returns how many batches were saved. The shard comes back with later ones in some rows only."""
-    (node,) = cluster.nodes
-    draft = node.data / "checkpoints/0.draft"
+    drafts = [node.data / "checkpoints/0.draft" for node in cluster.nodes]
     with as_writer(cluster) as client:
         table = counts(client, dim=DIM)
         table.load(np.zeros((ROWS, DIM), np.float32))
-        eventually(lambda: not draft.exists(), "the end of a checkpoint that lacks those rows")
-        batches = meanwhile = 0
-        while (is_drafting := draft.exists()) or meanwhile < 5:
-            meanwhile = meanwhile + 1 if is_drafting else 0
+        for draft in drafts:
+            eventually(lambda it=draft: not it.exists(), "the end of a checkpoint that lacks those rows")
+        # How many batches each draft has seen, until one that has seen five is finished.
+        batches, meanwhile = 0, dict.fromkeys(drafts, 0)
+        while meanwhile:
             push(table, batches)
             batches += 1
             time.sleep(0.02)
-    node.kill()
-    node.start()
+            for draft in list(meanwhile):
+                if draft.exists():
+                    meanwhile[draft] += 1
+                elif meanwhile.pop(draft) < 5:
+                    meanwhile[draft] = 0
+    for node in cluster.nodes:
+        node.kill()
+    cluster.start()
     eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
     cluster.run("recover", "--yes")
     cluster.wait_healthy()
@@ -54,8 +60,11 @@ def crash_after_a_checkpoint_under_training(cluster: Cluster) -> int:
 
 
 @pytest.mark.parametrize("then", ["restart", "split"])
-def test_a_replay_is_exact_after_recover_from_a_checkpoint(start_cluster: StartCluster, then: str) -> None:
-    cluster = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_replay_is_exact_after_recover_from_a_checkpoint(
+    start_cluster: StartCluster, nodes: int, then: str
+) -> None:
+    cluster = start_cluster(nodes, shards=1, replicas=nodes, init_arguments=IN_MEMORY)
     batches = crash_after_a_checkpoint_under_training(cluster)
     if then == "split":
         cluster.run("split", "--shards", "2")

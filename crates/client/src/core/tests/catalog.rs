@@ -117,6 +117,22 @@ fn only_a_node_that_knows_the_clients_tables_can_call_one_dropped() {
 }
 
 #[test]
+fn after_recover_of_the_catalog_a_push_waits_until_its_shard_has_all_tables() {
+    for (history, version) in [(0, 1), (7, 2)] {
+        let mut story = Story::new(1, Limits::default());
+        story.change(Change::CreateTable("t2".into(), table(2, 3).spec));
+        story.map.catalog.members.history.id = HistoryId(history);
+        story.core = Core::new(NODES.map(Address::from).to_vec(), Limits::default(), 1, story.now);
+        story.settle();
+        story.push(&[0], Skip::Nothing).unwrap();
+        let [open] = story.expect();
+        story.reply(&open, pushes::session(&open, 3));
+        let [push] = story.expect();
+        assert!(matches!(push.1.op, Op::Push { tables_version, .. } if tables_version == version));
+    }
+}
+
+#[test]
 fn a_rate_is_set_anew_only_if_the_catalog_has_surely_ignored_it() {
     use embedps_table::Rate;
     let edited = |is_applied| Answer::Edited { is_applied };

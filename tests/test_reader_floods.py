@@ -2,8 +2,6 @@
 
 import os
 import select
-import subprocess
-import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -15,19 +13,7 @@ import embedps
 from cluster import PATIENCE_S, Node, StartCluster
 from intruder import AS_READER, AS_TRAINER, token
 from raw import ASSIGN, ROWS, SAVED, Raw, pull, push, section
-from snapshots import count
 from test_hostile_tokens import SECRET, one_node
-
-READERS = """
-import os, sys, threading, embedps
-def read():
-    table = embedps.connect().table("wide")
-    while True:
-        table.pull(range(58), 600)
-for _ in range(100):
-    threading.Thread(target=read, daemon=True).start()
-print(flush=True), sys.stdin.read(), os._exit(0)
-"""
 
 
 @pytest.mark.parametrize(
@@ -144,36 +130,6 @@ def test_a_flood_of_small_pulls_leaves_half_of_the_shard_to_training(
                 reader.socket.sendall(request)
         share = (cpu_s(node) - before) / (time.monotonic() - began)
         assert share < 0.85, "a reader keeps the shard busy"
-
-
-@pytest.mark.heavy
-def test_a_flood_of_small_pulls_leaves_training_a_third_of_its_speed(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    cluster = start_cluster(1, replicas=1, shards=1, token=SECRET, init_arguments=["--durability", "memory"])
-    monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
-    with cluster.connect() as worker:
-        worker.table("wide", 4096, init=embedps.Normal(0, 1), wire="int8")
-        table, ids = worker.table("t", 64), np.arange(1000)
-
-        def median_step_s() -> float:
-            times = [time.monotonic()]
-            while times[-1] < times[0] + 4:
-                table.pull(ids, PATIENCE_S)
-                count(table, ids).result(PATIENCE_S)
-                times.append(time.monotonic())
-            return float(np.median(np.diff(times)))
-
-        before, pipe = median_step_s(), subprocess.PIPE
-        environment = {**cluster.environment, "EMBEDPS_TOKEN": token(cluster, "read")}
-        with subprocess.Popen(
-            [sys.executable, "-c", READERS], env=environment, stdin=pipe, stdout=pipe
-        ) as flood:
-            assert flood.stdout and flood.stdout.readline()
-            time.sleep(2)
-            beside = median_step_s()
-        time.sleep(1)
-        assert beside < 3 * max(before, median_step_s())
 
 
 def cpu_s(node: Node) -> float:

@@ -18,6 +18,9 @@ from process_memory import status_kib
 MAX_ROWS = 150_000
 STEPS_PER_S = 25
 HOT = np.arange(200)
+LIMITS = ["--memory-limit", "512MiB", "--log-limit", "256MiB"]
+FAULTS = [(Node.kill, Node.start), (Node.pause, Node.resume), (Node.wipe, Node.start)]
+FAULTS += [(Node.stop, Node.start), (Node.power_off, Node.start)]  # type: ignore[list-item]
 
 
 def resident_mib(node: Node) -> float:
@@ -40,10 +43,8 @@ def run(cluster: Cluster, client: embedps.Client, minutes: int) -> None:
             client.push_many(dict.fromkeys(tables, (ids, gradients)), timeout=PATIENCE_S)
             time.sleep(1 / STEPS_PER_S)
 
-    faults = [(Node.kill, Node.start), (Node.pause, Node.resume), (Node.wipe, Node.start)]
-    faults += [(Node.stop, Node.start), (Node.power_off, Node.start)]  # type: ignore[list-item]
     start = time.monotonic()
-    for minute, (fault, mend) in zip(range(minutes), itertools.cycle(faults)):
+    for minute, (fault, mend) in zip(range(minutes), itertools.cycle(FAULTS)):
         node = cluster.nodes[minute % 3 if fault is Node.pause else 1 + minute % 2]
         train(start + 60 * minute + 10)
         fault(node)
@@ -61,7 +62,7 @@ def run(cluster: Cluster, client: embedps.Client, minutes: int) -> None:
 
 
 if __name__ == "__main__":
-    with closing(Cluster(serve_arguments=["--memory-limit", "512MiB", "--log-limit", "256MiB"])) as cluster:
+    with closing(Cluster(serve_arguments=LIMITS)) as cluster:
         cluster.start()
         cluster.init()
         with cluster.connect() as client:

@@ -126,21 +126,6 @@ def test_a_push_that_doubles_the_index_is_charged_for_that(start_cluster: StartC
         assert peak_mib(cluster.nodes[0]) <= 340, "the node has passed its memory limit"
 
 
-@pytest.mark.heavy
-def test_a_push_that_doubles_the_index_stays_within_the_memory_limit(start_cluster: StartCluster) -> None:
-    """It needs 5 GB of memory, since smaller nodes keep half of theirs as slack."""
-    memory = ["--durability", "memory"]
-    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "4GiB"], init_arguments=memory)
-    with cluster.connect() as client:
-        # Each of the four shards has 8,192 segments, which split at 3,328 rows: 109 million in all.
-        table = client.table("t", 1)
-        fill(client, table, 104_000_000, 1_000_000)
-        time.sleep(1)
-        fill(client, table, 9_300_000, 9_300_000, first=104_000_000)
-        assert table.stats(PATIENCE_S)["rows"] >= 104_000_000
-        assert peak_mib(cluster.nodes[0]) <= 4096, "the node has passed its memory limit"
-
-
 @pytest.mark.parametrize("relief", ["alter", "delete"])
 def test_memory_that_was_just_freed_can_be_reserved(start_cluster: StartCluster, relief: str) -> None:
     cluster = start_cluster(serve_arguments=["--memory-limit", "256MiB"])

@@ -9,4 +9,4 @@
 **Fix.** A forgotten claim counts only from a replica that its shard's best one has not passed, and not for a table that a restore in the map has replaced.
 To ignore all forgotten claims would delete the tables of sound shards, as `a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way` requires it not to.
 
-**Test.** `test_a_node_that_was_long_away_brings_no_table_back`.
+**Test.** `test_a_node_with_an_old_disk_brings_no_table_back`.

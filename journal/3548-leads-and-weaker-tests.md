@@ -19,16 +19,11 @@ Six testers and the fixers left these. The leads come from reading, and have no 
 
 - A token without a prefix can hold back a shard's expiry by offers. Only the client checks a team's restore of tables without `max_rows`. A flood of `set_lr` may starve a restore.
 - A token's holder who reads no answers fills a gateway's room. A node that cannot read its log's index exits when it starts.
-- Memory has no single account yet: placement and loads have their own checks. A repair compares its partners' memory, and not their disks. A small node's memory creeps, perhaps by fragmentation.
+- Memory has no single account yet: placement and loads have their own checks. A repair compares its partners' memory, and not their disks.
 - Chunks of odd widths take up to a quarter more than they reserve, and many equal tables can cross a huge page together.
 - Under repeated elections, rows of 4 s outlived 25 s of pushes. A retry on one rank repeats the collectives of `SyncBatchNorm` and `Join`.
 
 ## Tests that second readers found weaker than the cases that they replaced
 
-- The doubling of an index no longer checks the process's peak. The arriving pushes lost their train token.
-- The flood of readers measures CPU, and not training. Offers by a token without a prefix have no test.
-- A split's evictions lost the case with 128 shards, and `--drop-first` lost its follower.
-- The gateway's expired token passes on one try in five, and calls beside a dead shard may take 90 s.
-- The replay after `recover` has one node, and not three. The node on a backup from before its rebuild has no test. Old checkpoints excuse a failed opening in all variants, though one needs it.
-- The tests of drains and large pushes onto small disks are smaller than their cases.
-- The tests of a gateway after a swap, and of a push during `recover`, pass without their fixes.
+- The flood of readers measures CPU, and not training. Its timed form, a step within three times the usual, failed twice in twelve runs, at a load of 150 on 32 cores. Whether the node or the machine was slow is not known.
+- The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.

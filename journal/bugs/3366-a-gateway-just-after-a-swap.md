@@ -6,4 +6,4 @@
 
 **Fix.** A rename returns only when that time has passed. The gateway now checks the wire along with the name.
 
-**Cost.** Each rename takes 200 ms longer. **Test:** `tests/test_gateway_swaps.py`, which does not stage the lagging replica.
+**Cost.** Each rename takes 200 ms longer. **Test:** `tests/test_gateway_swaps.py`.

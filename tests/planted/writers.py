@@ -41,7 +41,7 @@ BUGS = [
     Bug(
         "writer-never-fenced",
         "A shard takes the pushes of any process that has had the name.",
-        [Edit(WRITERS, "writer.holder == Some(tag.holder)", "writer.holder.is_some()")],
+        [Edit(WRITERS, "writer.holder == Some(holder)", "writer.holder.is_some()")],
         Seeds("a fenced writer's push is saved", MODE),
     ),
     Bug(

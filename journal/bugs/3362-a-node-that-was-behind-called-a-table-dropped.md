@@ -16,4 +16,4 @@ No message changes, so no level is needed.
 
 **Cost.** In a cluster whose catalog was ever recovered, a new client's pushes wait until their shard has the tables as of that client's start. That shows only while a shard is cut off from the catalog.
 
-**Tests.** `tests/test_teams_on_lagging_nodes.py`, `tests/test_recovered_tables.py`, and the client's stories in `core/tests/catalog.rs`.
+**Tests.** `tests/test_teams_on_lagging_nodes.py`, `tests/test_recovered_tables.py`, and the client's stories in `core/tests/catalog.rs`. Only a story stages the push.

@@ -33,6 +33,8 @@ const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 
 /// Orders that have been given.
 struct Run {
+    /// Only `--force all` [leaps](Restart::leaping).
+    leap_at: Option<Duration>,
     /// The one that they went by.
     map: Arc<ClusterMap>,
     restarts: Vec<Restart>,
@@ -109,8 +111,10 @@ impl Admin {
         plan.check_choices(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Cell::new(Instant::now() + timeout);
-        let (mut run, outcome) =
-            self.in_turn(plan, self.give_orders(plan, options, backup, &deadline, &mut progress)).await?;
+        let leap_at = (options.force == Force::All).then(|| UNIX_EPOCH.elapsed().unwrap_or_default());
+        let (mut run, outcome) = self
+            .in_turn(plan, self.give_orders(plan, options, leap_at, backup, &deadline, &mut progress))
+            .await?;
         run.second_try = Some(timeout);
         if let Err(error) = outcome {
             // A chosen node that has come back without its rows refuses the order.
@@ -138,6 +142,7 @@ impl Admin {
         &self,
         plan: &RecoveryPlan,
         options: &RecoveryOptions,
+        leap_at: Option<Duration>,
         backup: Option<&dyn Backup>,
         deadline: &Cell<Instant>,
         mut progress: impl FnMut(&str),
@@ -151,10 +156,9 @@ impl Admin {
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
         let settled = &settle(&map, &reports).into_owned();
-        let leap_at = (options.force == Force::All).then(|| UNIX_EPOCH.elapsed().unwrap_or_default());
         let orders = Orders { admin: self, map: &map, settled, histories: &begun, leap_at, backup, deadline };
         let outcome = orders.give(restarts.clone(), plan, progress).await.map(|done| restarts = done);
-        Ok((Run { map, restarts, begun, second_try: None }, outcome))
+        Ok((Run { map, restarts, begun, leap_at, second_try: None }, outcome))
     }
 
     /// The operator may have thought for a long time. A node may have come back meanwhile, or a replica have moved.
@@ -212,8 +216,9 @@ impl Admin {
         }
         progress("a node has failed, but the others still have the rows");
         deadline.set(Instant::now() + timeout);
-        let (second, outcome) =
-            self.in_turn(&plan, self.give_orders(&plan, options, None, deadline, progress)).await?;
+        let (second, outcome) = self
+            .in_turn(&plan, self.give_orders(&plan, options, run.leap_at, None, deadline, progress))
+            .await?;
         run.begun.extend(second.begun);
         outcome.map(|()| true)
     }

@@ -145,11 +145,14 @@ impl Restart {
                 it.source.whole_through().is_some() && !it.is_partial && it.pushes >= old.pushes
             })
         };
+        // If the other disks had lost writes, only the chosen one had all that the operator was promised.
+        let most = |it: &Self| it.remains.first().map(|best| best.pushes);
         failed.weakens()
+            && most(self) >= most(failed)
             && failed.remains.iter().filter(is_left).count() + 1 >= failed.remains.len()
             && target.iter().chain(&self.voters).all(|node| failed.remains.iter().any(|it| it.node == *node))
             && self.given_up.iter().all(|node| failed.given_up.contains(node))
-            && !(self.halted || self.forked || self.undoes.is_some())
+            && !(self.halted || self.forked || failed.forked || self.undoes.is_some())
     }
 }
 

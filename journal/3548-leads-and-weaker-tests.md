@@ -1,17 +1,20 @@
 # 3548: Leads, and tests that got weaker
 
-Six testers and the fixers left these. The leads come from reading, and have no test. Delete a line when it is settled.
+Testers and fixers left these. The leads come from reading, and have no test. Delete a line when it is settled.
 
 ## Leads that suspect a loss or a wrong answer
 
-- `recover` undoes an alter that no answering node remembers. It revives dropped tables if a shard's best replica is older than 32 leaders of the catalog.
+- The map's tombstones are bounded, and are not merged between rival maps.
+- A drop that is sent again after its client has gone from the secret to a train token may be called refused, though it happened.
+- `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table. A refused push may make a snapshot's ages too young.
+- A ticket's column `use` differed across alters and splits in 3 runs of 12. Lowering `max_rows` from 20 million to 10,000 evicted 14% of the newer half of 16,000 rows.
 - A bound that only the catalog's log has is taken whole (`takeover.rs`), and may evict a rival line's rows. A reader may go back to a table that `recover` has set aside.
 - A follower cannot tell that a copy is being trained if it was already trainable when `--overwrite` took it.
 - A dropped table can be opened if the drop raised, or if a stopped shard returns cut off from the catalog.
-- Two identical swaps at once count as one, at level 1 or after a lost answer. `os._exit(0)` and process pools hide a lost push.
+- Two identical swaps at once count as one, at level 1 or after a lost answer. Process pools hide a lost push.
 - `grow_catalog` skips the check of zones, and a drain during a zone's reboot may crowd the others. An overdue checkpoint across a restore may hold neither table.
 - A push over a link of under 4 KiB/s, or 128 KiB/s through a relay, does not keep its rows alive.
-- In a process group, a custom optimizer that skips the gradient but still moves its parameters is pushed. `save` misses a replayed batch that only some shards have.
+- In a process group, a custom optimizer that skips the gradient but still moves its parameters is pushed.
 - A hung export of 0.3.0 that wakes beside a new run deletes its files. On Ray, a cluster takes in another job's node at the address of a machine that returned empty.
 - At level 1, alters evict, `--drop-first` reserves no name, and `recover` can still prefer fewer pushes or skip a reused name's batches.
 
@@ -21,9 +24,18 @@ Six testers and the fixers left these. The leads come from reading, and have no 
 - A token's holder who reads no answers fills a gateway's room. A node that cannot read its log's index exits when it starts.
 - Memory has no single account yet: placement and loads have their own checks. A repair compares its partners' memory, and not their disks.
 - Chunks of odd widths take up to a quarter more than they reserve, and many equal tables can cross a huge page together.
-- Under repeated elections, rows of 4 s outlived 25 s of pushes. A retry on one rank repeats the collectives of `SyncBatchNorm` and `Join`.
+- Under repeated elections, rows of 4 s outlived 25 s of pushes.
+- Each child of a split inherits all sessions and writers, which the check of its room seems not to count. Ray's relative `data` may land in the cache of its `working_dir`.
+- `recover` can plan from an invitation that then lapses, and wait for a dead node. After a rollback of the catalog, its first run once left out shards that then halted.
+- With the catalog's leader cut off from the operator, a drain among four nodes was once refused. Raising `candidates` to 2^26 wrote 530 MiB.
+- A node whose log is not read may hang when it exits with an error. A checkpoint that is put back is read only at a restart.
+- After a split, the export of a full `max_rows` table is refused even by its own table. Columns that a clone adds to a trained Adam table take a first step of 2.5 times the rate.
+- `tables drop` says "dropped" when it only frees a name, and `quota --remove` accepts a prefix that has no quota. `verify` takes 15 s to refuse a token. A missing `--from-token-file` is blamed on the variable.
+  `Table.load` raises `AttributeError` for a list, and `(unlisted)` is accepted as a writer's name.
 
 ## Tests that second readers found weaker than the cases that they replaced
 
 - The flood of readers measures CPU, and not training. Its timed form, a step within three times the usual, failed twice in twelve runs, at a load of 150 on 32 cores. Whether the node or the machine was slow is not known.
 - The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.
+- The timed cases of 500 expiring tables, and of shrinking six million rows, became tests that count work on less data. They bound neither a step's time nor lateness.
+- The story of alterations that change nothing has no successor. The planted bugs `two-voters-short` and `recovered-rate-goes-back` no longer fit the source, and several refitted ones have not been run.

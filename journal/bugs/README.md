@@ -110,6 +110,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3603: A forced `recover` left a sound shard on one node](3603-a-forced-shard-depended-on-one-node.md)
 - [3604: A split passed an unnoticed rollback on](3604-a-split-passed-a-rollback-on.md)
 - [3605: Former members with a longer log halted an idle shard](3605-former-members-halted-an-idle-shard.md)
+- [3608: The second try of `recover --force` gave up pushes](3608-a-second-try-gave-up-pushes.md)
 
 ## Damaged, full and unreadable disks
 
@@ -312,6 +313,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3399: Writers had room for two tables each](3399-writers-had-room-for-two-tables.md)
 - [3400: A backlog of statuses took a small node to its memory limit](3400-a-backlog-of-statuses-filled-a-small-node.md)
 - [3401: Admission counts filled the disks](3401-admission-counts-filled-the-disks.md)
+- [3740: A writer that found no room was told late](3740-a-writer-without-room-was-told-late.md)
+- [3741: Nodes on one disk each counted all its room](3741-nodes-on-one-disk.md)
+- [3742: A tiny disk refused an import right after a drop](3742-the-spare-checkpoint-was-not-counted.md)
+- [3743: A small node's memory still creeps](3743-a-small-nodes-memory-still-creeps.md)
 
 ## Expiry
 
@@ -598,6 +603,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3687: A team could not free the name of a table that had left its prefix](3687-a-team-could-not-free-a-former-name.md)
 - [3690: A restore replaced a table that was swapped in while it loaded](3690-a-restore-replaced-a-table-that-was-swapped-in.md)
 - [3706: Programs of 0.3.0 copied a part of a table after a split](3706-earlier-programs-copied-half-a-table-after-a-split.md)
+- [3690: Open: `recover --from` blocks writers that have not gone back](3690-recover-from-blocks-writers-needlessly.md)
 
 ## Following
 

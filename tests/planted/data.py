@@ -77,7 +77,7 @@ BUGS = [
     Bug(
         "unread-ids-expire",
         "A push whose IDs were too many to read keeps only the first.",
-        [Edit(f"{REPLICA}/machine/expiry.rs", "grace_s: u32::MAX", "grace_s: 0")],
+        [Edit(f"{REPLICA}/machine/expiry.rs", "self.age_s, grace_s: u32::MAX", "self.age_s, grace_s: 0")],
         story("expiry", "a_row_outlives_a_push_whose_ids_were_not_read", EXPIRED),
     ),
     Bug(

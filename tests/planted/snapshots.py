@@ -63,7 +63,7 @@ BUGS = [
     Bug(
         "positions-of-any-shard",
         "Rows are dealt out anew though their shards hold different batches.",
-        [Edit(POSITIONS, "all.len() == 1", "@ || true")],
+        [Edit(POSITIONS, "|_| all.len() > 1", "@ && false")],
         RustTest(
             POSITIONS, "positions_that_differ_go_back_only_within_their_own_ranges", "pass for agreeing"
         ),

@@ -138,7 +138,9 @@ BUGS = [
         "A team's token is told of all tables.",
         [
             Edit(
-                "crates/protocol/src/access/redaction.rs", "retain_mut(|table| self.shows(table)", "@ || true"
+                "crates/protocol/src/access/redaction.rs",
+                "set.tables.retain_mut(|table| self.shows(table)",
+                "@ || true",
             )
         ],
         RustTest(PREFIX_TESTS, "no_form_of_the_map_shows_a_name_outside", "ClusterMap"),

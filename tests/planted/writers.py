@@ -29,10 +29,10 @@ BUGS = [
         "resumes-at-best-shard",
         "A writer resumes from the position of the shard that is furthest.",
         [
-            Edit(CALLS, "self.known(name, table).pop_first()", "self.known(name, table).pop_last()"),
+            Edit(CALLS, "BTreeSet::pop_first", "BTreeSet::pop_last"),
             Edit(
                 "crates/client/src/core/writer.rs",
-                "*progress = Progress { next: 0, known };",
+                "*progress = Progress { next: 0, known, must_go_back: false };",
                 "progress.next = 0;",
             ),
         ],

@@ -27,25 +27,34 @@ const DIGEST_ATTEMPTS: usize = 10;
 impl World {
     /// Runs until `check` passes. If it never does, fails with what it last said.
     pub fn eventually(&mut self, check: impl FnMut(&mut Self) -> Result<(), String>) {
-        self.eventually_after(self.plan.settings.grace, check);
+        self.eventually_after(self.now + self.plan.settings.grace, check);
     }
 
     /// For a check that needs repairs. A zone that is destroyed loses its votes as soon as any node, and only its rebuild waits.
-    pub(crate) fn once_repaired(&mut self, check: impl FnMut(&mut Self) -> Result<(), String>) {
-        if self.is_zone_destroyed() {
-            self.eventually(|world| {
-                let has_dead_voter =
-                    |it: &_| world.voters(*it).iter().any(|node| world.machines[*node].destroyed);
-                let group = world.shards().into_iter().chain([ShardId::CATALOG]).find(has_dead_voter);
-                group.map_or(Ok(()), |it| Err(format!("a lost zone keeps its vote: shard {it}")))
-            });
+    pub(crate) fn once_repaired(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
+        let (start, grace) = (self.now, self.plan.settings.grace);
+        if !self.is_zone_destroyed() {
+            // A delayed announcement can add a node to the map after its destruction, and so tip its zone.
+            let known = self.destroyed_but_active();
+            let is_tipped =
+                |world: &Self| world.is_zone_destroyed() && !world.destroyed_but_active().is_subset(&known);
+            self.eventually(|world| if is_tipped(world) { Ok(()) } else { check(world) });
+            if !is_tipped(self) {
+                return;
+            }
         }
-        let graces = if self.is_zone_destroyed() { embedps_protocol::Settings::ZONE_GRACES } else { 1 };
-        self.eventually_after(self.plan.settings.grace * graces, check);
+        let spent = self.now - start;
+        self.eventually_after(start + grace, |world| {
+            let has_dead_voter =
+                |it: &_| world.voters(*it).iter().any(|node| world.machines[*node].destroyed);
+            let group = world.shards().into_iter().chain([ShardId::CATALOG]).find(has_dead_voter);
+            group.map_or(Ok(()), |it| Err(format!("a lost zone keeps its vote: shard {it}")))
+        });
+        self.eventually_after(self.now - spent + grace * embedps_protocol::Settings::ZONE_GRACES, check);
     }
 
-    fn eventually_after(&mut self, wait: Duration, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
-        let deadline = self.now + wait + PATIENCE;
+    fn eventually_after(&mut self, due: Duration, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
+        let deadline = due + PATIENCE;
         while let Err(complaint) = check(self) {
             if self.now > deadline {
                 // A broken promise is the graver news, and often the cause.
@@ -60,6 +69,13 @@ impl World {
     fn is_zone_destroyed(&self) -> bool {
         let is_destroyed = |node: &Address| self.machines[self.numbers[node]].destroyed;
         self.map().is_some_and(|map| !map.absent_zones(is_destroyed).is_empty())
+    }
+
+    /// The destroyed nodes that the map holds to be active.
+    fn destroyed_but_active(&self) -> BTreeSet<usize> {
+        let Some(map) = self.map() else { return BTreeSet::new() };
+        let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        active.map(|(node, _)| self.numbers[node]).filter(|node| self.machines[*node].destroyed).collect()
     }
 
     /// Runs until the cluster is healthy, and every group is where it should be and nowhere else.

@@ -234,6 +234,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3625: `status` did not say that a copy lacked memory](3625-a-copy-without-memory-beside-a-restore.md)
 - [3626: While the hot shard kept changing, new nodes got no replicas](3626-a-hot-shard-that-keeps-changing.md)
 - [3627: Open: taking a silent voter's vote after a few seconds makes things worse](3627-taking-a-vote-after-seconds.md)
+- [3628: Taking a silent zone's votes could give another zone a majority](3628-taking-a-zones-votes-crowded-another.md)
+- [3629: A copy that waited for its turn forgot its setbacks](3629-a-queued-copy-forgot-its-setbacks.md)
 
 ## Overload and narrow links
 

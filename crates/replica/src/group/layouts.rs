@@ -51,7 +51,8 @@ impl Replica {
     }
 
     pub(super) fn tick_setbacks(&mut self, cx: &Context) {
-        let has_work = self.takes_pieces()
+        // A copy that starts over takes no pieces while it waits for its turn.
+        let has_work = !self.is_whole()
             || self.leader.as_ref().is_some_and(|leader| leader.giving.has_child())
             || self.checkpoints.is_hurrying()
             || self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period)

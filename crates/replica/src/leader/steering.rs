@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::Note;
-use embedps_protocol::{Address, Member, Membership, NodeInfo, ReplicaId};
+use embedps_protocol::{Address, Level, Member, Membership, NodeInfo, ReplicaId};
 
 use super::spread::Spread;
 use crate::consensus::{Sighting, Stalls};
@@ -208,8 +208,11 @@ fn is_long_silent(view: &View, member: &Member) -> bool {
         .is_some_and(|(map, it)| it.silence > env.grace(map) + margin)
 }
 
+/// A leader of release 0.3.0 could fill the empty seat from a zone that has a voter already.
 fn is_overdue(view: &View, member: &Member) -> bool {
-    is_long_silent(view, member) && !is_given_up(view, member)
+    view.env.map.as_ref().is_some_and(|map| map.level >= Level::SECOND)
+        && is_long_silent(view, member)
+        && !is_given_up(view, member)
 }
 
 /// Takes a voter that is gone out of the members, unless they are one short already.

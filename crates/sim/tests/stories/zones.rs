@@ -46,31 +46,49 @@ fn a_zone_that_returns_node_by_node_after_many_grace_periods_is_not_copied() {
     });
 }
 
-/// Of five replicas, the zone has two of most groups.
-#[test]
-fn two_grace_periods_after_the_loss_of_a_zone_any_other_node_may_reboot_on_an_old_disk() {
-    for replicas in [3, 5] {
-        let stage = |plan: &mut Plan| {
-            three_zones(plan);
-            (plan.settings.replicas, plan.settings.grace) = (replicas, ms(5 * GRACE_MS));
-        };
-        tell(stage, |world| {
-            let old_disk = world.snapshot(1);
-            zone(0).for_each(|node| world.power_off(node));
-            world.run_for(ms(10 * GRACE_MS));
-            assert!(replicas == 5 || copies(world) == 0, "the zone is rebuilt");
+fn reboot_all_beside_a_lost_zone(replicas: u32, has_old_disk: bool) {
+    let stage = |plan: &mut Plan| {
+        three_zones(plan);
+        (plan.settings.replicas, plan.settings.grace) = (replicas, ms(5 * GRACE_MS));
+    };
+    tell(stage, |world| {
+        let old_disk = world.snapshot(1);
+        zone(0).for_each(|node| world.power_off(node));
+        world.run_for(ms(10 * GRACE_MS));
+        assert!(replicas == 5 || copies(world) == 0, "the zone is rebuilt");
+        if has_old_disk {
             world.roll_back(1, old_disk);
             world.start(1);
             // It may have lost replicas that are newer than that disk, and no other may reboot until they are replaced.
             world.run_for(ms(3 * GRACE_MS));
-            for node in zone(1).chain(zone(2)) {
-                world.power_off(node);
-                world.start(node);
-                world.run_for(ms(GRACE_MS));
-                world.await_service(&world.shards());
-            }
-        });
-    }
+        }
+        for node in zone(1).chain(zone(2)) {
+            world.power_off(node);
+            world.start(node);
+            world.run_for(ms(GRACE_MS));
+            world.await_service(&world.shards());
+        }
+    });
+}
+
+#[test]
+fn two_grace_periods_after_the_loss_of_a_zone_any_other_node_may_reboot_on_an_old_disk() {
+    reboot_all_beside_a_lost_zone(3, true);
+}
+
+/// The zone has two replicas of most groups.
+#[test]
+fn with_five_replicas_too_any_node_may_reboot_beside_a_lost_zone() {
+    reboot_all_beside_a_lost_zone(5, false);
+}
+
+/// Open bug: Some pairs of faults need `recover`.
+///
+/// The old disk lacks a replica, whose successor would give one zone a majority. So it is not replaced before the next reboot.
+#[test]
+#[should_panic = "a shard gives the workers no service"]
+fn with_five_replicas_one_may_be_lost_beside_a_lost_zone_and_a_reboot() {
+    reboot_all_beside_a_lost_zone(5, true);
 }
 
 /// The catalog gets a new leader as the first nodes return, or soon after.

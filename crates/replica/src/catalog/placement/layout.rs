@@ -396,6 +396,8 @@ impl<'a> Layout<'a> {
         let works =
             |node: &usize| self.nodes[*node].up && !self.is_lost(group, *node) && !stalled.contains(node);
         let fills_gap = || match voters.contains(&leaving) {
+            // Its zone may yet return, and until then no other may save pushes by itself.
+            _ if self.nodes[leaving].is_overdue => false,
             true => !works(&leaving),
             false => voters.iter().filter(|it| works(it) || self.targets[group].contains(it)).count() < seats,
         };

@@ -33,6 +33,7 @@ class _Block:
 
     def __init__(self, number: int | None, others: Iterable["_Block"]) -> None:
         self.number, self._thread, self._task = number, threading.current_thread(), None
+        self.tables: set[str] = set()
         with contextlib.suppress(RuntimeError):
             self._task = asyncio.current_task()
         frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
@@ -64,6 +65,10 @@ class Batches:
         # By the tables' names, one past the loop's last batch since a load, and past that of the checkpoint.
         self._reached: dict[str, int] = {}
         self._loaded: dict[str, int] = {}
+        # As `_reached`, without what came before the last load of any table.
+        self._recent: dict[str, int] = {}
+        # For each table, those of its last block. Others may be numbered in another way.
+        self._fellows: dict[str, set[str]] = {}
         self._has_had_block = False
         self._open: set[_Block] = set()
         self._writer: str | None = None
@@ -83,20 +88,28 @@ class Batches:
 
     def note_push(self, tables: Iterable[str], number: int) -> None:
         """For one by hand. It may give up a batch that the loop has left behind."""
-        self._reached.update({it: max(number + 1, self._reached.get(it, 0)) for it in tables})
+        for table in tables:
+            for positions in self._reached, self._recent:
+                positions[table] = max(number + 1, positions.get(table, 0))
 
     def note_load(self, positions: dict[str, int]) -> None:
         self._loaded.update(positions)
+        self._recent.clear()
         for table in positions:
             self._reached.pop(table, None)
+            self._fellows.pop(table, None)
 
     def reached(self, table: str) -> int:
         """The dense layers have had the batches below this. A rare feature's table need not get each."""
-        return self._reached.get(table, max([self._loaded.get(table, 0), *self._reached.values()]))
+        if table not in self._reached:
+            return max([self._loaded.get(table, 0), *self._recent.values()])
+        return max(self._reached.get(it, 0) for it in [table, *self._fellows.get(table, ())])
 
     def note_renames(self, new_names: dict[str, str]) -> None:
-        self._resumed.update([new for old, new in new_names.items() if old in self._resumed])
-        for positions in self._reached, self._loaded:
+        for tables in [self._resumed, *self._fellows.values()]:
+            tables.update([new for old, new in new_names.items() if old in tables])
+        self._fellows |= {new: self._fellows[old] for old, new in new_names.items() if old in self._fellows}
+        for positions in self._reached, self._loaded, self._recent:
             positions.update({new: positions[old] for old, new in new_names.items() if old in positions})
 
     @contextlib.contextmanager
@@ -133,7 +146,11 @@ class Batches:
                 "the optimizer's step(), or with push_on_backward, backward() or all of an accumulate block"
             )
         if number is not None:
-            self._reached.update(dict.fromkeys(tables, number + 1))
+            for positions in self._reached, self._recent:
+                positions.update(dict.fromkeys(tables, number + 1))
+            for block in set[_Block]().union(*blocks):
+                block.tables.update(tables)
+                self._fellows.update(dict.fromkeys(tables, block.tables))
         return number
 
     def later_callers(self) -> Callable[[], set[Thread]]:

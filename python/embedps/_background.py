@@ -1,6 +1,6 @@
 """Work that a client does on threads of its own, so that a training thread need not.
 
-At most one push is in the background, so pushes keep their order. The threads end soon after their last job,
+Pushes are sent one at a time, so that they keep their order. The threads end soon after their last job,
 and the interpreter waits for them before it exits.
 """
 
@@ -84,6 +84,8 @@ class Background:
         # For how long callers have waited for these threads.
         self.pull_wait_s = self.push_wait_s = 0.0
         self._push: Future[None] | None = None
+        # Whether that one was accepted while another was unsent.
+        self._is_queued = False
         self._lock = threading.Lock()
         self._threads = _Threads()
 
@@ -93,12 +95,19 @@ class Background:
 
     def push(self, job: Callable[[], None], wait_for_turn: Callable[[], object]) -> None:
         """Starts it once the last has ended. The job must see to it that a failure is reported."""
+
+        def after(earlier: Future[None] | None) -> None:
+            if earlier is not None:
+                wait([earlier])
+            job()
+
         while True:
             last = self._push
             wait_for_turn()
             with self._lock:
                 if self._push is last:
-                    self._push = self._threads.start(job)
+                    self._is_queued = self.is_sending()
+                    self._push = self._threads.start(partial(after, last))
                     return
 
     def wait_for_push(self, timeout: float) -> float | None:
@@ -118,10 +127,10 @@ class Background:
 
         Waiting for a large push would put the two in series, and the rows would mostly lack it anyway.
         """
-        earlier = self._push
+        earlier, is_queued = self._push, self._is_queued
 
         def in_order() -> T:
-            if earlier is not None and self._is_at_lag_bound() and not _ends_within(earlier, timeout):
+            if earlier and (is_queued or self._is_at_lag_bound()) and not _ends_within(earlier, timeout):
                 raise still_unsent(timeout)
             return job()
 

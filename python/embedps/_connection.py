@@ -126,17 +126,23 @@ class Connection:
         own.raise_late(is_flush)
         return own.native, left_s
 
-    def push_in_background(self, send: Callable[[], Late | None], timeout: float) -> None:
-        """If this raises, the push is not accepted. Otherwise it stays its caller's."""
-        (own, timeout), makers = self._own_within(timeout), _callers.threads()
+    def push_in_background(self, send: Callable[[], Late | None], timeout: float | None) -> None:
+        """If this raises, the push is not accepted. Otherwise it stays its caller's.
+
+        Without a timeout, it is queued behind the last push, and the caller does not wait for that one.
+        """
+        (own, left_s), makers = self._own_within(timeout or 0.0), _callers.threads()
 
         def job() -> None:
+            # An earlier push's error is for the caller, and must not stop this one.
+            earlier = {thread: it for thread in makers if (it := own.late.pop(thread, None))}
             with _callers.on_behalf_of(makers):
                 if (late := send()) is not None:
                     own.late.update(dict.fromkeys(makers, late))
+            own.late.update(earlier)
 
         own.native.check_pushes(False)
-        own.background.push(job, lambda: self.in_order(timeout))
+        own.background.push(job, lambda: timeout is None or self.in_order(left_s))
 
     def raise_late(self) -> None:
         """Raises, once, for a push of this thread that has failed since it was accepted."""

@@ -75,10 +75,17 @@ def push(
         each.start(on_accepted)
 
 
-def push_owed(gradients: Iterable[Gradient]) -> None:
-    """As `push`, for a step that cannot be tried again. No outage makes it raise."""
-    for each in prepare(it._replace(in_background=True) for it in gradients):
-        each.start(lambda _: None, math.inf)
+class Owed:
+    """The gradients of a step that cannot be tried again, for the present batch and tables."""
+
+    def __init__(self, gradients: Iterable[Gradient] = ()) -> None:
+        self.gradients = [it._replace(in_background=True) for it in gradients]
+        self._pushes = prepare(self.gradients)
+
+    def push(self) -> None:
+        """No outage makes it raise or wait. The next step waits for it before it begins."""
+        for each in self._pushes:
+            each.start(lambda _: None, waits=False)
 
 
 def prepare(gradients: Iterable[Gradient]) -> list["_Push"]:
@@ -130,13 +137,13 @@ class _Push:
         names = [table.name for it in gradients for table in it.tables.members]
         self._batch = connection.batches.number(_callers.threads(), names)
 
-    def start(self, on_accepted: Callable[[Connection], None], least_wait_s: float = 0.0) -> None:
+    def start(self, on_accepted: Callable[[Connection], None], waits: bool = True) -> None:
         connection = self._connection
         for thread in _callers.threads():
             pushes_of(thread).update((connection.cluster, origin) for origin in self._natives)
         gather = _download(self._by_wire(), self._natives)
         if any(gradient.in_background for gradient in self._gradients):
-            connection.push_in_background(partial(self._send_late, gather), max(self._timeout, least_wait_s))
+            connection.push_in_background(partial(self._send_late, gather), self._timeout if waits else None)
         else:
             # After this, a warning that a filter has made an error is of this push, which was then sent.
             _, left_s = connection.in_order(self._timeout)

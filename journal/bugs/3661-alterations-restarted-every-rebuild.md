@@ -9,7 +9,7 @@
 **Fix.** A table takes its layout from its first piece. Entries up to that piece's stamp leave the layout alone, and evict nothing. So only a copy or a checkpoint that is in the middle of the altered table starts over.
 After one table's second such setback, the node names it in its announcements, and the catalog puts off its next change of layout until the work is done, or has stood still for 30 s.
 
-`recover` from a checkpoint without a log gives such a table the head's lifetime again. That can evict rows, so the seal calls its writers' positions unknown.
+`recover` from a checkpoint without a log gave such a table the head's lifetime again. That [lost rows](3670-recover-evicted-rows-by-an-old-lifetime.md), so a checkpoint now also starts over if it has yet to reach the table.
 
 | other option | why not |
 |---|---|

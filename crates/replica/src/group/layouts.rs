@@ -1,4 +1,7 @@
-//! What starts over when a table's layout changes: a copy or a checkpoint that is in the middle of that table, and a split.
+//! What starts over when a table's layout changes: a copy that is in the middle of that table, a checkpoint that is not through with it,
+//! and a split.
+
+use std::collections::BTreeSet;
 
 use embedps_protocol::{Command, Entry, Level};
 use embedps_table::{ShrinkStep, TableId};
@@ -11,21 +14,26 @@ impl Replica {
     /// See [`Event::NewLayouts`](crate::machine::Event::NewLayouts).
     pub(super) fn follow_layouts(&mut self, cx: &mut Context, entry: &Entry, tables: &[TableId]) {
         self.checkpoints.follow_layouts(tables);
-        let mut culprits = Vec::from_iter(self.checkpoints.torn_table());
+        let mut culprits = BTreeSet::from_iter(self.checkpoints.torn_table());
+        // Without a log, `recover` holds the rows to the lifetimes in the checkpoint's head, which would evict rows and forget counts
+        // that a later one keeps. A shrinking keeps nothing more than before.
+        if !matches!(entry.command, Command::Shrink(..)) {
+            culprits.extend(tables.iter().filter(|table| self.checkpoints.awaits_rows_of(**table)));
+        }
         // A program of level 1 reads no piece with another layout than its checkpoint's head gives.
         if !culprits.is_empty() || self.machine.state().level() < Level::SECOND {
             self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
         }
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.giving.is_filling()) {
             leader.giving.end_run(&mut cx.out, self.shard);
-            culprits = tables.to_vec();
+            culprits.extend(tables);
         }
         if let Stage::Copying(copy) = &self.stage
             && let Some(table) = copy.intake().and_then(|it| it.table_parted_by(entry.position.index))
             && tables.contains(&table)
         {
             self.restart_copy(cx);
-            culprits = vec![table];
+            culprits.insert(table);
         }
         // The rounds of a shrinking are few, and must not keep its user from calling it off.
         if !matches!(entry.command, Command::Shrink(_, ShrinkStep::Advance(_))) {

@@ -27,7 +27,7 @@ impl Machine {
         self.state.writers.take_in(gains, max_steps);
     }
 
-    /// Gives the rows the state's definitions. Pieces may have come with later ones, to which no log will lead.
+    /// Gives the rows the state's definitions. They would keep their pieces' layouts until a log had led to those, and none will.
     pub(crate) fn impose_tables(&mut self, out: &mut Outbox) {
         out.rows(self.shard, RowJob::Tables((*self.state.tables).clone()));
         self.rows.note_changed_tables();

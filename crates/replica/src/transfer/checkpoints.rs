@@ -40,6 +40,8 @@ pub(crate) struct Checkpoints {
 
 struct Draft {
     head: CheckpointHead,
+    /// Of the head's state, which defines no table with a higher ID.
+    tables_version: u64,
     next: Cursor,
     newest_stamp: u64,
     cut_bytes: u64,
@@ -155,12 +157,13 @@ impl Checkpoints {
         self.draft.as_ref().map_or(0, |draft| draft.cut_bytes)
     }
 
-    pub(super) fn begin(&mut self, now: Time, head: CheckpointHead, paced: bool) {
+    pub(super) fn begin(&mut self, now: Time, head: CheckpointHead, tables_version: u64, paced: bool) {
         self.last_begun = now;
         self.owed_since.get_or_insert(now);
         self.draft = Some(Draft {
             newest_stamp: head.position.index,
             head,
+            tables_version,
             next: Cursor::START,
             cut_bytes: 0,
             table_peaks: BTreeMap::new(),
@@ -281,10 +284,12 @@ impl Checkpoints {
 
     /// Call it for each [`Event::NewLayouts`](crate::machine::Event::NewLayouts).
     pub(crate) fn follow_layouts(&mut self, tables: &[TableId]) {
-        let Some(Draft { altered, next, sealing: Some(sealing), .. }) = &mut self.draft else { return };
-        altered.extend(tables);
-        // Without a log, `recover` gives them their old lifetimes again, which can evict rows.
-        tables.iter().filter(|it| **it >= next.table).for_each(|it| sealing.note_missing_rows(*it));
+        self.draft.iter_mut().for_each(|draft| draft.altered.extend(tables));
+    }
+
+    /// Whether the one that is being written has the table's definition, but not yet all its rows.
+    pub(crate) fn awaits_rows_of(&self, table: TableId) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.next.table <= table && table.0 <= draft.tables_version)
     }
 
     /// The table whose next piece would not go with its last.
@@ -377,7 +382,7 @@ mod tests {
         let mut checkpoints = Checkpoints::new(0, Time::default());
         let reserve = crate::reserve::Reserve::new(1);
         let room = || reserve.cover(1, 0);
-        checkpoints.begin(Time::default(), head, true);
+        checkpoints.begin(Time::default(), head, 0, true);
         assert_eq!(checkpoints.poll(false, Some(5), room, || Ticket(1)), None, "it runs ahead of its pace");
         assert!(
             checkpoints.poll(true, Some(5), room, || Ticket(1)).is_some()

@@ -84,7 +84,7 @@ impl Checkpoints {
             committed_updates: view.machine.committed_updates(),
         };
         out.checkpoint(view.shard(), CheckpointOp::Begin(head.clone()));
-        self.begin(view.env.now, head, paced);
+        self.begin(view.env.now, head, view.machine.state().tables.version, paced);
         self.abandon_if_bloated(view, out);
     }
 

@@ -1,12 +1,13 @@
-//! Tables that are altered while a replica is rebuilt, or while they are large.
+//! Tables that are altered while a replica is rebuilt or a checkpoint is written, or while they are large.
 
-use embedps_protocol::{Answer, Decline, Op, PushTag, ShardId};
+use embedps_protocol::{Answer, Decline, Durability, Op, PushTag, ShardId};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{
     Alteration, Aspects, Capacity, Eviction, Init, Optimizer, TableEdit, TableId, TableSpec,
 };
 
 use crate::handovers::ask_leader;
+use crate::rollbacks::hide_from_workers;
 use crate::{SHARD, cast, tell};
 
 /// The copy takes a few seconds.
@@ -66,8 +67,14 @@ fn a_rebuild_and_the_alterations_of_an_empty_table_do_not_hold_each_other_up() {
 }
 
 fn create_with_rows(world: &mut World, rows: u64) -> TableId {
+    let id = create(world);
+    fill(world, id, rows);
+    id
+}
+
+fn fill(world: &mut World, id: TableId, rows: u64) {
     const PUSH_ROWS: u64 = 2000;
-    let (id, open) = (create(world), Op::OpenSession { shard: SHARD, key: 7 });
+    let open = Op::OpenSession { shard: SHARD, key: 7 };
     let Answer::Session(session) = ask_leader(world, SHARD, &open) else { panic!() };
     for sequence in 0..rows / PUSH_ROWS {
         let mut batch = embedps_table::batch::header(id, 1, PUSH_ROWS as u32).to_vec();
@@ -78,7 +85,6 @@ fn create_with_rows(world: &mut World, rows: u64) -> TableId {
         let push = Op::Push { shard: SHARD, tag, writer: None, claims, tables_version: id.0, batch };
         assert!(matches!(ask_leader(world, SHARD, &push), Answer::Saved { .. }));
     }
-    id
 }
 
 #[test]
@@ -89,6 +95,62 @@ fn a_replica_is_rebuilt_however_often_its_largest_table_is_altered() {
         assert!(put_off > 0, "the copy is too quick for this story");
         world.run_for(ms(2000));
         assert!(matches!(alter(world, id, bounded(9000)), Some(Ok(_))), "the table stays pinned");
+    });
+}
+
+/// A checkpoint takes seconds to get through the workers' tables.
+fn slow_checkpoints(plan: &mut Plan) {
+    (plan.settings.shards, plan.settings.durability, plan.workload.model_rows) =
+        (1, Durability::Memory, 5000);
+    (plan.limits.piece_bytes, plan.limits.checkpoint_period) = (1 << 10, ms(10_000));
+}
+
+fn checkpoints(world: &World, node: usize) -> u64 {
+    world.replica(node, SHARD).unwrap().checkpoints
+}
+
+#[test]
+fn recover_keeps_the_rows_of_a_table_that_was_enlarged_during_the_checkpoint() {
+    const ROWS: u64 = 2000;
+    tell(slow_checkpoints, |world| {
+        let (id, [leader, node, other]) = (create(world), cast(world));
+        world.run_for(ms(10_000));
+        alter(world, id, bounded(ROWS / 2)).unwrap().unwrap();
+        world.run_for(ms(5000));
+        assert!(world.run_until(ms(60_000), |world| !world.has_draft(node, SHARD)));
+        assert!(world.run_until(ms(60_000), |world| world.has_draft(node, SHARD)));
+        let before = checkpoints(world, node);
+        alter(world, id, bounded(10 * ROWS)).unwrap().unwrap();
+        world.run_for(ms(300));
+        fill(world, id, ROWS);
+        assert!(world.run_until(ms(60_000), |world| checkpoints(world, node) > before));
+
+        hide_from_workers(world, &[0, 1, 2]);
+        world.crash(node);
+        [leader, other].into_iter().for_each(|lost| world.wipe(lost));
+        world.expect_refusal();
+        (0..3).for_each(|node| world.start(node));
+        world.run_for(ms(10_000));
+        world.recover();
+        world.mend_all();
+        world.settle();
+        assert_eq!(world.replica(node, SHARD).unwrap().rows_of(id), ROWS);
+    });
+}
+
+#[test]
+fn checkpoints_end_however_often_their_last_table_is_altered() {
+    tell(slow_checkpoints, |world| {
+        let (id, [.., node], mut put_off) = (create(world), cast(world), 0);
+        world.run_for(ms(10_000));
+        world.slow_disk(node, ms(50));
+        let goal = checkpoints(world, node) + 3;
+        let have_ended = [3000, 20_000].repeat(200).into_iter().any(|max_rows| {
+            put_off += usize::from(matches!(alter(world, id, bounded(max_rows)), Some(Err(Decline::Busy))));
+            world.run_until(ms(300), |world| checkpoints(world, node) >= goal)
+        });
+        assert!(have_ended, "alterations put off checkpoints for good");
+        assert!(put_off > 0, "the disk is too quick for this story");
     });
 }
 

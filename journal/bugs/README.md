@@ -448,6 +448,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3709: A lookup without IDs had the `dim` of a name's former table](3709-an-empty-lookup-had-a-former-dim.md)
 - [3711: A clone took a `max_rows` below the number of shards](3711-a-clone-took-too-few-rows.md)
 - [3712: An `alter` of its source failed a clone](3712-an-alter-failed-a-clone.md)
+- [3670: `recover` evicted rows by an old lifetime](3670-recover-evicted-rows-by-an-old-lifetime.md)
 
 ## PyTorch
 
@@ -553,6 +554,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3724: A save during a replay had later rows](3724-a-save-during-a-replay-had-later-rows.md)
 - [3725: A load left a frozen table empty](3725-a-load-left-a-frozen-table-empty.md)
 - [3726: A save misread its path and its timeout](3726-a-save-misread-its-path-and-its-timeout.md)
+- [3730: A wrapper dropped an inner step](3730-a-wrapper-dropped-an-inner-step.md)
+- [3731: A closure missed earlier inner steps](3731-a-closure-missed-earlier-inner-steps.md)
+- [3732: An unsaved table hid a replay](3732-an-unsaved-table-hid-a-replay.md)
+- [3733: A rare table kept saves refused](3733-a-rare-table-kept-saves-refused.md)
 
 ## Snapshots, restores and imports
 
@@ -681,3 +686,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [2360: Two stories that relied on luck in their setup](2360-two-stories-that-relied-on-luck.md)
 - [3547: The simulator took a waiting shard for a lost one](3547-a-waiting-shard-was-taken-for-lost.md)
 - [3545: The simulator took an unchecked replica in memory for a sound one](3545-an-unchecked-replica-in-memory-counted-as-sound.md)
+- [3760: The simulator missed a zone that a late announcement tipped](3760-the-simulator-missed-a-zone-that-a-late-announcement-tipped.md)

@@ -1,6 +1,6 @@
 # 3710: A young client failed when a former node's address was reused
 
-**Found by** the lead, who looked for tests that race with that check.
+**Found by** the developer who looked for tests that race with that check.
 
 **How it showed.** If a drained node joined another cluster in a client's first minute, all of that client's calls could fail.
 

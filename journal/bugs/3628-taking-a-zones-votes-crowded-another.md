@@ -11,3 +11,4 @@
 **Cost.** With five replicas, a lost zone, a lost replica and then a reboot need `recover`. The story had demanded service there, which takes a crowded zone, so that form is now expected to fail. A leader that restarts also counts the silence anew (`test_restart_beside_lost_zone.py`).
 
 **Test.** `test_no_zone_saves_pushes_alone_while_another_is_waited_for`. The mixed cluster's case needs the program of 0.3.0, so it was run once, and is not in the suite.
+The simulator demands that a lost zone's votes are gone only at level 2.

@@ -30,7 +30,7 @@ impl World {
         self.eventually_after(self.now + self.plan.settings.grace, check);
     }
 
-    /// For a check that needs repairs. A zone that is destroyed loses its votes as soon as any node, and only its rebuild waits.
+    /// For a check that needs repairs. At level 2, a zone that is destroyed loses its votes as soon as any node, and only its rebuild waits.
     pub(crate) fn once_repaired(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
         let (start, grace) = (self.now, self.plan.settings.grace);
         if !self.is_zone_destroyed() {
@@ -44,10 +44,16 @@ impl World {
             }
         }
         let spent = self.now - start;
+        let takes_votes = self.map().is_some_and(|map| map.level >= embedps_protocol::Level::SECOND);
         self.eventually_after(start + grace, |world| {
             let has_dead_voter =
                 |it: &_| world.voters(*it).iter().any(|node| world.machines[*node].destroyed);
-            let group = world.shards().into_iter().chain([ShardId::CATALOG]).find(has_dead_voter);
+            let group = world
+                .shards()
+                .into_iter()
+                .chain([ShardId::CATALOG])
+                .find(has_dead_voter)
+                .filter(|_| takes_votes);
             group.map_or(Ok(()), |it| Err(format!("a lost zone keeps its vote: shard {it}")))
         });
         self.eventually_after(self.now - spent + grace * embedps_protocol::Settings::ZONE_GRACES, check);

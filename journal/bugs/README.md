@@ -558,6 +558,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3731: A closure missed earlier inner steps](3731-a-closure-missed-earlier-inner-steps.md)
 - [3732: An unsaved table hid a replay](3732-an-unsaved-table-hid-a-replay.md)
 - [3733: A rare table kept saves refused](3733-a-rare-table-kept-saves-refused.md)
+- [3734: A held inner step took the number of a replayed batch](3734-a-held-step-took-a-replayed-number.md)
 
 ## Snapshots, restores and imports
 
@@ -611,6 +612,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3690: A restore replaced a table that was swapped in while it loaded](3690-a-restore-replaced-a-table-that-was-swapped-in.md)
 - [3706: Programs of 0.3.0 copied a part of a table after a split](3706-earlier-programs-copied-half-a-table-after-a-split.md)
 - [3690: Open: `recover --from` blocks writers that have not gone back](3690-recover-from-blocks-writers-needlessly.md)
+- [3691: `forget_writer` missed a `recover` that another call had heard of](3691-forget-writer-missed-a-recover.md)
 
 ## Following
 

@@ -62,6 +62,8 @@ class Batches:
         # How often the client has resumed, and the names of those tables.
         self.resumes = 0
         self._resumed: set[str] = set()
+        # By the tables' names, that count at their last resume.
+        self.resumed_at: dict[str, int] = {}
         # By the tables' names, one past the loop's last batch since a load, and past that of the checkpoint.
         self._reached: dict[str, int] = {}
         self._loaded: dict[str, int] = {}
@@ -84,7 +86,8 @@ class Batches:
 
     def note_resume(self, tables: Iterable[str]) -> None:
         self.resumes += 1
-        self._resumed.update(tables)
+        self.resumed_at.update(dict.fromkeys(tables, self.resumes))
+        self._resumed.update(self.resumed_at)
 
     def note_push(self, tables: Iterable[str], number: int) -> None:
         """For one by hand. It may give up a batch that the loop has left behind."""

@@ -85,7 +85,8 @@ class Owed:
     def push(self) -> None:
         """No outage makes it raise or wait. The next step waits for it before it begins."""
         for each in self._pushes:
-            each.start(lambda _: None, waits=False)
+            if not each.is_replayed():
+                each.start(lambda _: None, waits=False)
 
 
 def prepare(gradients: Iterable[Gradient]) -> list["_Push"]:
@@ -136,6 +137,12 @@ class _Push:
         # By the time that another thread sends, the training thread may be in its next batch.
         names = [table.name for it in gradients for table in it.tables.members]
         self._batch = connection.batches.number(_callers.threads(), names)
+        self._names, self._resumes = names, connection.batches.resumes
+
+    def is_replayed(self) -> bool:
+        """Whether the loop has resumed since, and will push the whole of this batch under its number."""
+        resumed_at = self._connection.batches.resumed_at
+        return self._batch is not None and any(resumed_at.get(it, 0) > self._resumes for it in self._names)
 
     def start(self, on_accepted: Callable[[Connection], None], waits: bool = True) -> None:
         connection = self._connection

@@ -95,14 +95,16 @@ impl Client {
     /// The catalog keeps a [tombstone](embedps_protocol::Tombstones), since `embedps recover` may take a shard back to before this.
     pub async fn forget_writer(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         let left = countdown(timeout);
+        // If that name comes back, it only stops writers.
+        if name == WriterState::UNLISTED {
+            return self.release_name(name, timeout).await;
+        }
+        let recoveries = || self.driver().lock().core.recoveries();
+        // This counts the recoveries from before the call.
+        self.ask_shards(WriterCall::Look(name.into()), timeout).await?;
         loop {
-            self.release_name(name, left()).await?;
-            // If that name comes back, it only stops writers.
-            if name == WriterState::UNLISTED {
-                return Ok(());
-            }
-            let recoveries = || self.driver().lock().core.recoveries();
             let before = recoveries();
+            self.release_name(name, left()).await?;
             self.ask_catalog(TableCall::WriterForgotten(name.into()), left()).await?;
             // A shard may have been recovered before there was a tombstone. Otherwise any position is the next job's.
             let positions = self.ask_shards(WriterCall::Look(name.into()), left()).await?;

@@ -4,6 +4,7 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 
 ## Leads that suspect a loss or a wrong answer
 
+- Raising `expire_after` restarts no checkpoint, so `recover` from it may expire rows by the old value.
 - The map's tombstones are bounded, and are not merged between rival maps.
 - A drop that is sent again after its client has gone from the secret to a train token may be called refused, though it happened.
 - `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table. A refused push may make a snapshot's ages too young.
@@ -39,3 +40,5 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.
 - The timed cases of 500 expiring tables, and of shrinking six million rows, became tests that count work on less data. They bound neither a step's time nor lateness.
 - The story of alterations that change nothing has no successor. The planted bugs `two-voters-short` and `recovered-rate-goes-back` no longer fit the source, and several refitted ones have not been run.
+- The test of volume snapshots repeats `recover --force all` if the catalog has halted. Its first form, with a `recover` since the snapshots, still failed in its one run.
+- No test checks that level 1 keeps a silent zone's votes. The case of three dead connections passed its last run, and may be fixed.

@@ -319,6 +319,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3741: Nodes on one disk each counted all its room](3741-nodes-on-one-disk.md)
 - [3742: A tiny disk refused an import right after a drop](3742-the-spare-checkpoint-was-not-counted.md)
 - [3743: A small node's memory still creeps](3743-a-small-nodes-memory-still-creeps.md)
+- [3744: Two fixes of room broke older tests](3744-two-fixes-of-room-broke-older-tests.md)
 
 ## Expiry
 

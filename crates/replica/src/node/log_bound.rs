@@ -69,7 +69,7 @@ pub(super) struct Capacity {
 impl Capacity {
     pub(super) fn share_with(&mut self, others: u32) {
         if std::mem::replace(&mut self.sharers, others) != others {
-            tracing::info!(others, "this node shares its disk's free space with other nodes");
+            tracing::debug!(others, "this node shares its disk's free space with other nodes");
             self.looks.clear();
         }
     }

@@ -235,7 +235,9 @@ impl Writers {
             WriterOp::Look { name } => name,
             WriterOp::Reserve { name, holder, tables } => {
                 if self.held_by(name, *holder).is_some() {
-                    let new = BTreeSet::from_iter(self.without_room(name, tables.iter().copied()));
+                    let mut new = BTreeSet::from_iter(self.without_room(name, tables.iter().copied()));
+                    // The writer is stopped in those, and must hear that reason.
+                    self.unlisted_tables().for_each(|table| _ = new.remove(&table));
                     self.check_room_for(name, new.iter().copied())?;
                     self.bytes += new.len() * POSITION_BYTES;
                     self.reserved.add(name, new);

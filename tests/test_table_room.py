@@ -97,8 +97,8 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     cluster = start_cluster(serve_arguments=["--memory-limit", "1GiB"])
     cluster.wait_settled()
     with Raw(cluster.catalog_leader(), cluster.secret, AS_OWNER) as owner:
-        owner.socket.sendall(b"".join(create_table(f"t{nth}", 1, 2**21) for nth in range(10)))
-        kinds = [owner.receive().kind for _ in range(10)]
+        replies = owner.ask_together([create_table(f"t{nth}", 1, 2**21) for nth in range(10)])
+    kinds = [reply.kind for reply in replies]
     assert (kinds.count(TABLE), kinds.count(REFUSED)) == (4, 6), "tables are made that do not fit"
     for node in cluster.nodes:
         node.restart()

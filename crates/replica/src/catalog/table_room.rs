@@ -59,9 +59,7 @@ pub(super) fn check_staging(map: &ClusterMap, tables: &[(String, TableSpec, Rate
 fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     if map.tables.formerly_named(name).is_some() {
         // The new name may be outside the prefix of the caller's token.
-        return Err(format!(
-            "it was renamed; open it by its new name, or drop {name:?} to free the old one, which takes a token for both names"
-        ));
+        return Err(format!("it was renamed; open it by its new name, or drop {name:?} to free the old one"));
     }
     if map.vacancy(name).is_some() {
         return Err(format!(

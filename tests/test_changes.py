@@ -142,8 +142,8 @@ def test_changes_keeps_its_timeout_while_one_node_of_three_is_silent(start_clust
     With `timeout=1`, `changes` must return or raise after about two seconds at most."""
     cluster = start_cluster(shards=512)
     with cluster.connect() as client:
-        table = client.table("t", 4)
-        cursor = table.changes().cursor
+        table = client.table("t", 4, timeout=PATIENCE_S)
+        cursor = table.changes(timeout=PATIENCE_S).cursor
         cluster.nodes[0].pause()
         table.pull(IDS, PATIENCE_S)
         time.sleep(2)

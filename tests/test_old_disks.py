@@ -177,7 +177,7 @@ def test_two_histories_are_reported_and_the_operator_chooses(start_cluster: Star
 
     a.resume()
     wait_for_problem(cluster, "histories", a.address, "embedps recover")
-    assert "MAY BE LOST" in cluster.logs()
+    eventually(lambda: "MAY BE LOST" in cluster.logs(), "the warning")
 
     # As `status` advises, to keep A's history.
     b.kill()

@@ -1,6 +1,5 @@
 """`recover --from` loads only the lost shards, and no reader sees one before it has all its rows."""
 
-import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -12,10 +11,14 @@ import numpy as np
 import pytest
 
 import embedps
+from bucket import S3
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from snapshots import remote, s3
 from test_deleting import flip_a_byte
 from test_recover_choices import assert_closed, lose_the_catalogs_majority
 from test_recover_plans import IDS, add, counts, recovering, shard_apart_from_the_catalog, values
+
+__all__ = ["remote", "s3"]  # fixtures
 
 pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
 
@@ -170,20 +173,22 @@ def test_a_fault_during_the_load_shows_no_reader_a_part_of_the_rows(
     cluster.verify()
 
 
-def test_nodes_that_return_during_the_load_keep_their_later_pushes(start_cluster: StartCluster) -> None:
+def test_nodes_that_return_during_the_load_keep_their_later_pushes(
+    start_cluster: StartCluster, s3: S3, remote: str
+) -> None:
     cluster = start_cluster(6, shards=2)
     away = cluster.replicas(shard_apart_from_the_catalog(cluster))
     add(cluster, 1, MANY, WIDE)
-    path = snapshot(cluster)
+    cluster.run("snapshot", remote)
     add(cluster, 1, MANY, WIDE)
     for node in away:
         node.kill()
-    with recovering(cluster, "--from", path) as recover:
+    s3.hang_at(".parquet")
+    with recovering(cluster, "--from", remote) as recover:
         first_to_log(cluster, LOADING)
-        recover.send_signal(signal.SIGSTOP)
         for node in away:
             node.start()
-        recover.send_signal(signal.SIGCONT)
+        s3.wake.set()
         said = recover.communicate(timeout=PATIENCE_S)[0]
     assert recover.returncode and values(cluster, MANY) == {2}, said
     first_to_log(cluster, "dropping the rows of a snapshot")

@@ -1,5 +1,6 @@
 """A restore keeps its timeout, even where that leaves its outcome in doubt."""
 
+import threading
 import time
 from pathlib import Path
 
@@ -8,9 +9,13 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, StartCluster
 from proxies import Proxies, proxies
+from raw import var
 from snapshots import count
 
 __all__ = ["proxies"]  # fixtures
+
+# A request's empty epoch, and then the variants of `Op::Restore(RestoreStep::Finish)`.
+LAST_STEP = bytes(8) + var(20, 1)
 
 
 @pytest.mark.heavy
@@ -18,15 +23,17 @@ def test_a_restore_keeps_its_timeout_in_its_last_step(
     start_cluster: StartCluster, proxies: Proxies, tmp_path: Path
 ) -> None:
     cluster = start_cluster(1, replicas=1, shards=1, prepare=proxies.attach)
-    paused: list[float] = []
+    is_finishing, paused = threading.Event(), list[float]()
     with cluster.connect() as client:
         count(client.table("t", 1)).result(PATIENCE_S)
         client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
 
-        def pause(_: bytes) -> None:
-            if not paused and "replace tables with those of" in cluster.logs():
+        def pause(request: bytes) -> None:
+            if not paused and is_finishing.is_set():
                 cluster.nodes[0].pause()
                 paused.append(time.monotonic())
+            if LAST_STEP in request:
+                is_finishing.set()
 
         proxies.on_request = pause
         # On a busy machine, an earlier step may run out of time.

@@ -294,7 +294,8 @@ def test_a_secret_is_withdrawn_while_a_tls_file_is_of_no_use(
 
 
 def test_a_short_secret_draws_a_warning(start_cluster: StartCluster) -> None:
-    assert "easy to guess" in start_cluster(1, init_arguments=None, token="x").logs()
+    cluster = start_cluster(1, init_arguments=None, token="x")
+    eventually(lambda: "easy to guess" in cluster.logs(), "the warning")
 
 
 def test_no_other_user_can_read_a_nodes_folder(start_cluster: StartCluster) -> None:

@@ -203,8 +203,8 @@ def test_a_restore_that_outgrows_its_estimate_fails_and_others_go_on_adding_rows
         with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*drop the old tables first"):
             restoring.result()
         count(client.table("t")).result(PATIENCE_S)
-    logs = "".join(node.log.read_text() for node in cluster.nodes)
-    assert "giving up a restore" in logs and "at the memory limit" not in logs
+    eventually(lambda: "giving up a restore" in cluster.logs(10**9), "the reason")
+    assert "at the memory limit" not in cluster.logs(10**9)
 
 
 def test_a_snapshot_of_a_nearly_full_cluster_fits_it_once_it_is_emptied(

@@ -15,7 +15,7 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - Two identical swaps at once count as one, at level 1 or after a lost answer. Process pools hide a lost push.
 - `grow_catalog` skips the check of zones, and a drain during a zone's reboot may crowd the others. An overdue checkpoint across a restore may hold neither table.
 - A push over a link of under 4 KiB/s, or 128 KiB/s through a relay, does not keep its rows alive.
-- In a process group, a custom optimizer that skips the gradient but still moves its parameters is pushed.
+- In a process group, a custom optimizer that skips the gradient but adds noise to its parameters is pushed (bugs/3823).
 - A hung export of 0.3.0 that wakes beside a new run deletes its files. On Ray, a cluster takes in another job's node at the address of a machine that returned empty.
 - At level 1, alters evict, `--drop-first` reserves no name, and `recover` can still prefer fewer pushes or skip a reused name's batches.
 

@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, eventually
 
 pytest.importorskip("torch")
 
@@ -28,3 +28,38 @@ def test_a_batch_is_whole_after_its_replay(cluster: Cluster, name: str) -> None:
                 client.flush(PATIENCE_S)
             hook.remove()
         assert (saved(client, towers[0]), saved(client, towers[1], 8)) == (-1, -1)
+
+
+def test_a_flush_has_the_inner_step_before_one_that_raised(client: embedps.Client, name: str) -> None:
+    optimizer = InTurn(towers := [Embedding(sums(client, name)) for _ in range(2)])
+    optimizer.parts[1].register_step_pre_hook(refuse)
+    (towers[0](IDS) + towers[1](IDS)).sum().backward()
+    with pytest.raises(FloatingPointError):
+        optimizer.step()
+    assert saved(client, towers[0]) == -1
+
+
+@pytest.mark.parametrize(
+    ("sequel", "expected"),
+    [("flush", [-1, 0]), ("close", [-1, 0]), ("other optimizer", [-1, -1]), ("same step", [-2, -1])],
+)
+def test_a_writer_keeps_the_inner_step_however_it_goes_on(
+    cluster: Cluster, client: embedps.Client, name: str, sequel: str, expected: list[int]
+) -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as writer:
+        optimizer = InTurn(towers := [Embedding(sums(writer, name)) for _ in range(2)])
+        hook = optimizer.parts[1].register_step_pre_hook(refuse)
+        (towers[0](IDS) + towers[1](IDS + 1)).sum().backward()
+        with writer.batch(0), pytest.raises(FloatingPointError):
+            optimizer.step()
+        hook.remove()
+        if sequel == "flush":
+            assert saved(writer, towers[0]) == -1
+        elif sequel == "other optimizer":
+            with writer.batch(1):
+                optimizer.parts[1].step()
+        elif sequel == "same step":
+            with writer.batch(0):
+                optimizer.step()
+    table = client.table(name)
+    eventually(lambda: table.pull([7, 8], PATIENCE_S).ravel().tolist() == expected, "the writer's pushes")

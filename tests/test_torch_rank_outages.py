@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster
+from cluster import PATIENCE_S, StartCluster, eventually
 
 pytest.importorskip("torch")
 
@@ -135,3 +135,23 @@ def _fail_a_lookup(rank: int, site: Site) -> None:
 
 def test_one_rank_can_repeat_progress_in_a_join(site: Site, tmp_path: Path) -> None:
     on_two_ranks(_fail_a_lookup, tmp_path, site)
+
+
+def _fail_an_unnamed_lookup(rank: int, site: Site) -> None:
+    with embedps.connect(site.address, PATIENCE_S) as client:
+        model = Towers([sums(client, "a")])
+        parallel = nn.parallel.DistributedDataParallel(model)
+        pipeline = TrainPipeline(parallel, SGD(model.parameters(), 1), "cpu", ids=lambda _: {})
+        batches = iter([Batch(torch.tensor([site.ids[1]]))])
+        os.kill(site.process, signal.SIGSTOP)
+        tasks = Path(f"/proc/{site.process}/task")
+        eventually(lambda: all(") T " in it.read_text() for it in tasks.glob("*/stat")), "the pause")
+        with pytest.raises(RuntimeError, match="cannot be repeated"), parallel.join():
+            with pytest.raises(embedps.ShardUnavailable):
+                pipeline.progress(batches)
+            pipeline.progress(batches)
+        distributed.barrier()
+
+
+def test_a_pass_that_a_join_has_counted_is_not_repeated(site: Site, tmp_path: Path) -> None:
+    on_two_ranks(_fail_an_unnamed_lookup, tmp_path, site)

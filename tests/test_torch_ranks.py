@@ -20,7 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import SGD
 
 from embedps.torch import Embedding
-from torch_loops import IDS, on_two_ranks, saved, sums
+from torch_loops import IDS, on_two_ranks, right_or_refused, saved, step, sums
 
 READS: list[Callable[[list[Any]], Any]] = [
     lambda grads: nn.utils.get_total_norm(grads),
@@ -97,3 +97,26 @@ def test_a_rank_that_has_run_out_of_batches_pushes_no_more(
     cluster: Cluster, name: str, tmp_path: Path
 ) -> None:
     on_two_ranks(_run_out, tmp_path, cluster.address, name)
+
+
+class OnlyDecays(torch.optim.Optimizer):
+    """As one that leaves out the gradient of a spike, but not its weight decay."""
+
+    @torch.no_grad()
+    def step(self) -> None:
+        for parameter in self.param_groups[0]["params"]:
+            parameter.mul_(0.9)
+
+
+def _skip_the_gradient(rank: int, address: str, name: str) -> None:
+    with embedps.connect(address, PATIENCE_S) as client:
+        module = Embedding(sums(client, name))
+        parallel = nn.parallel.DistributedDataParallel(module)
+        with right_or_refused(client, module, 0):
+            step(OnlyDecays(module.parameters(), {"lr": 1.0}), parallel)
+
+
+def test_a_step_that_skips_the_gradient_pushes_on_no_rank(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    on_two_ranks(_skip_the_gradient, tmp_path, cluster.address, name)

@@ -62,3 +62,29 @@ def test_a_table_with_its_own_numbers_does_not_hide_a_replay(
             if steps == 1:
                 with pytest.raises(embedps.SnapshotError, match="until the replay is past"):
                     save({"model": slow}, tmp_path, client).result(PATIENCE_S)
+
+
+def test_a_save_works_after_a_replay_of_tables_that_share_no_batch(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    for steps, rare in (3, 2), (10, 1):
+        with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+            model = nn.ModuleList(pushing(sums(client, f"{name}-{it}")) for it in range(2))
+            for number in range(steps):
+                with client.batch(number):
+                    model[number == rare](IDS).backward()
+            save({"model": model}, tmp_path / str(steps), client).result(PATIENCE_S)
+
+
+def test_an_empty_push_tells_that_a_table_is_past_its_replay(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    for steps, rare in (3, 2), (10, 0):
+        with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+            model = nn.ModuleList(pushing(sums(client, f"{name}-{it}")) for it in range(2))
+            for number in range(steps):
+                with client.batch(number):
+                    model[number == rare](IDS).backward()
+            if rare == 0:
+                model[1].table.push([], np.zeros((0, 1), np.float32), batch=steps - 1)
+                save({"model": model}, tmp_path, client).result(PATIENCE_S)

@@ -307,10 +307,7 @@ def test_a_pipeline_trains_on_after_reset(start_cluster: StartCluster) -> None:
         assert [saved(client, it, row) for it in towers] == [-1, -1]
 
 
-UNNAMED = pytest.mark.open_bug("A `TrainPipeline` repeats a part of the model if `ids` leaves out a lookup")
-
-
-@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=UNNAMED)])
+@pytest.mark.parametrize("is_named", [True, False])
 def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluster, is_named: bool) -> None:
     cluster = start_cluster(1, replicas=1)
     with cluster.connect() as client:
@@ -330,6 +327,27 @@ def test_a_repeated_batch_counts_once_in_a_batch_norm(start_cluster: StartCluste
         rows.table.pull(IDS, PATIENCE_S)
         pipeline.progress(batches)
         assert (norm.num_batches_tracked.item(), norm.running_mean.item()) == (1, pytest.approx(0.1))
+
+
+def test_a_pass_that_cannot_be_undone_is_not_repeated(client: embedps.Client, name: str) -> None:
+    rows, norm = Embedding(sums(client, name)), nn.BatchNorm1d(100_000)
+    model, batches = nn.ModuleList([norm, rows]), iter([Batch(IDS)])
+    look_up = failing(rows.forward, 0)
+    pipeline = TrainPipeline(
+        model,
+        SGD(model.parameters(), 1.0),
+        "cpu",
+        ids=lambda _: {},
+        custom_model_fwd=lambda batch: (norm(torch.ones(2, 100_000)).sum() + look_up(batch.ids).sum(), None),
+    )
+    with pytest.raises(embedps.ShardUnavailable):
+        pipeline.progress(batches)
+    with pytest.raises(RuntimeError, match="cannot be repeated"):
+        pipeline.progress(batches)
+    assert (norm.num_batches_tracked.item(), saved(client, rows)) == (1, 0)
+    pipeline.reset()
+    pipeline.progress(iter([Batch(IDS)]))
+    assert saved(client, rows) == -1
 
 
 class Both(torch.optim.Optimizer):

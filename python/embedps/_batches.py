@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+import math
 import sys
 import threading
 import traceback
@@ -10,7 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from threading import Thread
 from types import FrameType
 
-from embedps import _native
+from embedps import _callers, _native
 
 # The modules whose frames lie between a `with` statement and its block.
 _ON_THE_WAY = ("contextlib", "embedps._client", __name__)
@@ -71,6 +72,10 @@ class Batches:
         self._recent: dict[str, int] = {}
         # For each table, those of its last block. Others may be numbered in another way.
         self._fellows: dict[str, set[str]] = {}
+        # By the tables' names, their last numbers since the loop last did anything but count up by one.
+        self._counted: dict[str, int] = {}
+        # By thread, the batches of steps that have raised, each with what pushes the part that has stepped.
+        self._deferred: dict[Thread, list[tuple[int, Callable[[], None]]]] = {}
         self._has_had_block = False
         self._open: set[_Block] = set()
         self._writer: str | None = None
@@ -98,6 +103,7 @@ class Batches:
     def note_load(self, positions: dict[str, int]) -> None:
         self._loaded.update(positions)
         self._recent.clear()
+        self._counted.clear()
         for table in positions:
             self._reached.pop(table, None)
             self._fellows.pop(table, None)
@@ -114,6 +120,17 @@ class Batches:
         self._fellows |= {new: self._fellows[old] for old, new in new_names.items() if old in self._fellows}
         for positions in self._reached, self._loaded, self._recent:
             positions.update({new: positions[old] for old, new in new_names.items() if old in positions})
+
+    def defer(self, number: int, push: Callable[[], None]) -> None:
+        """Until this thread flushes, or goes on to a later batch."""
+        self._deferred.setdefault(threading.current_thread(), []).append((number, push))
+
+    def push_deferred(self, before: float = math.inf) -> None:
+        for thread in _callers.threads() if self._deferred and self.writer is not None else ():
+            deferred = self._deferred.get(thread, [])
+            while deferred and deferred[0][0] < before:
+                deferred[0][1]()
+                del deferred[0]
 
     @contextlib.contextmanager
     def block(self, number: int | None) -> Iterator[None]:
@@ -154,7 +171,19 @@ class Batches:
             for block in set[_Block]().union(*blocks):
                 block.tables.update(tables)
                 self._fellows.update(dict.fromkeys(tables, block.tables))
+            self._note_turns(tables, number)
         return number
+
+    def _note_turns(self, tables: Collection[str], number: int) -> None:
+        """A table that has left out just the numbers which others had meanwhile is numbered as they are."""
+        if max(self._counted.values(), default=number) not in (number - 1, number):
+            self._counted.clear()
+        for table in tables:
+            if (last := self._counted.get(table, number)) < number - 1:
+                for other, theirs in self._counted.copy().items():
+                    if last < theirs < number:
+                        self._fellows[other] = {table, *self._fellows.get(other, ())}
+        self._counted.update(dict.fromkeys(tables, number))
 
     def later_callers(self) -> Callable[[], set[Thread]]:
         """For a lookup whose push may come from a thread of autograd's, which does not know its caller.

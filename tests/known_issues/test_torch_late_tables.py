@@ -11,26 +11,15 @@ pytest.importorskip("torch")
 
 from torch import nn
 
-from embedps.torch import Embedding, save
-from test_torch_inner_steps import InTurn, refuse
-from torch_loops import IDS, pushing, saved, sums
-
-
-@pytest.mark.open_bug("A wrapping optimizer that raises can hold back a shared table's update")
-def test_a_flush_has_the_inner_step_before_one_that_raised(client: embedps.Client, name: str) -> None:
-    optimizer = InTurn(towers := [Embedding(sums(client, name)) for _ in range(2)])
-    optimizer.parts[1].register_step_pre_hook(refuse)
-    (towers[0](IDS) + towers[1](IDS)).sum().backward()
-    with pytest.raises(FloatingPointError):
-        optimizer.step()
-    assert saved(client, towers[0]) == -1
+from embedps.torch import save
+from torch_loops import IDS, pushing, sums
 
 
 @pytest.mark.open_bug("`save` can stay refused after a replay")
-def test_a_save_works_after_a_replay_of_tables_that_share_no_batch(
+def test_a_save_works_after_a_replay_that_begins_with_a_rare_table(
     cluster: Cluster, name: str, tmp_path: Path
 ) -> None:
-    for steps, rare in (3, 2), (10, 1):
+    for steps, rare in (3, 2), (10, 0):
         with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
             model = nn.ModuleList(pushing(sums(client, f"{name}-{it}")) for it in range(2))
             for number in range(steps):

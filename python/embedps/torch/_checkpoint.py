@@ -188,7 +188,7 @@ def _refuse_replay(client: Client, names: list[str], timeout: float) -> None:
             raise SnapshotError(
                 f"nothing was saved: table {table.name!r} has this writer's batches up to {end - 1}, so its "
                 "rows are of a later step than the dense layers. Leave out saves until the replay is past "
-                "that batch"
+                "that batch. If it is, push the last batch's number to that table with no IDs"
             )
 
 

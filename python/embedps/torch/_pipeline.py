@@ -20,7 +20,7 @@ from embedps.torch._gradient import Gradient
 from embedps.torch._loop import Pulls, holding_back, wait_for_rows, with_pulls
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pushing import push
-from embedps.torch._retries import keep_gradients, skip_next_broadcast
+from embedps.torch._retries import ForwardPass, keep_gradients
 
 
 @dataclass
@@ -89,12 +89,14 @@ class TrainPipeline:
         self._source: Iterator[Any] = iter(())
         # The model's `training` in the last call, if that has raised.
         self._failed_mode: bool | None = None
+        self._can_call_model = True
 
     def progress(self, dataloader_iter: Iterator[Any]) -> Any:
         """Returns the output for the next batch, and trains on it unless the model is in `eval()` mode.
 
         If it raises, the next call goes on with the same batch, and pushes nothing twice. `reset` drops it.
-        An evaluation that has raised is given up if the next call trains.
+        An evaluation that has raised is given up if the next call trains. If the model raises half way, its
+        buffers are put back. Where that would not undo the pass, as in a `Join`, the next call refuses.
 
         Raises:
             StopIteration: Every batch has had its step. The pipeline can then take another iterator.
@@ -116,7 +118,7 @@ class TrainPipeline:
     def reset(self) -> None:
         """Drops the batches that it has read. Otherwise they come before those of a new iterator."""
         self._batches, self._has_begun, self._pass = None, False, None
-        self._failed_mode = None
+        self._failed_mode, self._can_call_model = None, True
         self._unfinished.clear()
         for module in self._modules:
             module._link.held.resets += 1
@@ -136,14 +138,22 @@ class TrainPipeline:
     def _finish(self) -> None:
         self._unfinished.popleft()
         self._has_begun, self._pass, self._failed_mode = False, None, None
+        self._can_call_model = True
 
     def _call_model(self) -> tuple[Any, Any]:
+        if not self._can_call_model:
+            raise RuntimeError(
+                "the model has raised half way, after it had changed its buffers or talked to other ranks, "
+                "so its batch cannot be repeated. Restart the job or, with one rank, call reset(). An outage "
+                "cannot cause this if ids= names all that the model looks up"
+            )
         # A model that raises half way has changed its buffers, and has talked to the other ranks.
         wait_for_rows(self._pulls, partial(self._ids, self._unfinished[0]), self._depth)
+        forward_pass = ForwardPass(self._model)
         try:
             return self._forward(_move(self._unfinished[0], self._device))
         except BaseException as error:
-            skip_next_broadcast(error)
+            self._can_call_model = forward_pass.undo(error)
             raise
 
     def _begin(self) -> None:

@@ -4,10 +4,15 @@ import traceback
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from torch import nn
+import torch
+from torch import Tensor, nn
 
 from embedps._table import Table
 from embedps.torch._held import Held, own_grad, set_own_grad
+from embedps.torch._joins import is_joined
+
+# Running statistics are far smaller. A larger buffer is mostly constant, and too dear to copy in each step.
+_MAX_COPIED_ELEMENTS = 1 << 16
 
 
 class HalfStep:
@@ -51,11 +56,52 @@ def keep_gradients(optimizer: Any, helds: Iterable[Held]) -> Callable[[], None]:
     return put_back
 
 
-def skip_next_broadcast(error: BaseException) -> None:
-    """A model that raises within DDP has had its buffers, and the other ranks have gone on.
+class _Buffer:
+    """One of a module's, as it is now."""
 
-    That can happen in a lookup whose IDs were not prefetched.
-    """
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        if frame.f_code is nn.parallel.DistributedDataParallel._run_ddp_forward.__code__:
-            frame.f_locals["self"].require_forward_param_sync = False
+    def __init__(self, module: nn.Module, name: str, tensor: Tensor) -> None:
+        self.module, self._name, self._tensor = module, name, tensor
+        self._version = self._version_now()
+        is_plain = tensor.layout == torch.strided and not tensor.is_meta
+        self.copy = tensor.detach().clone() if is_plain and tensor.numel() <= _MAX_COPIED_ELEMENTS else None
+
+    def has_changed(self) -> bool:
+        if getattr(self.module, self._name) is not self._tensor:
+            return True
+        if self.copy is None:
+            return self._version != self._version_now()
+        return not torch.allclose(self._tensor, self.copy, 0, 0, equal_nan=True)
+
+    def put_back(self) -> None:
+        self._tensor.detach().copy_(self.copy)
+        setattr(self.module, self._name, self._tensor)
+
+    def _version_now(self) -> int:
+        return 0 if self._tensor.is_inference() else int(self._tensor._version)
+
+
+class ForwardPass:
+    """One that is about to begin. It may raise half way, as in a lookup whose IDs were not prefetched."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._buffers = [
+            _Buffer(module, name, it)
+            for module in model.modules()
+            for name, it in module.named_buffers(recurse=False)
+            if not nn.parameter.is_lazy(it)
+        ]
+
+    def undo(self, error: BaseException) -> bool:
+        """Returns whether the pass can now be repeated."""
+        changed = [it for it in self._buffers if it.has_changed()]
+        # A BatchNorm leaves the versions of its statistics as they are, but not its count.
+        modules = {it.module for it in changed}
+        is_repeatable = all(it.copy is not None for it in self._buffers if it.module in modules)
+        for each in changed if is_repeatable else ():
+            each.put_back()
+        for frame, _ in traceback.walk_tb(error.__traceback__):
+            if frame.f_code is nn.parallel.DistributedDataParallel._run_ddp_forward.__code__:
+                # The other ranks have gone on. They send no buffers again, and a Join has counted this pass.
+                (parallel := frame.f_locals["self"]).require_forward_param_sync = False
+                is_repeatable &= not changed and not is_joined(parallel)
+        return is_repeatable

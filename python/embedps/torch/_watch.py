@@ -68,15 +68,19 @@ class Watch:
                 return False
         elif not self._has_read:
             # A kernel in raw memory reads unseen. In ZeRO another rank takes the step, and sends its result.
-            is_unseen = self._stand_in._version == self._version or has_other_workers()
+            is_unseen = self._stand_in._version == self._version or (
+                # Weight decay alone leaves it at 0.
+                has_other_workers() and (self._stand_in.item() != 0 or not self._can_move())
+            )
             return True if is_unseen or not any(it.values.any() for it in gradients) else None
         # A step that is multiplied by 0, or taken back, leaves the stand-in where it was.
         return None if self._stand_in.item() == 0 and self._would_show() else True
 
+    def _can_move(self) -> bool:
+        return bool(self.group.get("lr") != 0 and self._stand_in.dtype != torch.float16)
+
     def _would_show(self) -> bool:
-        if self.group.get("lr") == 0 or self._stand_in.dtype == torch.float16:
-            return False
-        return self.shown is not None and bool(self.shown.item() > _NEGLIGIBLE)
+        return self._can_move() and self.shown is not None and bool(self.shown.item() > _NEGLIGIBLE)
 
     def is_own(self, operand: Any) -> bool:
         """Whether it is the stand-in or the optimizer's state for it, as in weight decay and momentum."""

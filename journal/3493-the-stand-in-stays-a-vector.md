@@ -16,3 +16,5 @@ stand-in's, and a wrong guess would give a bias another parameter's state in sil
 
 **Choice.** The bug stays open, since either change alone would keep existing checkpoints from loading. No migration was built.
 The second option is the one left to try. It needs that hook, and wrappers around `create_default_local_load_plan` and `_split_optim_state_dict`.
+
+**Later.** The second option was built without those wrappers: see [3825](3825-the-stand-in-reads-as-a-matrix.md).

@@ -12,7 +12,7 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - A bound that only the catalog's log has is taken whole (`takeover.rs`), and may evict a rival line's rows. A reader may go back to a table that `recover` has set aside.
 - A follower cannot tell that a copy is being trained if it was already trainable when `--overwrite` took it.
 - A dropped table can be opened if the drop raised, or if a stopped shard returns cut off from the catalog.
-- Two identical swaps at once count as one, at level 1 or after a lost answer. Process pools hide a lost push.
+- Two identical swaps at once count as one, at level 1 or after a lost answer.
 - `grow_catalog` skips the check of zones, and a drain during a zone's reboot may crowd the others. An overdue checkpoint across a restore may hold neither table.
 - A push over a link of under 4 KiB/s, or 128 KiB/s through a relay, does not keep its rows alive.
 - In a process group, a custom optimizer that skips the gradient but adds noise to its parameters is pushed (bugs/3823).

@@ -163,7 +163,6 @@ def test_the_broadcasts_of_ddp_are_not_taken_for_writes(
     eventually(lambda: row(counter) == -4, "the workers' pushes")
 
 
-@pytest.mark.open_bug("Code that picks parameters by `ndim` takes a PyTorch module's rows for a bias")
 def test_freezing_all_matrices_freezes_the_rows(counter: Embedding) -> None:
     model = nn.Sequential(counter, nn.Linear(1, 1))
     nn.init.ones_(model[1].weight)

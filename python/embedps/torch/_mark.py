@@ -8,7 +8,7 @@ from torch import Tensor
 
 # Exact in 16 bits, and too small to matter in a norm of the parameters. It is not 0, so that a penalty on the
 # parameters has a gradient.
-_VALUE = 2.0**-16
+VALUE = 2.0**-16
 
 
 class Mark:
@@ -19,7 +19,7 @@ class Mark:
     def put(self, stand_in: Tensor) -> None:
         self.lift()
         if not stand_in.is_meta and not stand_in.is_inference():
-            self._version = stand_in.detach().fill_(_VALUE)._version
+            self._version = stand_in.detach().fill_(VALUE)._version
 
     def lift(self) -> None:
         """An optimizer may write to the stand-in, until the next `put`."""

@@ -17,6 +17,7 @@ import torch
 from embedps._client import Client
 from embedps._table import Table
 from embedps.torch._held import Held, members_of
+from embedps.torch._old_groups import regroup
 
 Group = dict[str, Any]
 
@@ -53,6 +54,7 @@ def _after_save(_: Any, state: dict[str, Any]) -> None:
 def _before_load(optimizer: Any, state: dict[str, Any]) -> None:
     """A state that does not tell its full rate is taken to have ours only if it began at that."""
     state["param_groups"] = groups = [dict(it) for it in state["param_groups"]]
+    regroup(optimizer, state)
     for ours, theirs in zip(optimizer.param_groups, groups, strict=False):
         saved = theirs.pop(SAVED_RATE, None)
         if FULL_RATE not in ours or theirs.get("lr") is None:

@@ -20,6 +20,7 @@ from torch.utils._foreach_utils import _foreach_supported_types as _types_for_cl
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embedps.torch import _norms
+from embedps.torch._as_matrix import AsMatrix, shape_for_caller
 from embedps.torch._gradient import overflow_of
 from embedps.torch._held import Held, own_grad, set_own_grad
 
@@ -39,7 +40,7 @@ _RAW_MEMORY = ("data_ptr", "untyped_storage", "__dlpack__")
 _helds: weakref.WeakValueDictionary[int, Held] = weakref.WeakValueDictionary()
 
 
-class StandIn(nn.Parameter):
+class StandIn(AsMatrix):
     @property
     def grad(self) -> Tensor | None:
         return _get_grad(self)
@@ -57,13 +58,13 @@ class StandIn(nn.Parameter):
     # Unlike PyTorch's, this counts writes in the parameter's version.
     @property
     def data(self) -> Tensor:
-        return self.detach()
+        return self.detach().view(shape_for_caller())
 
     @data.setter
     def data(self, new: Tensor) -> None:
         # ZeRO moves the parameters into one flat buffer.
-        is_moved = new._is_view() and new.tolist() == self.tolist()
-        Tensor.data.__set__(self, new)
+        is_moved = new._is_view() and new.flatten().tolist() == self.tolist()
+        Tensor.data.__set__(self, new.flatten())
         if not is_moved:
             torch.autograd.graph.increment_version(self)
 

@@ -168,7 +168,7 @@ impl Admin {
         options: &RecoveryOptions,
     ) -> Result<(Survey, Vec<Restart>), Error> {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
-        let options = RecoveryOptions { force, ..options.clone() };
+        let (leaps, options) = (options.force == Force::All, RecoveryOptions { force, ..options.clone() });
         let survey = self.survey().await?;
         let mut present =
             RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &options);
@@ -183,7 +183,11 @@ impl Admin {
         }
         if (&present.rates, &present.names) != (&plan.rates, &plan.names)
             || present.restarts.len() < plan.restarts.len()
-            || !present.restarts.iter().zip(&plan.restarts).all(|(now, accepted)| now.is_covered_by(accepted))
+            || !present
+                .restarts
+                .iter()
+                .zip(&plan.restarts)
+                .all(|(now, accepted)| now.is_covered_by(accepted, leaps))
         {
             let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
             return Err(Error::Invalid(why.into()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, ClusterMap, FoundShards, HashRange, History, HistoryId, NodeState, Op, Order, OrderStep,
+    Address, ClusterMap, FoundShards, HashRange, History, HistoryId, Holder, NodeState, Op, Order, OrderStep,
     ReplicaId, ShardId, Source,
 };
 use embedps_table::Table;
@@ -39,8 +39,10 @@ pub struct Restart {
     pub tables: Vec<Table>,
     /// The highest index of the group that anyone reports.
     pub above: u64,
-    /// The histories that anyone reports, or knows of.
+    /// The histories that any node reports, or knows of.
     pub replaces: IndexSet<HistoryId>,
+    /// If only clients have halted the group, the histories of their claims. It replaces those too.
+    pub claimed: IndexSet<HistoryId>,
     /// The nodes of the newest voters.
     pub voters: Vec<Address>,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
@@ -72,7 +74,7 @@ impl Restart {
     /// A request for [`Restart::node`], which every retry must repeat. `random` names the new replica and its history.
     pub fn step(&self, step: OrderStep, random: u64, map: Arc<ClusterMap>) -> Op {
         let (replica, id) = (ReplicaId(random.max(1)), HistoryId(random.max(1)));
-        let history = History::after(id, self.above, self.replaces.iter().copied());
+        let history = History::after(id, self.above, self.replaces.iter().chain(&self.claimed).copied());
         let (shard, source, force) = (self.shard, self.source, self.forced);
         let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
         let others = self.remains.iter().filter(|it| it.node != self.node);
@@ -99,7 +101,7 @@ impl Restart {
     }
 
     /// The same, with a [leap](History::leap).
-    pub(crate) fn leaping(&self, since_epoch: Duration) -> Self {
+    pub fn leaping(&self, since_epoch: Duration) -> Self {
         let (above, forgotten) = History::leap(self.above, since_epoch);
         Self { above, replaces: self.replaces.iter().copied().chain([forgotten]).collect(), ..self.clone() }
     }
@@ -114,7 +116,10 @@ impl Restart {
     }
 
     /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
-    pub(crate) fn is_covered_by(&self, accepted: &Self) -> bool {
+    ///
+    /// One that [`leaps`](Self::leaping) gives up what clients remember, whether or not they have halted the group for it meanwhile.
+    pub(crate) fn is_covered_by(&self, accepted: &Self, leaps: bool) -> bool {
+        let has_new_halt = (self.halted && !accepted.halted) || self.claimed != accepted.claimed;
         let pushes = |it: &Self| it.remains.first().map(|best| best.pushes);
         let has_only_gone_on =
             matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
@@ -122,7 +127,7 @@ impl Restart {
                     == (accepted.shard, &accepted.tables, &accepted.replaces)
                 && (self.undoes.is_none() || self.undoes == accepted.undoes)
                 && (accepted.alive || !self.alive)
-                && (accepted.halted || !self.halted)
+                && (!has_new_halt || (leaps && !self.claimed.is_empty()))
                 && !self.forked
                 && pushes(self) >= pushes(accepted)
                 && self.given_up.iter().all(|node| accepted.given_up.contains(node));
@@ -185,9 +190,12 @@ pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Opt
     };
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
     let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
-    let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.claim));
+    let losses = group.replicas.iter().filter_map(|(_, replica)| replica.halted.as_ref());
+    let are_of_clients = losses.clone().all(|it| it.holder == Holder::Client);
+    let (claimed, lost): (IndexSet<_>, _) =
+        losses.clone().map(|it| it.claim.history).partition(|_| are_of_clients);
     let known =
-        group.memberships().map(|members| members.index).chain(losses.clone().map(|it| it.position.index));
+        group.memberships().map(|members| members.index).chain(losses.map(|it| it.claim.position.index));
     let of_relics = group.relics.iter().map(|(_, relic)| &relic.history);
     let histories = of_relics.chain(group.memberships().map(|it| &it.history)).flat_map(History::ids);
     let is_catalog = group.id == ShardId::CATALOG;
@@ -208,7 +216,8 @@ pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Opt
         node: node.clone(),
         source,
         above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
-        replaces: histories.chain(losses.chain(maps).map(|claim| claim.history)).collect(),
+        replaces: histories.chain(lost).chain(maps.map(|claim| claim.history)).collect(),
+        claimed,
         voters: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
         given_up: given_up(map, group, node, reports),
         missing,

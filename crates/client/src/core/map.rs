@@ -74,6 +74,13 @@ impl MapState {
         self.claims.retain(|it| it.claim == map.claim() || is_open(&it.claim));
     }
 
+    /// A fetch that was put off lapses with the connection, and the next call asks for it again. Otherwise a client that has no
+    /// call would show its claims to nodes that have since gone back on purpose, before the operator has said so.
+    pub(super) fn call_off_fetch(&mut self, disconnected: &Address) {
+        self.wanted = false;
+        self.shown.take_if(|(_, node)| node == disconnected);
+    }
+
     pub(super) fn epoch_for(&self, op: &Op) -> Epoch {
         self.current.as_ref().map_or(Epoch::NONE, |map| map.ranges.epoch_for(op))
     }

@@ -215,7 +215,10 @@ impl Context {
         node.probed_since.get_or_insert(self.now);
         let (had_failed, timed) = (node.failure.replace(reason.to_owned()).is_some(), node.timed.take());
         match timed {
-            _ if !had_failed => self.wake_all(),
+            _ if !had_failed => {
+                self.map.call_off_fetch(address);
+                self.wake_all();
+            }
             Some((_, sent)) => self.note_round_trip(self.now - sent),
             None => {}
         }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use embedps_protocol::peer::{Announcement, MapBasis, Note};
-use embedps_protocol::{Answer, Claim, ClusterMap, Decline, Loss, MapUpdate, Progress, ShardId};
+use embedps_protocol::{Answer, Claim, ClusterMap, Decline, Holder, Loss, MapUpdate, Progress, ShardId};
 
 use super::Node;
 use crate::asker::Asker;
@@ -111,13 +111,15 @@ impl Node {
         sender: &Sender,
         process: u64,
         shards: Vec<(ShardId, Option<Progress>)>,
-        (maps, basis): (Vec<Loss>, MapBasis),
+        (mut maps, basis): (Vec<Loss>, MapBasis),
     ) {
         if let Some(map) = self.cx.map.clone().filter(|map| basis.gives_way_to(map)) {
             self.cx.cover("map of former members gives way");
             return self.cx.send(sender.node, Note::Map(MapUpdate::Whole(map)));
         }
         self.with(ShardId::CATALOG, |catalog, cx| {
+            // The sender may not have the map yet that disowns its client's claim.
+            maps.retain(|it| it.holder != Holder::Client || !catalog.view(cx).history().disowns(&it.claim));
             maps.iter().for_each(|map| catalog.challenge(cx, map.clone()))
         });
         let Some(catalog) = self.replicas.get(&ShardId::CATALOG) else { return };

@@ -48,7 +48,7 @@ impl Reports {
             }
         }
         let shards = concerned.map(|(shard, replica)| (*shard, replica.progress(cx))).collect();
-        self.shown_map.take_if(|claim| !matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted));
+        self.shown_map.take_if(|claim| !is_open(&map, claim));
         let own = claims.into_iter().map(|claim| Loss { claim, holder: Holder::Node(cx.address.clone()) });
         let shown = self.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
         let maps = own.chain(shown).collect();
@@ -59,10 +59,15 @@ impl Reports {
     }
 
     pub(super) fn hear_claims(&mut self, env: &Env, map: &ClusterMap, claims: &[SignedClaim]) {
-        let mut claims = claims.iter().filter(|it| !map.catalog.members.history.disowns(&it.claim));
-        let open = claims.find(|it| matches!(map.judge(&it.claim), Verdict::Ahead | Verdict::Contradicted));
+        let open = claims.iter().find(|it| is_open(map, &it.claim));
         if let Some(signed) = open.filter(|signed| env.is_genuine(ShardId::CATALOG, signed)) {
             self.shown_map = Some(signed.claim);
         }
     }
+}
+
+/// Whether a client's claim speaks against this map.
+fn is_open(map: &ClusterMap, claim: &Claim) -> bool {
+    matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted)
+        && !map.catalog.members.history.disowns(claim)
 }

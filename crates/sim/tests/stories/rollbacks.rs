@@ -1,6 +1,7 @@
 //! A majority goes back to old disks, and somebody knows. Or somebody only says so.
 
-use embedps_protocol::{Claim, Decline, HistoryId, Op, Position, Reign, ShardId, SignedClaim};
+use embedps_admin::RecoveryOptions;
+use embedps_protocol::{Claim, ClaimKeys, Decline, HistoryId, Op, Position, Reign, ShardId, SignedClaim};
 use embedps_replica::Limits;
 use embedps_sim::{Host, Image, Plan, World, ms};
 
@@ -487,5 +488,26 @@ fn a_replica_without_room_keeps_its_pushes_though_its_answers_are_lost() {
             world.run_for(ms(100));
             [cut, both].into_iter().for_each(|cut| world.mend(cut));
         }
+    });
+}
+
+/// The nodes hear the claim when it is too late to halt the old history, and still hold it when the new one begins.
+#[test]
+fn a_claim_that_a_client_has_shown_before_a_leap_halts_nothing_after_it() {
+    tell(twelve_nodes, |world| {
+        let (plan, map) = world.watch_and_plan(&RecoveryOptions::forcing(ShardId::CATALOG)).unwrap();
+        let restart = plan.restarts[0].leaping(ms(0));
+        let node = (0..12).find(|node| !world.voters(ShardId::CATALOG).contains(node)).unwrap();
+        let position = Position { index: 1 << 40, ..map.claim().position };
+        let claim = ClaimKeys::default().sign(
+            map.cluster,
+            ShardId::CATALOG,
+            Claim { history: HistoryId(7), position },
+        );
+        let cut = world.isolate(&[node]);
+        world.ask(node, Op::WorkerMap { known: None, claims: [claim].into() }).unwrap().unwrap();
+        world.restart_group(restart, &map);
+        world.mend(cut);
+        assert!(!world.run_until(ms(10_000), |world| has_halted(world, ShardId::CATALOG)));
     });
 }

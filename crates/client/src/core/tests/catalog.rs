@@ -153,3 +153,20 @@ fn a_rate_is_set_anew_only_if_the_catalog_has_surely_ignored_it() {
         assert_eq!(story.take().is_empty().then(|| story.tables().is_ok()), ends_well);
     }
 }
+
+#[test]
+fn a_client_without_calls_asks_no_restarted_node_for_the_map() {
+    let mut story = Story::new(1, Limits::default());
+    for restarts in [true, false] {
+        story.map.version += 1;
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        let [pull] = story.expect();
+        story.reply(&pull, Err(Decline::NotHere));
+        let [pull] = story.expect();
+        story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+        NODES.into_iter().filter(|_| restarts).for_each(|node| story.disconnect(&node.into()));
+        story.wait_ms(60_000);
+        assert_eq!(story.maps_sent == 1, restarts);
+    }
+    assert_eq!(story.core.map().unwrap().version, story.map.version);
+}

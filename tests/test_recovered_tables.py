@@ -2,14 +2,17 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from slow_disks import slow_syncs
 from test_recover_plans import IDS, counts, reboot_onto, roll_the_catalog_back, shard_apart_from_the_catalog
+from test_rollbacks import save
+from test_tombstones import forget, position, train
 
 
 def test_recover_waits_until_the_shards_have_its_tables(start_cluster: StartCluster) -> None:
@@ -75,3 +78,56 @@ def test_a_table_is_never_called_dropped_while_recover_runs(start_cluster: Start
                 start_a_worker()
             recovering.result()
         assert start_a_worker()
+
+
+def recover_two_lines(cluster: Cluster, old_disks: dict[Node, Path], shard: int, new_tables: int) -> None:
+    """The catalog goes back to these disks, and creates tables before the sound shard's nodes return."""
+    cluster.verify()
+    others = cluster.replicas(shard)
+    for node in others:
+        node.kill()
+    reboot_onto(old_disks)
+    with cluster.connect() as client:
+        for nth in range(new_tables):
+            counts(client, f"new{nth}")
+    for node in others:
+        node.start()
+    eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
+    eventually(lambda: cluster.status()["shards"][shard]["healthy"], "the sound shard")
+    cluster.run("recover", "--force", "all", "--yes")
+
+
+@pytest.mark.filterwarnings("ignore::embedps.PushesLost")
+def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(6, shards=2)
+    others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
+    with cluster.connect() as reader:
+        table = counts(reader)
+        ids = IDS[table.shard_of(IDS) == shard]
+        minus_ones = -np.ones((len(ids), 1), np.float32)
+        table.push(ids, minus_ones).result(PATIENCE_S)
+        cluster.run("snapshot", str(tmp_path / "snapshot"))
+        old_disks = save([node for node in cluster.nodes if node not in others])
+        cluster.run("restore", str(tmp_path / "snapshot"))
+        recover_two_lines(cluster, old_disks, shard, new_tables=1)
+        (aside,) = (it for name, it in reader.tables(PATIENCE_S).items() if name.startswith("counts."))
+        assert [set(it.pull(ids, PATIENCE_S).flat) for it in (table, aside)] == [{1}, {0}]
+        with pytest.raises(embedps.TableRestored):
+            table.push(ids, minus_ones)
+
+
+def test_a_writer_stays_forgotten_though_the_newest_map_is_of_another_line(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(6, shards=2)
+    others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
+    for writer in "w", "kept":
+        train(cluster, writer, 5)
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    forget(cluster, "w")
+    recover_two_lines(cluster, old_disks, shard, new_tables=50)
+    assert position(cluster, "kept") == 5
+    with pytest.raises(embedps.Error, match="forget_writer"):
+        position(cluster, "w")

@@ -70,13 +70,13 @@ impl Admin {
         }
     }
 
-    /// Adds what only the nodes' maps tell, and fails if the plan must not be carried out.
+    /// Adds what only the nodes' maps tell, and fails if the plan must not be carried out. Returns the map for its orders.
     async fn complete(
         &self,
         plan: &mut RecoveryPlan,
         options: &RecoveryOptions,
         survey: &Survey,
-    ) -> Result<(), Error> {
+    ) -> Result<Arc<ClusterMap>, Error> {
         let Survey { map, reports, silences } = survey;
         spare_the_living(plan, silences)?;
         let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| options.force.covers(*id)).collect();
@@ -87,14 +87,18 @@ impl Admin {
                 group_names(&loading)
             )));
         }
+        let mut merged = map.clone();
         if plan.restarts.iter().any(|restart| restart.shard == ShardId::CATALOG) {
             let mut others = Vec::new();
             for node in rival_maps::holders(map, reports) {
                 others.push(self.map_of(node, Callee::Member(Some(map.cluster))).await?);
             }
             plan.keep_tables(map, &others, reports, options);
+            for rival in rival_maps::open_rivals(map, &others) {
+                Arc::make_mut(&mut merged).keep_forgotten_writers(rival);
+            }
         }
-        Ok(())
+        Ok(merged)
     }
 
     /// Starts the plan's groups anew, and waits until they serve and the map says so. **It may lose acknowledged pushes.**
@@ -169,12 +173,12 @@ impl Admin {
     ) -> Result<(Survey, Vec<Restart>), Error> {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
         let (leaps, options) = (options.force == Force::All, RecoveryOptions { force, ..options.clone() });
-        let survey = self.survey().await?;
+        let mut survey = self.survey().await?;
         let mut present =
             RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &options);
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
         spare_the_living(plan, &survey.silences)?;
-        self.complete(&mut present, &options, &survey).await?;
+        survey.map = self.complete(&mut present, &options, &survey).await?;
         // Any node can take a snapshot's rows, so the one that has been chosen stays.
         for (now, accepted) in present.restarts.iter_mut().zip(&plan.restarts) {
             if now.source == Source::Snapshot && survey.reports.contains_key(&accepted.node) {

@@ -150,11 +150,18 @@ pub(crate) fn tables_to_keep(
     merged
 }
 
+/// The rivals whose losses no earlier `recover` has accepted.
+pub(crate) fn open_rivals<'a>(
+    map: &ClusterMap,
+    others: &'a [Arc<ClusterMap>],
+) -> impl Iterator<Item = &'a ClusterMap> {
+    rivals(map, others).into_iter().filter(|it| !map.succeeds(&it.claim()))
+}
+
 /// The lowest quota of each prefix, where `map` lacks that. One that is too low deletes nothing, and can be raised.
 pub(crate) fn quotas_to_keep(map: &ClusterMap, others: &[Arc<ClusterMap>]) -> BTreeMap<Prefix, u64> {
-    let rivals = rivals(map, others).into_iter().filter(|it| !map.succeeds(&it.claim()));
     let mut kept = BTreeMap::new();
-    for (prefix, bytes) in rivals.flat_map(|it| &it.quotas) {
+    for (prefix, bytes) in open_rivals(map, others).flat_map(|it| &it.quotas) {
         if kept.get(prefix).or(map.quotas.get(prefix)).is_none_or(|known| bytes < known) {
             kept.insert(prefix.clone(), *bytes);
         }

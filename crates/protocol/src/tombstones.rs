@@ -3,11 +3,12 @@
 //! They are part of the map, which every node stores, and so outlive the catalog's disks. Level 1 keeps none.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use embedps_table::{TableId, name_hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{FormerNodes, MAX_TABLES, Team};
+use crate::{ClusterMap, FormerNodes, Level, MAX_TABLES, Team};
 
 /// Of all teams together. That is enough for a few of the largest jobs.
 const MAX_WRITERS: usize = 16 << 10;
@@ -58,16 +59,43 @@ impl Tombstones {
         }
     }
 
-    /// If there is no room, the team that holds most gives way.
+    /// Adds the writers that only another map has forgotten. Its versions may be of another line, so they count as forgotten at this one.
+    fn add_writers_of(&mut self, other: &Self, tables_version: u64) {
+        for (team, theirs) in &other.writers {
+            let own = self.writers.entry(*team).or_default();
+            let (listed, unlisted) = (BTreeMap::from_iter(own.listed.iter().copied()), own.unlisted_through);
+            if theirs.unlisted_through > unlisted {
+                own.unlisted_through = tables_version;
+            }
+            let news = theirs.listed.iter().filter(|(hash, at)| at > listed.get(hash).unwrap_or(&unlisted));
+            news.for_each(|(hash, at)| self.add_hash(*team, *hash, tables_version.max(*at)));
+        }
+    }
+
     pub(crate) fn add_writer(&mut self, team: Team, name: &str, tables_version: u64) {
-        let (hash, own) = (name_hash(name), &mut self.writers.entry(team).or_default().listed);
+        self.add_hash(team, name_hash(name), tables_version);
+    }
+
+    /// If there is no room, the team that holds most gives way.
+    fn add_hash(&mut self, team: Team, hash: u64, tables_version: u64) {
+        let own = &mut self.writers.entry(team).or_default().listed;
         own.retain(|(other, _)| *other != hash);
         own.push_back((hash, tables_version));
         if self.writers.values().map(|it| it.listed.len()).sum::<usize>() > MAX_WRITERS
             && let Some(largest) = self.writers.values_mut().max_by_key(|it| it.listed.len())
             && let Some((_, version)) = largest.listed.pop_front()
         {
-            largest.unlisted_through = version;
+            largest.unlisted_through = version.max(largest.unlisted_through);
+        }
+    }
+}
+
+impl ClusterMap {
+    /// For `embedps recover`: a writer that another map has forgotten stays so, in the states of either.
+    pub fn keep_forgotten_writers(&mut self, other: &Self) {
+        if self.level >= Level::SECOND {
+            let version = self.tables.version.max(other.tables.version).saturating_add(1);
+            Arc::make_mut(&mut self.tombstones).add_writers_of(&other.tombstones, version);
         }
     }
 }

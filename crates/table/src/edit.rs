@@ -155,7 +155,7 @@ impl TableSet {
     /// What an opened table stands for: itself under any name, or what restores have put in its place, but never a namesake.
     /// That is `None` once it has been dropped.
     pub fn present<'a>(&'a self, table: &'a Table) -> Option<&'a Table> {
-        if self.has_dropped(table.id) { self.successor(table) } else { Some(self.latest(table)) }
+        if self.has_retired(table) { self.successor(table) } else { Some(self.latest(table)) }
     }
 
     /// The table for which this name is reserved.

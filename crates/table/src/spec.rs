@@ -468,8 +468,20 @@ impl TableSet {
         id.0 <= self.version && self.get(id).is_none()
     }
 
+    /// Whether a table that was opened has since been dropped or replaced.
+    pub fn has_retired(&self, old: &Table) -> bool {
+        self.has_dropped(old.id) || self.successor(old).is_some()
+    }
+
     /// The table that restores have put in the place of this one.
+    ///
+    /// It stays so if `embedps recover` brings the old one back and [sets it aside](Table::set_aside), since shards have freed its rows.
     pub fn successor(&self, old: &Table) -> Option<&Table> {
+        if let Some(now) = self.get(old.id) {
+            let is_set_aside = now.name != old.name && now.name == old.set_aside().name;
+            let holder = is_set_aside.then(|| self.named(&old.name))?;
+            return holder.filter(|new| new.origin == old.origin && new.id > old.id);
+        }
         let heirs = self.has_dropped(old.id).then(|| self.visible())?.filter(|new| new.origin == old.origin);
         // It may have been renamed. Only `embedps recover` can leave two.
         heirs.max_by_key(|new| new.name == old.name)

@@ -426,7 +426,7 @@ impl Core {
             return Err(Error::Connect(reason.clone()));
         }
         let known = &self.map().ok_or_else(|| Error::Connect("no node has sent the map yet".into()))?.tables;
-        let missing = tables.iter().find(|table| known.has_dropped(table.id));
+        let missing = tables.iter().find(|table| known.has_retired(table));
         missing.map_or(Ok(()), |table| Err(Error::of_missing(table, known)))
     }
 }

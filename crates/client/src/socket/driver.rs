@@ -176,7 +176,7 @@ impl Driver {
         if !matches!(error, Error::TableDropped(_) | Error::TableRestored(_)) {
             return Err(error);
         }
-        let is_explained = || plan.tables.iter().any(|table| self.map().tables.has_dropped(table.id));
+        let is_explained = || plan.tables.iter().any(|table| self.map().tables.has_retired(table));
         let patience = if skip == Skip::Nothing { timeout } else { timeout.min(SUCCESSOR_PATIENCE) };
         if !is_explained()
             && let Err(Error::Unavailable(_)) = self.ask_catalog(TableCall::List, patience).await

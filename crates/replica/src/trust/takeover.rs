@@ -40,6 +40,7 @@ impl Takeover {
             }
         }
         let mut map = ClusterMap::clone(newest);
+        map.keep_forgotten_writers(&self.order.map);
         // The plan's orders for the shards would be refused for a history that only this log has heard of.
         let known = held.filter(|held| held.is_newer_than(&self.order.map)).unwrap_or(&self.order.map);
         for (placement, known) in map.shards.iter_mut().zip(&known.shards) {

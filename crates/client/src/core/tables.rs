@@ -148,6 +148,12 @@ impl TableCalls {
         if matches!(result, Ok(Answer::Edited { is_applied }) if !call.copies.hear(attempt, is_applied)) {
             return;
         }
+        let result = result.map(|answer| match answer {
+            Answer::Refused(it) if !it.is_for_level() && call.copies.hear_refusal(attempt, &it) => {
+                Answer::Done
+            }
+            other => other,
+        });
         let is_latest = matches!(&result, Ok(Answer::WorkerMap(update)) if cx.update_map(update));
         let next = match (&call.stage, result) {
             (Stage::Look, _) if is_latest => {
@@ -203,6 +209,11 @@ impl TableCalls {
             (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
                 call.conclude_edit(cx, old, edit)
             }
+            (Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..), _)
+                if is_latest && attempt == call.asking.attempt && call.copies.refusal.is_some() =>
+            {
+                Break(Err(Error::Refused(call.copies.refusal.take().expect("there is one"))))
+            }
             (Stage::Release(_) | Stage::WriterForgotten(_), Ok(Answer::Done)) => Break(Ok(Vec::new())),
             (Stage::Release(name), Ok(Answer::Refused(_))) => Break(Err(Error::NoSuchTable(name.clone()))),
             (Stage::WriterForgotten(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
@@ -245,7 +256,7 @@ impl TableCalls {
 
 impl Stage {
     fn is_change(&self) -> bool {
-        matches!(self, Self::SetRate(..) | Self::Edit(..))
+        matches!(self, Self::SetRate(..) | Self::Edit(..) | Self::Drop(_) | Self::DropAtFirstLevel(_))
     }
 }
 

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use embedps_protocol::Refusal;
+
 use crate::core::context::Attempt;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,6 +23,8 @@ pub(super) struct Copies {
     tables_version: u64,
     unanswered: BTreeSet<Attempt>,
     is_applied: bool,
+    /// Of one of several. It stands only if the table turns out to be unchanged.
+    pub(super) refusal: Option<Refusal>,
 }
 
 impl Copies {
@@ -37,6 +41,15 @@ impl Copies {
         let is_own = self.unanswered.remove(&attempt);
         self.is_applied |= is_own && is_applied;
         is_own
+    }
+
+    /// Says whether another copy may have been applied all the same, as before the client's token was narrowed.
+    pub(super) fn hear_refusal(&mut self, attempt: Attempt, refusal: &Refusal) -> bool {
+        let is_open = self.hear(attempt, false) && (self.is_applied || !self.unanswered.is_empty());
+        if is_open {
+            self.refusal = Some(refusal.clone());
+        }
+        is_open
     }
 
     /// The table has since got this version, or is gone. The change `shows` if the table is as that would leave it.

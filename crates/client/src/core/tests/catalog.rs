@@ -170,3 +170,24 @@ fn a_client_without_calls_asks_no_restarted_node_for_the_map() {
     }
     assert_eq!(story.core.map().unwrap().version, story.map.version);
 }
+
+#[test]
+fn a_drop_whose_second_copy_is_refused_fails_only_if_the_first_has_done_nothing() {
+    for has_happened in [true, false] {
+        let mut story = Story::new(1, Limits::default());
+        story.ask(TableCall::Drop("t1".into()));
+        let [look] = story.expect();
+        story.reply(&look, Ok(story.whole_map()));
+        let [lost] = story.expect();
+        if has_happened {
+            story.change(Change::DropTable(TableId(1)));
+        }
+        story.disconnect(&lost.0);
+        story.wait_ms(500);
+        let refusal = embedps_protocol::Refusal::Invalid("this needs the cluster's secret".into());
+        let again = story.take().pop().unwrap();
+        story.reply(&again, Ok(Answer::Refused(refusal.clone())));
+        story.take().iter().for_each(|look| story.reply(look, Ok(story.whole_map())));
+        assert_eq!(story.tables().err(), (!has_happened).then_some(Error::Refused(refusal)));
+    }
+}

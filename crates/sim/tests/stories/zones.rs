@@ -216,3 +216,22 @@ fn a_reboot_by_zones_fails_no_call_and_moves_no_replica() {
         });
     }
 }
+
+#[test]
+fn a_drain_that_the_reboot_of_its_zone_interrupts_crowds_no_other_zone() {
+    tell(three_zones, |world| {
+        let is_crowded = |world: &World| {
+            sets(world)
+                .iter()
+                .any(|set| [1, 2].map(|it| zone(it).filter(|node| set.contains(node)).count()) != [1, 1])
+        };
+        world.set_repairs(Some(true), None);
+        world.drain(0);
+        zone(0).for_each(|node| world.power_off(node));
+        assert!(!world.run_until(ms(10 * GRACE_MS), is_crowded), "{:?}", sets(world));
+        zone(0).for_each(|node| world.start(node));
+        assert!(world.run_until(ms(60_000), |world| sets(world).iter().all(|set| !set.contains(&0))));
+        assert!(!is_crowded(world));
+        world.set_repairs(Some(false), None);
+    });
+}

@@ -398,6 +398,8 @@ impl<'a> Layout<'a> {
         let fills_gap = || match voters.contains(&leaving) {
             // Its zone may yet return, and until then no other may save pushes by itself.
             _ if self.nodes[leaving].is_overdue => false,
+            // Likewise during a pause, for a drained node that reboots with its zone.
+            true if self.map.repairs_paused => self.is_lost(group, leaving),
             true => !works(&leaving),
             false => voters.iter().filter(|it| works(it) || self.targets[group].contains(it)).count() < seats,
         };

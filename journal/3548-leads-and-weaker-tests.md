@@ -1,6 +1,6 @@
 # 3548: Leads, and tests that got weaker
 
-Testers and fixers left these. The leads come from reading, and have no test. Delete a line when it is settled.
+Testers and fixers left these. The leads come from reading, and have no test. Delete a line when it is settled. [3860](3860-what-came-of-the-leads.md) has those that were.
 
 ## Leads that suspect a loss or a wrong answer
 
@@ -21,6 +21,7 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 
 ## Other leads
 
+- A hung export of 0.3.0 that wakes beside a new run deletes its files. On Ray, a cluster takes in another job's node at the address of a machine that returned empty.
 - A token without a prefix can hold back a shard's expiry by offers. Only the client checks a team's restore of tables without `max_rows`. A flood of `set_lr` may starve a restore.
 - A token's holder who reads no answers fills a gateway's room. A node that cannot read its log's index exits when it starts.
 - Memory has no single account yet: placement and loads have their own checks. A repair compares its partners' memory, and not their disks.
@@ -40,5 +41,4 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.
 - The timed cases of 500 expiring tables, and of shrinking six million rows, became tests that count work on less data. They bound neither a step's time nor lateness.
 - The story of alterations that change nothing has no successor. The planted bugs `two-voters-short` and `recovered-rate-goes-back` no longer fit the source, and several refitted ones have not been run.
-- The test of volume snapshots repeats `recover --force all` if the catalog has halted. Its first form, with a `recover` since the snapshots, still failed in its one run.
 - No test checks that level 1 keeps a silent zone's votes. The case of three dead connections passed its last run, and may be fixed.

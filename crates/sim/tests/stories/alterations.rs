@@ -125,15 +125,41 @@ fn recover_keeps_the_rows_of_a_table_that_was_enlarged_during_the_checkpoint() {
         fill(world, id, ROWS);
         assert!(world.run_until(ms(60_000), |world| checkpoints(world, node) > before));
 
-        hide_from_workers(world, &[0, 1, 2]);
-        world.crash(node);
-        [leader, other].into_iter().for_each(|lost| world.wipe(lost));
-        world.expect_refusal();
-        (0..3).for_each(|node| world.start(node));
-        world.run_for(ms(10_000));
-        world.recover();
-        world.mend_all();
-        world.settle();
+        recover_from_checkpoint(world, node, [leader, other]);
+        assert_eq!(world.replica(node, SHARD).unwrap().rows_of(id), ROWS);
+    });
+}
+
+fn recover_from_checkpoint(world: &mut World, node: usize, lost: [usize; 2]) {
+    hide_from_workers(world, &[0, 1, 2]);
+    world.crash(node);
+    lost.into_iter().for_each(|lost| world.wipe(lost));
+    world.expect_refusal();
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(ms(10_000));
+    world.recover();
+    world.mend_all();
+    world.settle();
+}
+
+/// The checkpoint's head has the old expiry, and by then the rows have outlived that.
+#[test]
+fn recover_keeps_the_rows_of_a_table_whose_expiry_was_raised_during_the_checkpoint() {
+    const ROWS: u64 = 2000;
+    let expiring = |seconds| TableSpec { expire_after_s: Some(seconds), ..SPEC };
+    tell(slow_checkpoints, |world| {
+        let (id, [leader, node, other]) = (create(world), cast(world));
+        alter(world, id, expiring(1)).unwrap().unwrap();
+        world.run_for(ms(15_000));
+        assert!(world.run_until(ms(60_000), |world| !world.has_draft(node, SHARD)));
+        assert!(world.run_until(ms(60_000), |world| world.has_draft(node, SHARD)));
+        let before = checkpoints(world, node);
+        fill(world, id, ROWS);
+        alter(world, id, expiring(9999)).unwrap().unwrap();
+        assert!(world.run_until(ms(60_000), |world| checkpoints(world, node) > before));
+
+        recover_from_checkpoint(world, node, [leader, other]);
+        world.run_for(ms(30_000));
         assert_eq!(world.replica(node, SHARD).unwrap().rows_of(id), ROWS);
     });
 }

@@ -119,15 +119,22 @@ def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
 
 
 def test_a_writer_stays_forgotten_though_the_newest_map_is_of_another_line(
-    start_cluster: StartCluster,
+    start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(6, shards=2)
     others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
     for writer in "w", "kept":
         train(cluster, writer, 5)
+    cluster.run("snapshot", str(tmp_path / "snapshot"))
     old_disks = save([node for node in cluster.nodes if node not in others])
     forget(cluster, "w")
     recover_two_lines(cluster, old_disks, shard, new_tables=50)
+    cluster.wait_settled()
+    for node in others:
+        node.wipe()
+    for node in others:
+        node.start()
+    cluster.run("recover", "--yes", "--from", str(tmp_path / "snapshot"), "--empty")
     assert position(cluster, "kept") == 5
     with pytest.raises(embedps.Error, match="forget_writer"):
         position(cluster, "w")

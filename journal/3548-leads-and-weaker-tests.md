@@ -4,19 +4,9 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 
 ## Leads that suspect a loss or a wrong answer
 
-- Raising `expire_after` restarts no checkpoint, so `recover` from it may expire rows by the old value.
-- The map's tombstones are bounded, and are not merged between rival maps.
-- A drop that is sent again after its client has gone from the secret to a train token may be called refused, though it happened.
-- `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table. A refused push may make a snapshot's ages too young.
-- A ticket's column `use` differed across alters and splits in 3 runs of 12. Lowering `max_rows` from 20 million to 10,000 evicted 14% of the newer half of 16,000 rows.
-- A bound that only the catalog's log has is taken whole (`takeover.rs`), and may evict a rival line's rows. A reader may go back to a table that `recover` has set aside.
-- A follower cannot tell that a copy is being trained if it was already trainable when `--overwrite` took it.
-- A dropped table can be opened if the drop raised, or if a stopped shard returns cut off from the catalog.
-- Two identical swaps at once count as one, at level 1 or after a lost answer.
-- `grow_catalog` skips the check of zones, and a drain during a zone's reboot may crowd the others. An overdue checkpoint across a restore may hold neither table.
-- A push over a link of under 4 KiB/s, or 128 KiB/s through a relay, does not keep its rows alive.
+- `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table.
+- Two identical swaps at once count as one at level 1.
 - In a process group, a custom optimizer that skips the gradient but adds noise to its parameters is pushed (bugs/3823).
-- A hung export of 0.3.0 that wakes beside a new run deletes its files. On Ray, a cluster takes in another job's node at the address of a machine that returned empty.
 - At level 1, alters evict, `--drop-first` reserves no name, and `recover` can still prefer fewer pushes or skip a reused name's batches.
 
 ## Other leads

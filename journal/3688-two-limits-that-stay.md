@@ -19,4 +19,4 @@ It goes in pieces only if a node cannot hold it whole ([3372](bugs/3372-a-deleti
 | Pieces mark rows, and a last entry deletes the marked ones. | It needs no memory, but misses a row that is created between its piece and the end. Checkpoints, copies, cuts and splits would all have to carry the marks. |
 | Replicas spool the pieces to disk. | It is exact. But the spool becomes replicated state that copies and splits must carry, and memory mode would need its disk to apply a push. |
 
-The last is the one to build. The case is `tests/known_issues/test_huge_deletions.py`.
+The last seemed the one to build. [3840](3840-a-deletion-is-one-push.md) has since fixed the bug in another way.

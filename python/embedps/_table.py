@@ -276,8 +276,8 @@ class Table:
     ) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
-        It is a push in all else. But without a `batch`, a shard that cannot take it whole, as at its
-        memory limit, gets it in several steps.
+        It is a push in all else, so each shard applies all of its part or none. A small or full node
+        can refuse a part of several megabytes. Then delete the IDs in several calls.
         """
         return self._edit(as_ids(ids), None, batch, timeout)
 

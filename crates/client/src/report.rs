@@ -39,8 +39,6 @@ pub struct PushReport {
     pub halted: Vec<ShardId>,
     /// If it had a number.
     pub batch: Option<Batch>,
-    /// It is a deletion that some shard could not take whole. Where it is in doubt, it may be applied in part.
-    pub is_in_pieces: bool,
     /// By which those shards own its IDs.
     pub(crate) routing: Option<Routing>,
 }
@@ -109,9 +107,6 @@ impl fmt::Display for PushReport {
         if !in_doubt.is_empty() {
             let advice = match self.batch {
                 Some(_) => "call resume(), and push again from where it says",
-                None if self.is_in_pieces => {
-                    "this deletion went in pieces, so some of its rows may be left; repeat it"
-                }
                 None => "pushing it again may apply it twice",
             };
             write!(f, ", in doubt on shards {in_doubt:?} ({advice})")?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_client::{Client, Edit};
-use embedps_protocol::{HistoryId, ShardId, WriterTag};
+use embedps_protocol::{HistoryId, ShardId, WorkerMap, WriterTag};
 use embedps_table::Table;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -73,6 +73,11 @@ impl Writer {
     }
 }
 
+/// What even a full node takes. A leader may go by another map, so half of its bound is left to spare.
+fn max_deletion_bytes(map: &WorkerMap) -> usize {
+    map.shards.iter().map(|shard| map.small_part_bytes(shard) as usize / 2).fold(MAX_EDIT_BYTES, usize::min)
+}
+
 /// Makes the edit, and waits for every shard's last word however long that takes: sending it again would be no quicker.
 /// It is no `flush`, which would report the failures of other tables too.
 pub(crate) async fn save(
@@ -82,8 +87,11 @@ pub(crate) async fn save(
     edit: Edit<'_>,
     meter: &Meter,
 ) -> Result<(), Error> {
-    let dim = if matches!(edit, Edit::Delete) { 0 } else { table.spec.dim as usize };
-    let rows = MAX_EDIT_BYTES / (size_of::<u64>() + dim * size_of::<f32>());
+    let (dim, max_bytes) = match edit {
+        Edit::Delete => (0, max_deletion_bytes(&client.map())),
+        _ => (table.spec.dim as usize, MAX_EDIT_BYTES),
+    };
+    let rows = max_bytes / (size_of::<u64>() + dim * size_of::<f32>());
     let (mut acks, mut result) = (Vec::new(), Ok(()));
     'sending: for (nth, ids) in ids.chunks(rows).enumerate() {
         let edit = match edit {

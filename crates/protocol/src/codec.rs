@@ -20,6 +20,8 @@ use crate::layout::Layout;
 
 /// The most bytes in one shard's part of a push, or in its answer to a pull.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+/// Of the [packed IDs](embedps_table::batch::packed_deletion) in one payload.
+pub const MAX_PACKED_BYTES: usize = MAX_PAYLOAD_BYTES / size_of::<u64>();
 /// The most bytes in a head: enough for the map of the largest cluster. Decoded, a head takes many times its size,
 /// so a node allows the holders of tokens far less.
 pub const MAX_HEAD_BYTES: usize = 64 << 20;

@@ -38,7 +38,8 @@ pub enum Refusal {
     #[error("the table has been dropped, or replaced by a restore; open it again by its name")]
     TableDropped(TableId),
     #[error(
-        "a node of the shard is at its memory limit, or would be; add nodes, delete rows or raise --memory-limit"
+        "a node of the shard is at its memory limit, or would be; add nodes, delete rows or raise --memory-limit. If the \
+         call adds no row, split it"
     )]
     OutOfMemory,
     #[error("{}", crate::request::HALTED)]

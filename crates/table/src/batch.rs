@@ -10,6 +10,8 @@
 //! the factor follows their values as one more `f32`. One more bit of their action says that they
 //! [go on from the weights](Section::refits_state).
 //!
+//! In a [packed deletion](packed_deletion), `count` is that of the words which its IDs take.
+//!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in a [`Wire`] form, in which `dim` counts words instead of floats. Two more bits of the
 //! action [name that form](Section::wire), so that a table's can be altered while requests are under way.
@@ -21,7 +23,10 @@ use crate::index::{LEAST_ROW_BYTES, MOST_ROW_BYTES, SPLITTING_ROW_BYTES};
 pub use crate::keeper::{Keeper, keeping_only, unread_tables};
 use crate::links;
 pub use crate::links::Linker;
+pub use crate::packed::packed_deletion;
+use crate::packed::unpack;
 pub use crate::page::Page;
+use crate::work::MAX_LISTED_DELETIONS;
 use crate::{Growth, Optimizer, Table, TableId, TableSet, TableSpec, USE_FLOATS, Wire};
 
 /// The size of the fields in front of a section's IDs.
@@ -35,6 +40,8 @@ const IMPORT: u32 = 5;
 const SPARING_IMPORT: u32 = 7;
 /// Added to the action of an update that [refits the state](Section::refits_state).
 const REFITS_STATE: u32 = 8;
+/// The action of a [deletion](Action::Delete) whose IDs are [packed](Section::packed_ids).
+pub(crate) const PACKED_DELETION: u32 = Action::Delete as u32 | 8;
 /// The bits of an action that are not flags.
 pub(crate) const CODE_MASK: u32 = 7;
 /// Where an action has two bits that pick one of [`WIRES`].
@@ -76,8 +83,10 @@ pub struct Section<'a> {
     pub action: Action,
     /// Values for each ID.
     pub dim: u32,
-    /// The IDs.
+    /// The IDs, unless they are packed.
     pub ids: &'a [[u8; 8]],
+    /// Those of a [packed deletion](packed_deletion).
+    pub packed_ids: &'a [u8],
     /// `dim` values for each ID, row after row.
     pub values: &'a [[u8; 4]],
     /// What the table's learning rate is multiplied by for these gradients alone: where their worker's schedule stands.
@@ -102,7 +111,24 @@ impl<'a> Section<'a> {
     /// What it takes in its batch.
     pub fn byte_len(&self) -> usize {
         let factor_bytes = self.rate_factor.map_or(0, |factor| size_of_val(&factor));
-        HEADER_BYTES + size_of_val(self.ids) + size_of_val(self.values) + factor_bytes
+        HEADER_BYTES + size_of_val(self.ids) + self.packed_ids.len() + size_of_val(self.values) + factor_bytes
+    }
+
+    /// Its IDs, packed or not.
+    pub fn each_id(&self) -> impl Iterator<Item = u64> + Clone + use<'a> {
+        self.ids.iter().map(|id| u64::from_le_bytes(*id)).chain(unpack(self.packed_ids))
+    }
+
+    /// The same in runs, so that few are unpacked at a time.
+    #[inline(always)]
+    pub(crate) fn for_each_run(&self, mut visit: impl FnMut(&[[u8; 8]])) {
+        if self.packed_ids.is_empty() {
+            return visit(self.ids);
+        }
+        let mut ids = self.each_id().map(u64::to_le_bytes).peekable();
+        while ids.peek().is_some() {
+            visit(&Vec::from_iter(ids.by_ref().take(MAX_LISTED_DELETIONS)));
+        }
     }
 
     /// The form of its gradients, or of the rows that its keys ask for.
@@ -303,12 +329,15 @@ pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
         }
         _ => (None, rest),
     };
+    let is_packed = flags == PACKED_DELETION;
+    let (ids, packed_ids) = ids.split_at(if is_packed { 0 } else { ids.len() });
     let (ids, values) = (ids.as_chunks().0, values.as_chunks().0);
     let section = Section {
         table,
         action,
         dim,
         ids,
+        packed_ids,
         values,
         rate_factor,
         refits_state,
@@ -316,7 +345,7 @@ pub(crate) fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
         is_lookup,
         spares_rows: code == SPARING_IMPORT,
     };
-    (action == Action::Update || flags == code).then_some((section, rest))
+    (action == Action::Update || flags == code || is_packed).then_some((section, rest))
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Divides a [batch](crate::batch) by its IDs, for a shard that has been split since the batch was made.
 
-use crate::batch::{HEADER_BYTES, located_sections};
+use crate::batch::{HEADER_BYTES, located_sections, packed_deletion};
 use crate::links::unlinked;
 
 /// Appends each ID of the batch, with its values, to the one of `parts` that `part_of` names.
@@ -8,6 +8,15 @@ use crate::links::unlinked;
 /// Sections and IDs keep their order, and values their bits. A part gets no section of which it has no ID.
 pub fn divide(batch: &[u8], parts: &mut [Vec<u8>], part_of: impl Fn(u64) -> usize) {
     for (start, section) in located_sections(batch) {
+        if !section.packed_ids.is_empty() {
+            for (nth, part) in parts.iter_mut().enumerate() {
+                part.extend(packed_deletion(
+                    section.table,
+                    section.each_id().filter(|id| part_of(*id) == nth),
+                ));
+            }
+            continue;
+        }
         let header = unlinked(*batch[start..].first_chunk().expect("a section has one")).to_le_bytes();
         let homes = section.ids.iter().map(|id| part_of(u64::from_le_bytes(*id)));
         let mut places = Vec::from_iter(homes.zip(0..));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::batch::{Action, CODE_MASK, HEADER_BYTES, SCHEDULED_UPDATE, sections};
+use crate::batch::{Action, CODE_MASK, HEADER_BYTES, PACKED_DELETION, SCHEDULED_UPDATE, sections};
 use crate::{TableId, TableSet};
 
 const NAMES_UNREAD: [u8; 4] = [1, 0, 0, 0];
@@ -88,6 +88,11 @@ impl Keeper {
 
     fn begin_section(&mut self, header: u128) {
         let (table, dim, count) = (TableId(header as u64), (header >> 64) as u16, (header >> 96) as usize);
+        let action = u32::from((header >> 80) as u16);
+        if action == PACKED_DELETION {
+            self.skip_bytes = count as u64 * 8;
+            return;
+        }
         let room_bytes = self.max_bytes.checked_sub(self.kept.len() + HEADER_BYTES);
         self.is_full = room_bytes.is_none();
         if let Some(room_bytes) = room_bytes {
@@ -96,7 +101,7 @@ impl Keeper {
             if count > 0 {
                 self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
             }
-            let has_factor = u32::from((header >> 80) as u16) & CODE_MASK == SCHEDULED_UPDATE;
+            let has_factor = action & CODE_MASK == SCHEDULED_UPDATE;
             let words = count as u64 * u64::from(dim) + u64::from(has_factor);
             (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, (count - kept_ids) as u64 * 8 + words * 4);
         }

@@ -32,6 +32,7 @@ mod manifest;
 mod merge;
 mod occupancy;
 mod optimizer;
+mod packed;
 mod page;
 mod pass;
 mod piece;

@@ -92,13 +92,15 @@ impl<B: AsRef<[u8]>> Pass<B> {
     ) -> Self {
         let (mut sorted, mut rows) = (Sorted::default(), vec![0; answer_bytes]);
         let mut work = Work::new(at, &mut rows);
-        for (batch_bytes, share, sieve) in shares.filter(|(_, share, _)| !share.section.ids.is_empty()) {
+        let has_ids =
+            |section: &Section| !section.ids.is_empty() || (at.is_some() && !section.packed_ids.is_empty());
+        for (batch_bytes, share, sieve) in shares.filter(|(_, share, _)| has_ids(&share.section)) {
             let Share { section, table, row_bytes } = share;
             if !is_shared || table.count() == 1 {
                 work.add(share, &sieve);
             } else if at.is_some()
                 && section.action == Action::Delete
-                && section.ids.len() > MAX_LISTED_DELETIONS
+                && (section.ids.len() > MAX_LISTED_DELETIONS || !section.packed_ids.is_empty())
             {
                 sorted.unvisited |= (1 << table.count()) - 1;
                 let part = Part { row_bytes, batch_bytes: batch_bytes as u32, ids: 0 };

@@ -261,10 +261,12 @@ impl Rows {
         let shares = located_sections(batch.as_ref()).filter_map(|(batch_bytes, section)| {
             let table = self.tables.find(&mut finger, section.table);
             let table = table.filter(|it| section.fits(it.spec()) && section.table <= self.live_to.table)?;
-            if section.action != Action::Keep {
-                self.changes.note(index, section.table, section.ids);
-            }
-            Outflow::note(&mut self.outflow, (section.table, table.spec()), section.ids);
+            section.for_each_run(|ids| {
+                if section.action != Action::Keep {
+                    self.changes.note(index, section.table, ids);
+                }
+                Outflow::note(&mut self.outflow, (section.table, table.spec()), ids);
+            });
             let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
             let sieve = Sieve { order: self.order, below_hash, cuts: unread(&self.frozen, section.table) };
             Some((batch_bytes, Share { section, table, row_bytes: 0 }, sieve))

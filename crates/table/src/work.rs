@@ -81,7 +81,17 @@ impl<'a> Work<'a> {
 
     /// Does a section of a push in one stripe, which picks its own IDs from it.
     pub(crate) fn add_stripe(&mut self, share: Share<'a>, stripe: usize, sieve: &Sieve) {
-        self.act(share, stripe, sieve.positions(&share.section, stripe, share.table.count()), sieve);
+        let Share { section, table, .. } = share;
+        let Some(at) = self.at.filter(|_| !section.packed_ids.is_empty()) else {
+            return self.act(share, stripe, sieve.positions(&section, stripe, table.count()), sieve);
+        };
+        let ids =
+            section.each_id().filter(|id| sieve.stripe(id.to_le_bytes(), table.count()) == Some(stripe));
+        self.empty_window();
+        if !sieve.cuts.is_empty() {
+            preserve_ids(&mut table.store(stripe), ids.clone(), sieve);
+        }
+        table.store(stripe).delete_on_request(ids, at);
     }
 
     /// Does the section for the IDs at these positions, which all have passed the sieve for this stripe.
@@ -181,7 +191,11 @@ impl<'a> Work<'a> {
 }
 
 fn preserve(store: &mut Store, section: &Section, positions: impl Iterator<Item = u32>, sieve: &Sieve) {
-    let mut ids = positions.map(|at| u64::from_le_bytes(section.ids[at as usize])).peekable();
+    preserve_ids(store, positions.map(|at| u64::from_le_bytes(section.ids[at as usize])), sieve);
+}
+
+fn preserve_ids(store: &mut Store, ids: impl Iterator<Item = u64>, sieve: &Sieve) {
+    let mut ids = ids.peekable();
     while ids.peek().is_some() {
         store.preserve(ids.by_ref().take(MAX_LISTED_DELETIONS), &sieve.cuts);
     }

@@ -1,6 +1,6 @@
 //! A large deletion is applied in another way than small ones, and must do just what they would.
 
-use embedps_table::batch::{Action, Page};
+use embedps_table::batch::{Action, Page, packed_deletion};
 use embedps_table::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -39,12 +39,16 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(step, 0..20)
 }
 
-fn batch(index: u64, sections: &[Section], most_deleted: usize) -> Vec<u8> {
+fn batch(index: u64, sections: &[Section], most_deleted: usize, is_packed: bool) -> Vec<u8> {
     let mut bytes = Vec::new();
     for (at, &(action, table, count, below)) in (0..).zip(sections) {
         let ids = Vec::from_iter((0..count as u64).map(|n| mix(index << 40 | at << 32 | n) % below));
         let dim = u32::from(matches!(action, Action::Update | Action::Assign));
         for ids in ids.chunks(if action == Action::Delete { most_deleted } else { usize::MAX }) {
+            if action == Action::Delete && ids.len() > SORTED_IDS && is_packed {
+                bytes.extend(packed_deletion(TABLES[table], ids.iter().copied()));
+                continue;
+            }
             bytes.extend(action.header(TABLES[table], dim, ids.len() as u32));
             bytes.extend(ids.iter().flat_map(|id| id.to_le_bytes()));
             bytes.extend((index as f32).to_le_bytes().repeat(ids.len() * dim as usize));
@@ -73,10 +77,11 @@ fn frozen(rows: &Rows, index: u64, from: Cursor) -> Vec<([u8; 8], Vec<[u8; 4]>)>
 }
 
 /// Feeds it the step at `index` in the log. The stripes are visited from the last to the first.
-fn feed(rows: &mut Rows, log: &[Step], index: usize, most_deleted: usize) {
+fn feed(rows: &mut Rows, log: &[Step], index: usize, most_deleted: usize, is_packed: bool) {
     match &log[index - 1] {
         Step::Push(sections) => {
-            let mut pass = rows.begin_apply(index as u64, batch(index as u64, sections, most_deleted));
+            let mut pass =
+                rows.begin_apply(index as u64, batch(index as u64, sections, most_deleted, is_packed));
             while let Some(stripe) = pass.unvisited().checked_ilog2() {
                 pass.visit(stripe as usize);
             }
@@ -89,13 +94,14 @@ fn feed(rows: &mut Rows, log: &[Step], index: usize, most_deleted: usize) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(4))]
+    #![proptest_config(ProptestConfig::with_cases(10))]
 
     #[test]
     fn rows_counts_cuts_changes_and_copies_are_as_after_small_deletions(
         (pushes, expire_after_s) in (proptest::option::of(2..4u8), proptest::option::of(1..3u32)),
         stripings in vec((1..17usize, 0..60_000usize), 2),
         steps in steps(),
+        is_packed in any::<bool>(),
     ) {
         let admission = pushes.map(|pushes| Admission { pushes, candidates: *Admission::CANDIDATES.start() });
         let plain = TableSpec::new(1, Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 }, Init::Zeros, 0);
@@ -119,8 +125,8 @@ proptest! {
             match step {
                 Step::Push(_) | Step::Second => {
                     log.push(step);
-                    feed(&mut small, &log, log.len(), SORTED_IDS);
-                    feed(&mut large, &log, log.len(), usize::MAX);
+                    feed(&mut small, &log, log.len(), SORTED_IDS, false);
+                    feed(&mut large, &log, log.len(), usize::MAX, is_packed);
                     prop_assert_eq!(digests(&large), digests(&small));
                     let page = small.changes(&query, index + 1).unwrap();
                     prop_assert!(large.changes(&query, index + 1).as_ref() == Some(&page), "the changes differ");
@@ -143,7 +149,7 @@ proptest! {
                 Step::Replay(most) => {
                     for _ in (fed..log.len()).take(most) {
                         fed += 1;
-                        feed(&mut copy, &log, fed, usize::MAX);
+                        feed(&mut copy, &log, fed, usize::MAX, is_packed);
                     }
                 }
                 _ => {}

@@ -1,6 +1,5 @@
 //! Admits a push to the windows of all its shards or of none, and collects the outcomes of its parts.
 
-mod deletions;
 mod reroute;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +7,6 @@ use std::sync::Arc;
 
 use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
-use self::deletions::Cut;
 use super::context::{Attempt, Context, Task};
 use super::lag::Lag;
 use super::slow_calls::SlowCalls;
@@ -31,7 +29,7 @@ pub(super) struct Pushes {
     shards: BTreeMap<u64, (ShardId, Option<Address>)>,
     /// How many parts each push waits for, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
-    /// Of each part that goes in [pieces](PushPlan::pieces), how many are unanswered, and the outcome of the others.
+    /// Of each part that is in pieces because a split was undone, how many are unanswered, and the outcome of the others.
     pieces: BTreeMap<(CallId, ShardId), (usize, Option<Outcome>)>,
 }
 
@@ -99,9 +97,8 @@ impl Pushes {
                 admitted,
                 depth: 0,
                 sent: None,
-                may_be_cut: false,
             };
-            self.add_or_cut(cx, shard, part, Cut::IfTooLarge);
+            self.add(cx, shard, part);
             cx.stats.pushes += 1;
         }
         Ok(skipped)
@@ -175,8 +172,7 @@ impl Pushes {
         let Some(shard) = self.shard_of(serial) else { return };
         let ended =
             self.windows.get_mut(&shard).map(|window| window.handle_push(cx, serial, attempt, result));
-        let ended = self.cut_refused(cx, shard, ended.unwrap_or_default());
-        self.record(cx, shard, ended);
+        self.record(cx, shard, ended.unwrap_or_default());
     }
 
     pub(super) fn handle_session(

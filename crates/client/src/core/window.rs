@@ -54,8 +54,6 @@ pub(super) struct Part {
     /// How many parts its window had with it.
     pub depth: usize,
     pub sent: Option<Sent>,
-    /// If it is refused, it [goes again in pieces](super::push). So the parts behind it wait for its answer.
-    pub may_be_cut: bool,
 }
 
 /// A part's first sending.
@@ -254,15 +252,6 @@ impl Window {
         self.parts
     }
 
-    /// Those that were never sent, to be added again behind others.
-    pub(super) fn take_unsent(&mut self, cx: &mut Context) -> VecDeque<Part> {
-        let unsent = self.parts.split_off(self.parts.partition_point(|part| part.sent.is_some()));
-        let bytes = unsent.iter().map(Part::cost_bytes).sum::<usize>();
-        self.bytes -= bytes;
-        cx.stats.window_bytes -= bytes as u64;
-        unsent
-    }
-
     /// The size of the next part does not count, so a large one cannot starve.
     ///
     /// If that has gradients, `earlier` has the unanswered pushes of each of its tables that may have too many.
@@ -403,8 +392,7 @@ impl Window {
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
                 let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
-                while self.in_flight.checked_sub(1).is_none_or(|last| !self.parts[last].may_be_cut)
-                    && let Some(part) = self.parts.get_mut(self.in_flight)
+                while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0
                         || self.in_flight_bytes < limit_bytes
                         || matches!(self.offer, Offer::Granted(_)))

@@ -1,6 +1,7 @@
-//! Assignments and deletions. They travel as pushes, so they keep their place among them and apply exactly once.
+//! Assignments and deletions. They travel as pushes, so they keep their place among them, and a shard applies each whole and once.
 
 use bytemuck::cast_slice;
+use embedps_protocol::codec::MAX_PACKED_BYTES;
 use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
 use embedps_table::{Table, TableId, TableSpec, USE_FLOATS};
@@ -75,6 +76,7 @@ impl PushPlan {
                 named_wire: None,
                 is_lookup: false,
                 spares_rows: false,
+                packed_ids: &[],
             },
         );
         if values.len() != ids.len() * width {
@@ -97,7 +99,14 @@ impl PushPlan {
         for (shard, positions) in positions.iter().enumerate().filter(|(_, positions)| !positions.is_empty())
         {
             let batch = &mut batches[shard];
-            batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
+            let bytes = check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?;
+            if action == Action::Delete
+                && let Some(packed) = pack(map, ShardId(shard as u32), table.id, positions)
+            {
+                *batch = packed;
+                continue;
+            }
+            batch.reserve(bytes);
             batch.extend(match action {
                 Action::Assign => assignment(table.id, dim, positions.len() as u32),
                 _ => action.header(table.id, dim, positions.len() as u32),
@@ -114,22 +123,17 @@ impl PushPlan {
             ..Self::empty(map)
         })
     }
+}
 
-    /// One shard's part in pieces that even a full node takes, if it is a deletion that needs several.
-    pub(crate) fn pieces(map: &WorkerMap, shard: ShardId, part: &Payload) -> Option<Vec<Payload>> {
-        let Payload::Own(part) = part else { return None };
-        let is_cut = |it: &Section| it.action == Action::Delete;
-        let table = batch::sections(part).flatten().next().filter(is_cut)?.table;
-        // The leader may go by another map, so half of its bound is left to spare.
-        let max_bytes = map.small_part_bytes(map.location(shard)?) as usize / 2;
-        let piece = |ids: &[[u8; 8]]| {
-            Payload::Own(
-                [&Action::Delete.header(table, 0, ids.len() as u32), ids.as_flattened()].concat().into(),
-            )
-        };
-        // Where `recover` has undone a split, the part has a section for each half.
-        let sections = batch::sections(part).flatten();
-        let pieces = sections.flat_map(|it| it.ids.chunks(max_bytes / size_of::<u64>())).map(piece);
-        (part.len() > HEADER_BYTES + max_bytes).then(|| pieces.collect())
+/// One shard's part of a deletion in its packed form, if a full node might refuse the plain one.
+/// Smaller ones stay plain, because a client does not know whether the cluster has reached level 2.
+fn pack(map: &WorkerMap, shard: ShardId, table: TableId, ids: &[(usize, u64)]) -> Option<Vec<u8>> {
+    let plain_bytes = HEADER_BYTES + ids.len() * size_of::<u64>();
+    if plain_bytes as u64 <= map.small_part_bytes(map.location(shard)?) {
+        return None;
     }
+    let mut ids = Vec::from_iter(ids.iter().map(|(_, id)| *id));
+    ids.sort_unstable();
+    ids.dedup();
+    Some(batch::packed_deletion(table, ids)).filter(|it| it.len() <= plain_bytes.min(MAX_PACKED_BYTES))
 }

@@ -119,7 +119,6 @@ impl Failure {
 
     fn absorb(&mut self, other: Self) {
         self.tables.extend(&other.tables);
-        self.report.is_in_pieces |= other.report.is_in_pieces;
         self.seen = match [self.is_seen(), other.is_seen()] {
             [Some(true), Some(true)] => other.seen,
             // A look at one handle must not hide the other failure.

@@ -317,13 +317,7 @@ impl Client {
         // After a panic the core gives out no IDs, but the failure must still be reported.
         let call = self.driver().act(|state, now| state.core.give_up(now, batch.as_ref()));
         let (call, mut state) = (call.unwrap_or(CallId(u64::MAX)), self.driver().lock());
-        let mut report = PushReport {
-            shards,
-            halted: Vec::new(),
-            is_in_pieces: false,
-            batch,
-            routing: Some(map.routing.clone()),
-        };
+        let mut report = PushReport { shards, halted: Vec::new(), batch, routing: Some(map.routing.clone()) };
         state.core.map().into_iter().for_each(|map| report.reroute(map));
         keys.iter().for_each(|it| state.failures.note_origin(it.table));
         let tables = Vec::from_iter(keys.iter().map(|it| it.table.id));

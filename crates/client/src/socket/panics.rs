@@ -51,13 +51,7 @@ impl Unanswered {
             false => Outcome::InDoubt,
         };
         let shards = self.shards.iter().map(|shard| (*shard, outcome(*shard))).collect();
-        PushReport {
-            shards,
-            halted: Vec::new(),
-            is_in_pieces: false,
-            batch: self.batch.clone(),
-            routing: Some(routing.clone()),
-        }
+        PushReport { shards, halted: Vec::new(), batch: self.batch.clone(), routing: Some(routing.clone()) }
     }
 }
 

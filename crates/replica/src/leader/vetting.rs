@@ -204,6 +204,7 @@ impl Vetting {
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
         let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
+        let verdict = verdict.and_then(|()| screening::check_packing(&batch, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {
             Some(writer) => check_follower(tables, tables_version, writer, &batch)
                 .and_then(|()| check_write(view, tables, writer, &batch, fit)),

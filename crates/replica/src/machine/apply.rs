@@ -224,7 +224,7 @@ impl Machine {
                 self.state.updates += 1;
                 let rows = batch::sections(&entry.payload)
                     .flatten()
-                    .map(|section| section.ids.len() as u64)
+                    .map(|section| section.each_id().count() as u64)
                     .sum::<u64>();
                 step.out.counters.pushed_rows += rows;
                 step.event = Some(Event::Pushed { rows });

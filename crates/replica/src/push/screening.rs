@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
+use embedps_protocol::codec::{self, MAX_PACKED_BYTES, MAX_PAYLOAD_BYTES};
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Batch, ClusterMap, HashRange, Level, Op, Refusal, routing_hash};
 use embedps_table::{Table, TableSet, batch, most_crowding};
@@ -80,8 +80,14 @@ pub(crate) fn check(
     }
     let screened = screened.filter(|screened| screened.covers(batch, ids));
     let (mut find, mut knew) = (tables.finder(), screened.map(Screened::knew));
+    let mut packed_bytes = 0;
     for section in batch::sections(batch) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        // Each byte can be an ID, and packing must not let a push ask for more work than the largest plain one.
+        packed_bytes += section.packed_ids.len();
+        if packed_bytes > MAX_PACKED_BYTES {
+            return invalid("a deletion has too many IDs for one shard; split it".into());
+        }
         let table = find(section.table).ok_or(Refusal::TableDropped(section.table))?;
         let (name, spec) = (&table.name, &table.spec);
         // A worker refuses this by itself, unless the map from which it has opened the table lacked that rate.
@@ -123,6 +129,16 @@ pub(crate) fn check_sparing(batch: &[u8], tables: &TableSet, level: Level) -> Re
     Err(Refusal::Invalid("only a restore or a clone in a cluster of level 2 may put off evictions".into()))
 }
 
+/// A node of level 1 cannot apply a packed deletion.
+pub(crate) fn check_packing(batch: &[u8], level: Level) -> Result<(), Refusal> {
+    if level >= Level::SECOND || batch::sections(batch).flatten().all(|it| it.packed_ids.is_empty()) {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(
+        "so large a deletion needs `embedps upgrade finalize`; until then, split the call".into(),
+    ))
+}
+
 /// A numbered push moves its writer's position even in a table that it has no rows for.
 pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refusal> {
     if !batch.is_sound() {
@@ -134,9 +150,9 @@ pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refus
 
 /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
 fn check_ids(batch: &[u8], (seed, range): Ids) -> Result<(), Refusal> {
-    let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
+    let mut ids = batch::sections(batch).flatten().flat_map(|section| section.each_id());
     let is_ours = |id: &u64| range.is_some_and(|it| it.contains(routing_hash(seed, *id)));
-    match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
+    match ids.find(|id| !is_ours(id)) {
         Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to this shard"))),
         None => Ok(()),
     }
@@ -212,6 +228,22 @@ mod tests {
         for flawed in [batch(id, f32::NAN.to_bits()), batch(foreign_id, 0)] {
             assert!(screen(&flawed, &known).is_none() && !passes(&flawed, OURS, &known, &known.tables));
         }
+    }
+
+    #[test]
+    fn a_packed_deletion_needs_its_level_its_own_shard_and_few_enough_ids() {
+        let map = map(1, 1, Wire::Float32);
+        let [own, foreign] =
+            [true, false].map(|it| (0..).find(|id| (map.shard_of(*id) == OURS) == it).unwrap());
+        let packed = |id, times| batch::packed_deletion(TableId(1), std::iter::repeat_n(id, times));
+        let passes =
+            |batch: Vec<u8>| check(&batch, (map.seed, map.ranges.of(OURS)), &map.tables, None).is_ok();
+        let batches = [packed(own, 9), packed(foreign, 9), packed(own, MAX_PACKED_BYTES + 1)];
+        assert_eq!(batches.map(passes), [true, false, false]);
+        assert_eq!(
+            [Level::FIRST, Level::SECOND].map(|it| check_packing(&packed(own, 1), it).is_ok()),
+            [false, true]
+        );
     }
 
     #[test]

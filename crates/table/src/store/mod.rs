@@ -268,6 +268,7 @@ mod tests {
             named_wire: None,
             is_lookup: false,
             spares_rows: false,
+            packed_ids: &[],
         };
         window.add(Run { section, stores: table.stores(), positions: None, row_bytes: 0 });
         window.update(Moment { index: 1, age_s: 0 }, &[]);

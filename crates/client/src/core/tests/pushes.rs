@@ -418,35 +418,20 @@ fn a_client_that_only_pushes_finds_the_successor_of_a_busy_leader_that_died() {
 }
 
 #[test]
-fn a_large_deletion_goes_whole_and_keeps_its_place_if_it_must_be_cut() {
+fn a_deletion_of_any_size_is_one_part_and_only_a_large_one_is_packed() {
     let mut story = Story::new(1, Limits::default());
     let small = embedps_protocol::NodeInfo::new(String::new(), 32 << 20);
     story.map.nodes.extend(NODES.map(|node| (node.into(), small.clone())));
-    story.core = Core::new(NODES.map(Address::from).to_vec(), Limits::default(), 1, story.now);
-    story.settle();
-    let map = story.routes();
-    let ids = Vec::from_iter(0..map.small_part_bytes(&map.shards[0]) / 8);
-    let plan = PushPlan::edit(&map, &table(1, 1), &ids, crate::Edit::Delete).unwrap();
-    story.core.push(story.now, &plan, Skip::Nothing).unwrap();
-    story.push(&[0], Skip::Nothing).unwrap();
-    let mut counts = Vec::new();
-    while !story.sent.is_empty() {
-        let sent = story.sent.remove(0);
-        let answer = match &sent.1.op {
-            &Op::OpenSession { key, .. } => Answer::Session(embedps_protocol::SessionId { index: 1, key }),
-            Op::Push { tag, batch, .. } => {
-                assert_eq!(tag.sequence, counts.len() as u64);
-                counts.extend(embedps_table::batch::sections(batch).flatten().map(|it| it.ids.len()));
-                match tag.sequence {
-                    0 => Answer::Refused(embedps_protocol::Refusal::OutOfMemory),
-                    index => Answer::Saved { claim: claim(index), credit_bytes: 1 << 30 },
-                }
-            }
-            _ => Answer::Granted { credit_bytes: 1 << 30 },
-        };
-        story.reply(&sent, Ok(answer));
-    }
-    assert_eq!(counts, [ids.len(), ids.len() / 2, ids.len() / 2, 1]);
-    let saved = story.ended.iter().filter(|it| matches!(it, Output::Pushed(_, report) if report.is_saved()));
-    assert_eq!((saved.count(), story.core.stats().window_bytes), (2, 0));
+    let sizes = |count| {
+        let plan = PushPlan::edit(
+            &story.routes(),
+            &table(1, 1),
+            &Vec::from_iter((0..count).rev()),
+            crate::Edit::Delete,
+        );
+        Vec::from_iter(
+            plan.unwrap().parts.iter().map(|(_, part)| part.len() - embedps_table::batch::HEADER_BYTES),
+        )
+    };
+    assert_eq!([160_000, 168_000].map(sizes), [[1_280_000], [168_000]]);
 }

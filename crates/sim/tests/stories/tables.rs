@@ -1,12 +1,13 @@
 //! A shard takes its tables only from a map that descends from the one that gave it those that it has.
 
-use embedps_protocol::{Answer, Op, PushTag, RestoreStep, ShardId};
+use embedps_admin::{RecoveryOptions, RecoveryPlan};
+use embedps_protocol::{Answer, Levels, Op, PushTag, RestoreStep, ShardId};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Rate, Table, TableSpec, batch};
 
 use crate::rollbacks::{has_halted, hide_from_workers, reboot_onto, save};
 use crate::snapshots::insist;
-use crate::tell;
+use crate::{SHARD, tell};
 
 /// By a map.
 const REMEMBERED_REIGNS: usize = 32;
@@ -283,4 +284,49 @@ fn a_shard_takes_a_table_without_the_catalog_from_the_first_map_that_has_forgott
         assert!(has_table(world, shard, &new));
         catalog.iter().for_each(|node| world.start(*node));
     });
+}
+
+/// The catalog is lost, and the shard's last replica has been away since before a drop, and for more reigns than a map remembers.
+fn recover_from_a_replica_that_has_missed_a_drop(newest_level: u16) {
+    let stage = |plan: &mut Plan| {
+        five_nodes(plan);
+        (plan.settings.shards, plan.limits.levels) = (1, Levels::new(1, newest_level));
+    };
+    tell(stage, |world| {
+        let (table, voters, catalog) =
+            (create(world, "dropped"), world.voters(SHARD), world.voters(ShardId::CATALOG));
+        let pick = |is_voter| {
+            (0..5).filter(|it| voters.contains(it) == is_voter).min_by_key(|it| catalog.contains(it)).unwrap()
+        };
+        let (away, witness) = (pick(true), pick(false));
+        fill(world, &table, 1);
+        world.run_for(ms(1000));
+        world.crash(away);
+        insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+        pass_reigns(world, MANY_REIGNS);
+        let lost = Vec::from_iter((0..5).filter(|it| ![away, witness].contains(it)));
+        lost.iter().for_each(|node| world.crash(*node));
+        world.start(away);
+        world.run_for(ms(5000));
+
+        let (map, reports, options) =
+            (world.map().unwrap(), world.reports(), RecoveryOptions::forcing(ShardId::CATALOG));
+        assert!(reports.values().any(|it| !it.stray_tables.is_empty()));
+        let mut plan = RecoveryPlan::draw_with(&map, std::slice::from_ref(&reports), &options);
+        plan.keep_tables(&map, &[], &reports, &options);
+        assert!(plan.kept_tables.is_empty(), "a dropped table returns");
+        lost.iter().for_each(|node| world.start(*node));
+    });
+}
+
+#[test]
+fn recover_brings_back_no_table_that_has_a_tombstone() {
+    recover_from_a_replica_that_has_missed_a_drop(2);
+}
+
+/// Open bug: `recover` of the catalog can bring back a table that was dropped long ago.
+#[test]
+#[should_panic(expected = "a dropped table returns")]
+fn recover_brings_back_no_table_whose_drop_has_left_no_tombstone() {
+    recover_from_a_replica_that_has_missed_a_drop(1);
 }

@@ -93,15 +93,22 @@ class ForwardPass:
 
     def undo(self, error: BaseException) -> bool:
         """Returns whether the pass can now be repeated."""
-        changed = [it for it in self._buffers if it.has_changed()]
-        # A BatchNorm leaves the versions of its statistics as they are, but not its count.
-        modules = {it.module for it in changed}
-        is_repeatable = all(it.copy is not None for it in self._buffers if it.module in modules)
-        for each in changed if is_repeatable else ():
-            each.put_back()
+        buffers = self._buffers
         for frame, _ in traceback.walk_tb(error.__traceback__):
             if frame.f_code is nn.parallel.DistributedDataParallel._run_ddp_forward.__code__:
                 # The other ranks have gone on. They send no buffers again, and a Join has counted this pass.
                 (parallel := frame.f_locals["self"]).require_forward_param_sync = False
-                is_repeatable &= not changed and not is_joined(parallel)
-        return is_repeatable
+                if is_joined(parallel):
+                    return False
+                if parallel.broadcast_buffers and parallel.process_group.rank() != 0:
+                    # Rank 0's have replaced these since the copy, and will again before the next batch.
+                    inner = set(parallel.modules())
+                    buffers = [it for it in buffers if it.module not in inner]
+        changed = [it for it in buffers if it.has_changed()]
+        # A BatchNorm leaves the versions of its statistics as they are, but not its count.
+        modules = {it.module for it in changed}
+        if any(it.copy is None for it in buffers if it.module in modules):
+            return False
+        for each in changed:
+            each.put_back()
+        return True

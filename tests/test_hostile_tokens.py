@@ -141,6 +141,7 @@ def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
     assert peak_mib(node, with_files=True) <= 128, "at the restart"
 
 
+@pytest.mark.heavy
 def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

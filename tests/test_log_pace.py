@@ -29,6 +29,7 @@ def resize(node: Node, size_mib: int) -> None:
     subprocess.run(["mount", "-o", f"remount,size={size_mib}m", node.data], check=True)
 
 
+@pytest.mark.heavy
 def test_pushes_beyond_the_pace_of_a_small_log_cause_no_endless_copies(
     start_cluster: StartCluster,
 ) -> None:

@@ -8,4 +8,6 @@
 
 **Fix.** The three wait for their line. The restore's fault is set off by the request itself, and the load of `recover --from` is held up at its storage. `AtLeader` dials the new leader after a decline. The 512 shards get the usual patience, before the call that is measured. No bound or assertion has changed.
 
+**Only made less likely.** Two tests are now `heavy`, and so run beside few others. On cores with about eight times too much work, the one of idle connections passed the guard of 300 s. In the one of a small log, each further stall of a follower costs copies, which it counts against the cluster.
+
 **Wrong guesses.** Appends to a log file did not stall on the busy disk, so the logs stay there. `status` answered right after all nodes had started, even when they were paused for 4 s.

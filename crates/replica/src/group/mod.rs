@@ -44,6 +44,7 @@ use crate::disk::{self, CheckpointHead, Meta, Origin, Ticket};
 use crate::elections::{Arrears, Detours, Elections, try_lane_to_leader};
 use crate::leader::Leader;
 use crate::machine::{Applied, Event, Host, Machine};
+use crate::push::Granted;
 use crate::read::Reads;
 use crate::stage::{Fate, Stage};
 use crate::storage::Storage;
@@ -63,6 +64,8 @@ pub(crate) struct Replica {
 
     reads: Reads,
     leader: Option<Leader>,
+    /// In its last term as the leader.
+    granted: Granted,
     /// Pushed to it as the leader, since the last announcement.
     pushed_rows: u64,
 
@@ -117,6 +120,7 @@ impl Replica {
             source: Source::default(),
             setbacks: Setbacks::default(),
             leader: None,
+            granted: Granted::default(),
             takeover: None,
             filling: None,
             parting: Parting::default(),

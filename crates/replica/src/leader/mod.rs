@@ -115,6 +115,10 @@ impl Leader {
         &self.tables
     }
 
+    pub(crate) fn aging_mut(&mut self) -> &mut Aging {
+        &mut self.aging
+    }
+
     pub(crate) fn steering(&self) -> &Steering {
         &self.steering
     }

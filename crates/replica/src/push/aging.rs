@@ -42,6 +42,11 @@ pub(crate) struct Standing<'a> {
     pub(crate) rows: &'a dyn Fn() -> Option<u64>,
 }
 
+/// The granted pushes that had not arrived when a term ended. If the replica leads again, their clients cannot tell it of them,
+/// because their words wait behind those pushes.
+#[derive(Default)]
+pub(crate) struct Granted(BTreeMap<Team, Awaited>);
+
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
 pub(crate) struct Aging {
     /// The last sweep that this leader has proposed.
@@ -69,6 +74,16 @@ impl Aging {
             awaited: BTreeMap::new(),
             all_back: now + RETRY_PATIENCE,
         }
+    }
+
+    pub(crate) fn take_granted(&mut self) -> Granted {
+        self.awaited.values_mut().for_each(Awaited::keep_only_granted);
+        Granted(std::mem::take(&mut self.awaited))
+    }
+
+    /// Just after the election.
+    pub(crate) fn inherit(&mut self, granted: Granted) {
+        self.awaited = granted.0;
     }
 
     /// A push was declined or only offered, so its client will send it again. The shard has so many `sessions`.

@@ -553,3 +553,29 @@ fn a_row_outlives_the_backlog_of_a_client_that_has_found_the_new_leader() {
         },
     );
 }
+
+/// The push needs half a minute on its link, and its client can say nothing meanwhile.
+#[test]
+fn a_row_outlives_a_granted_push_that_arrives_while_its_leader_is_elected_again() {
+    tell(
+        |_| (),
+        |world| {
+            let mut pusher = Pusher::new(world);
+            let [leader, relay, other] = cast(world);
+            let Op::Push { shard, tag, .. } = pusher.push(pusher.sequence) else { unreachable!() };
+            world.tell_as(relay, true, Op::Offer { shard, tag, bytes: 4 << 20 });
+            world.run_for(PAUSE);
+            [relay, other].into_iter().for_each(|it| world.crash(it));
+            // With the longest log, it alone can win.
+            world.tell(leader, Op::OpenSession { shard, key: 2 });
+            world.run_for(Duration::from_secs(5));
+            assert_eq!(world.leader(SHARD), None);
+            world.start(relay);
+            world.run_for(Duration::from_secs(25));
+            assert_eq!(world.leader(SHARD), Some(leader));
+            world.start(other);
+            pusher.push_for(world, PAUSE);
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}

@@ -228,3 +228,45 @@ fn no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore()
         },
     );
 }
+
+#[test]
+fn a_move_waits_for_earlier_cuts_but_not_for_later_ones_or_beside_a_fault() {
+    for has_fault in [false, true] {
+        let stage =
+            |plan: &mut Plan| (plan.settings.shards, plan.settings.grace) = (1, Duration::from_secs(600));
+        tell(stage, |world| {
+            let tables: Vec<_> = world.map().unwrap().tables.tables.iter().map(|table| table.id).collect();
+            let take = |key| Op::Cut { shard: SHARD, step: CutStep::Take { key, tables: tables.clone() } };
+            insist(world, SHARD, &take(1));
+            let ([_, drained, _], added) = (cast(world), world.add_node());
+            let voters = |world: &World| world.map().unwrap().shards[0].members.voters.clone();
+            let before = voters(world);
+            world.run_for(Duration::from_secs(5));
+            world.drain(drained);
+            world.run_for(Duration::from_secs(30));
+            assert_eq!(voters(world), before, "n{added} has taken the place of a replica with the cut");
+
+            if has_fault {
+                world.crash(drained);
+            } else {
+                insist(world, SHARD, &take(2));
+                insist(
+                    world,
+                    SHARD,
+                    &Op::Cut { shard: SHARD, step: CutStep::Advance { key: 1, to: Cursor::END } },
+                );
+            }
+            assert!(world.run_until(Duration::from_secs(30), |world| voters(world) != before));
+            if has_fault {
+                world.start(drained);
+            }
+            for key in [1, 2] {
+                insist(
+                    world,
+                    SHARD,
+                    &Op::Cut { shard: SHARD, step: CutStep::Advance { key, to: Cursor::END } },
+                );
+            }
+        });
+    }
+}

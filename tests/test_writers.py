@@ -148,7 +148,7 @@ def test_positions_are_kept_for_each_table_and_a_shard_skips_what_it_has(cluster
 def test_numbers_must_rise_and_need_a_writer(cluster: Cluster, client: embedps.Client, name: str) -> None:
     with pytest.raises(ValueError, match="writer=NAME"):
         client.table(name, 1).push(IDS, ONES, batch=1)
-    for bad in ("", "a\n", "x" * 256):
+    for bad in ("", "a\n", "x" * 256, "(unlisted)"):
         with pytest.raises(ValueError, match="a writer's name"):
             writer(cluster, bad)
     with writer(cluster, name) as worker:

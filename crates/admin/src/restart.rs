@@ -115,12 +115,15 @@ impl Restart {
         if self.undoes.is_some() { newest } else { planned }
     }
 
+    fn most_pushes(&self) -> Option<u64> {
+        self.remains.first().map(|best| best.pushes)
+    }
+
     /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
     ///
     /// One that [`leaps`](Self::leaping) gives up what clients remember, whether or not they have halted the group for it meanwhile.
     pub(crate) fn is_covered_by(&self, accepted: &Self, leaps: bool) -> bool {
         let has_new_halt = (self.halted && !accepted.halted) || self.claimed != accepted.claimed;
-        let pushes = |it: &Self| it.remains.first().map(|best| best.pushes);
         let has_only_gone_on =
             matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
                 && (self.shard, &self.tables, &self.replaces)
@@ -129,7 +132,7 @@ impl Restart {
                 && (accepted.alive || !self.alive)
                 && (!has_new_halt || (leaps && !self.claimed.is_empty()))
                 && !self.forked
-                && pushes(self) >= pushes(accepted)
+                && self.most_pushes() >= accepted.most_pushes()
                 && self.given_up.iter().all(|node| accepted.given_up.contains(node));
         self == accepted || (self.forced && has_only_gone_on)
     }
@@ -151,9 +154,8 @@ impl Restart {
             })
         };
         // If the other disks had lost writes, only the chosen one had all that the operator was promised.
-        let most = |it: &Self| it.remains.first().map(|best| best.pushes);
         failed.weakens()
-            && most(self) >= most(failed)
+            && self.most_pushes() >= failed.most_pushes()
             && failed.remains.iter().filter(is_left).count() + 1 >= failed.remains.len()
             && target.iter().chain(&self.voters).all(|node| failed.remains.iter().any(|it| it.node == *node))
             && self.given_up.iter().all(|node| failed.given_up.contains(node))

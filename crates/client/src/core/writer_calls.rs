@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterOp, WriterPage, fingerprint,
+    Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterOp, WriterPage, WriterState, fingerprint,
 };
 use embedps_table::{Table, TableId};
 
@@ -136,6 +136,9 @@ impl WriterCalls {
         deadline: Time,
     ) -> Result<(), Error> {
         let name = match &what {
+            WriterCall::Take(name) if **name == *WriterState::UNLISTED => {
+                return Err(Error::Invalid(format!("a writer's name cannot be {name:?}, which is reserved")));
+            }
             WriterCall::Take(name)
             | WriterCall::TakeAside(name)
             | WriterCall::Forget(name)

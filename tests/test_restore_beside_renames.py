@@ -73,3 +73,45 @@ def test_a_table_that_is_swapped_in_during_a_restore_is_not_replaced(
         with pytest.raises(embedps.SnapshotError, match="nothing was restored"):
             restoring.result()
         assert [it.pull([0]).item() for it in (live, trial)] == [1, 2]
+
+
+def test_a_table_that_is_swapped_in_while_a_restore_reads_its_manifest_is_kept(
+    start_cluster: StartCluster, s3: S3, remote: str
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as client, ThreadPoolExecutor() as pool:
+        live, trial = filled(client, "live", 1), filled(client, "trial", 2)
+        client.snapshot(remote, tables=[trial]).result(PATIENCE_S)
+        s3.hang_at("_manifest")
+        restoring = pool.submit(cluster.run, "restore", remote, check=False)
+        assert s3.hangs.wait(PATIENCE_S)
+        client.rename_table("trial", "live", swap=True, timeout=PATIENCE_S)
+        s3.wake.set()
+        said = restoring.result().stderr
+        assert [it.pull([0]).item() for it in (live, trial)] == [1, 2], said
+
+
+@pytest.mark.parametrize("is_newer", [False, True], ids=["older-table", "newer-table"])
+def test_a_restore_that_a_rename_has_ended_does_not_begin_again(
+    start_cluster: StartCluster, s3: S3, remote: str, is_newer: bool
+) -> None:
+    """The rename comes while `--drop-first` checks the files."""
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    ids = np.arange(cluster.nodes[0].status()["memory_limit_bytes"] * 6 // 10 // 4096)
+    with cluster.connect() as client, ThreadPoolExecutor() as pool:
+        filled(client, "small", 1)
+        for chunk in np.array_split(ids, 40):
+            count(client.table("large", 1024), chunk).result(PATIENCE_S)
+        client.snapshot(remote).result(PATIENCE_S)
+        client.drop_table("small")
+        if not is_newer:
+            filled(client, "new", 2)
+        s3.hang_at(".parquet")
+        restoring = pool.submit(cluster.run, "restore", remote, "--drop-first", check=False)
+        assert s3.hangs.wait(PATIENCE_S)
+        if is_newer:
+            filled(client, "new", 2)
+        client.rename_table("new", "small", timeout=PATIENCE_S)
+        s3.wake.set()
+        said = restoring.result().stderr
+        assert client.table("small").pull([0]).item() == 2, said

@@ -162,3 +162,22 @@ def test_a_shards_only_replica_brings_no_table_back_however_old_it_is(start_clus
     time.sleep(3)
     cluster.run("recover", "--yes", "--force", "all")
     assert [it["name"] for it in cluster.wait_healthy()["tables"]] == ["t"]
+
+
+def test_a_clone_brings_back_no_writer_that_is_forgotten_meanwhile(start_cluster: StartCluster) -> None:
+    """A paused follower makes each of the clone's steps take a second or two."""
+    cluster, names = start_cluster(shards=2), [f"w{nth:02}" for nth in range(16)]
+    for name in names:
+        train(cluster, name, 2)
+    leaders = cluster.leader(0), cluster.leader(1)
+    with cluster.connect() as client, cluster.connect() as operator, ThreadPoolExecutor() as pool:
+        next(node for node in cluster.nodes if node not in leaders).pause()
+        operator.tables(PATIENCE_S)
+        cloning = pool.submit(client.clone_table, "counts", "clone")
+        for name in names:
+            operator.forget_writer(name, PATIENCE_S)
+            time.sleep(0.2)
+        if error := cloning.exception():
+            assert "nothing was cloned: writer" in str(error)
+            client.clone_table("counts", "clone")
+        assert operator.writers(PATIENCE_S) == {}

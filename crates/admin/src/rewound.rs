@@ -1,19 +1,20 @@
-//! Finds the writers whose positions have gone back since a snapshot, for `embedps recover --from`.
+//! Finds the writers whose positions have gone back since a snapshot, for `embedps recover --from` and for clones.
 //!
 //! Such a name has been forgotten, or its table replaced, so its batch numbers may now stand for other data. A loaded shard that took
 //! the snapshot's position would skip those batches, and acknowledge them. So there the position becomes unknown, which stops the writer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WriterOp, WriterState};
+use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WorkerMap, WriterOp, WriterState};
 use embedps_table::{TableId, TableSet};
 
 use crate::caller::{Caller, routes};
 use crate::group::{Group, groups};
 use crate::orders::MAX_SILENCE;
 use crate::scan::writer_page;
-use crate::{Admin, Backup, Error, Restart};
+use crate::{Admin, Backup, Error, Owner, Restart, ask_every_shard};
 
 /// The names of those writers, each with a table.
 #[derive(Default)]
@@ -41,7 +42,7 @@ impl Rewound {
             if then.keys().all(|key| is_kept.get(key).is_some_and(|is_kept| *is_kept || is_down)) {
                 continue;
             }
-            let (mut now, births) = writers(admin, survey.map.clone(), shard).await?;
+            let (mut now, births) = writers(admin, routes(&survey.map)?, shard, MAX_SILENCE).await?;
             if let Some(index) = backup.cut(settled, shard) {
                 // A name that was taken anew may well have passed its old position.
                 for (writer, _) in now.iter_mut().zip(births).filter(|(_, born)| *born > index) {
@@ -84,6 +85,33 @@ impl Rewound {
     }
 }
 
+impl Admin {
+    /// Finds a writer that was forgotten after the `source` was cut, at that version of the tables, and before its `clone` got the
+    /// positions. One that is forgotten later loses both.
+    pub async fn find_revived_writer(
+        &self,
+        known: &Arc<WorkerMap>,
+        [source, clone]: [TableId; 2],
+        cut_version: u64,
+        patience: Duration,
+    ) -> Result<Option<Arc<str>>, Error> {
+        let list = |Owner { map, shard, .. }| async move {
+            let all = positions(writers(self, map, shard, patience).await?.0);
+            let cloned = all.keys().filter(|(_, table)| *table == clone);
+            Ok(Vec::from_iter(
+                cloned.map(|(name, _)| (name.clone(), all.contains_key(&(name.clone(), source)))),
+            ))
+        };
+        let mut cloned = ask_every_shard(known, list).await?.into_iter().flat_map(|(_, names)| names);
+        let map = self.latest_map_within(self.map_behind(known, patience).await?, patience).await?;
+        let (forgotten_at, has_source) = (map.tombstones.forgotten_at(), !map.tables.has_dropped(source));
+        // The shards forget a name before the catalog has its tombstone.
+        let revived =
+            cloned.find(|(name, is_kept)| (has_source && !is_kept) || forgotten_at(name) > cut_version);
+        Ok(revived.map(|(name, _)| name))
+    }
+}
+
 /// The known ones of writers that have pushed.
 fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
     let own =
@@ -94,12 +122,12 @@ fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
 /// With their [births](embedps_protocol::WriterPage::births).
 async fn writers(
     admin: &Admin,
-    map: Arc<ClusterMap>,
+    map: Arc<WorkerMap>,
     shard: ShardId,
+    patience: Duration,
 ) -> Result<(Vec<WriterState>, Vec<u64>), Error> {
     let mut births = Vec::new();
-    let (mut caller, mut writers) =
-        (Caller::new(admin, routes(&map)?, shard, MAX_SILENCE), Vec::<WriterState>::new());
+    let (mut caller, mut writers) = (Caller::new(admin, map, shard, patience), Vec::<WriterState>::new());
     loop {
         let after = writers.last().map(|last| last.name.clone()).unwrap_or_default();
         let page = caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;

@@ -125,6 +125,7 @@ fn follow_alterations(source: &Table, at_cut: &TableSpec, target: &Target) -> Re
 
 impl Filler for Cloning<'_> {
     async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
+        self.check_writers(tables[0].id).await?;
         let (bar, table) = (progress_bar("Cloning", self.shards.len() as u64 * SHARD_HASHES), self.source.id);
         let copies = stream::iter(self.ticket.cuts.iter().zip(&self.shards)).map(
             async |((range, cut), (_, read_to))| {
@@ -148,6 +149,16 @@ impl Filler for Cloning<'_> {
 }
 
 impl Cloning<'_> {
+    /// The next job of a name that has come back would have its batches skipped.
+    async fn check_writers(&self, clone: TableId) -> Result<()> {
+        let Job { admin, client, patience, .. } = self.job;
+        let version = self.ticket.catalog.as_ref().map_or(0, |it| it.tables_version);
+        match admin.find_revived_writer(&client.map(), [self.source.id, clone], version, *patience).await? {
+            Some(name) => bail!("writer {name:?} has just been forgotten; try again"),
+            None => Ok(()),
+        }
+    }
+
     async fn assign(&self, run: &PageRun, page: &Page<'_>, clone: &Table, is_spared: bool) -> Result<()> {
         let Job { client, patience, .. } = self.job;
         let plan = if is_spared { PushPlan::import_sparing } else { PushPlan::import };

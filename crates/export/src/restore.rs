@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
-use embedps_table::{Table, TableId, TableSpec};
+use embedps_table::{Table, TableId, TableSet, TableSpec};
 use indicatif::ProgressBar;
 
 use crate::columns::Widths;
@@ -54,24 +54,21 @@ pub struct RestoreOptions {
 struct Restoring<'a> {
     job: &'a Job<'a>,
     snapshot: &'a Finished,
-    /// The tables that the caller has given as objects.
-    objects: Vec<Table>,
-    may_drop_first: bool,
+    options: &'a RestoreOptions,
+    /// The cluster's tables when the restore began.
+    before: &'a TableSet,
 }
 
 /// Replaces tables. The job's client must have no other work. One of several parts loads its share, and waits for the others.
 pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored> {
+    job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
+    let before = job.client.map();
     let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
     let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
-    let mut objects = Vec::new();
-    if !options.objects.is_empty() {
-        objects = job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
-        objects.retain(|table| options.objects.contains_key(&table.name));
-        let objects = objects.iter().map(|table| (table, options.objects[&table.name]));
-        snapshot.check_identities(&job.client.map(), objects).context(NOTHING_RESTORED)?;
-    }
-    let (before, names, counts) =
-        (job.client.map(), chosen.iter().map(|it| &*it.table), snapshot.count_rows());
+    let objects =
+        before.tables.visible().filter_map(|table| Some((table, *options.objects.get(&table.name)?)));
+    snapshot.check_identities(&before, objects).context(NOTHING_RESTORED)?;
+    let (names, counts) = (chosen.iter().map(|it| &*it.table), snapshot.count_rows());
     let rows = |table: &Table| counts.get(&*table.name).copied().unwrap_or(0);
     let staging = Staging {
         job,
@@ -85,7 +82,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     };
     let tables = chosen.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
     let (restoring, first) =
-        (Restoring { job, snapshot, objects, may_drop_first: options.drop_first }, &snapshot.parts[0]);
+        (Restoring { job, snapshot, options, before: &before.tables }, &snapshot.parts[0]);
     let (tables, mut warnings) = if job.part == Part::WHOLE {
         staging.run(tables, &restoring).await?
     } else {
@@ -102,14 +99,22 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
 }
 
 impl Restoring<'_> {
-    /// The catalog lets no table be renamed into a restore's way, but only once the tables are staged.
-    async fn check_names(&self) -> Result<()> {
-        if !self.objects.is_empty() {
-            self.job.client.tables(self.job.patience).await?;
-        }
-        let map = self.job.client.map();
-        match self.objects.iter().find(|old| map.tables.present(old).is_some_and(|it| it.name != old.name)) {
-            Some(old) => bail!("table {:?} has been renamed meanwhile", old.name),
+    /// Fails if a table has been renamed into the way of these, or if one of the caller's objects has been renamed at all.
+    /// The catalog sees to the former too, but only while they are staged.
+    async fn check_names(&self, tables: &[Table]) -> Result<()> {
+        self.job.client.tables(self.job.patience).await?;
+        let now = &self.job.client.map().tables;
+        let replaced =
+            BTreeMap::from_iter(tables.iter().filter_map(|it| Some((&it.name, now.named(&it.name)?))));
+        let matters = |name| replaced.contains_key(name) || self.options.objects.contains_key(name);
+        let older = self.before.visible().filter(|old| {
+            now.present(old)
+                .is_some_and(|new| new.name != old.name && (matters(&old.name) || matters(&new.name)))
+        });
+        let newer =
+            replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
+        match older.map(|old| &old.name).chain(newer).next() {
+            Some(name) => bail!("table {name:?} has been renamed meanwhile"),
             None => Ok(()),
         }
     }
@@ -138,13 +143,13 @@ impl Restoring<'_> {
 
 impl Filler for Restoring<'_> {
     fn may_drop_first(&self) -> bool {
-        self.may_drop_first
+        self.options.drop_first
     }
 
     async fn check(&self, tables: &[Table]) -> Result<()> {
         let (targets, groups, bar) = self.work(tables, "Checking");
         Arc::new(targets).check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await?;
-        self.check_names().await
+        self.check_names(tables).await
     }
 
     async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
@@ -153,7 +158,7 @@ impl Filler for Restoring<'_> {
         for sources in groups {
             targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
         }
-        self.check_names().await
+        self.check_names(tables).await
     }
 }
 

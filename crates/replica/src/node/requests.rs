@@ -219,8 +219,12 @@ impl Node {
             Op::OpenSession { shard, key } => {
                 command(shard, opening(key, self.cx.limits.sessions, self.session_room_bytes()))
             }
-            Op::Writers { shard, op } => {
+            Op::Writers { shard, mut op } => {
                 let Some(replica) = self.replicas.get(&shard) else { return Some(Err(Decline::NotHere)) };
+                // A writer that has yet to hear of a restore names the tables that it has replaced.
+                if let WriterOp::Reserve { tables, .. } = &mut op {
+                    tables.retain(|id| !replica.machine().state().tables.has_dropped(*id));
+                }
                 let max_bytes = replica.machine().writer_room_bytes(&op, self.session_room_bytes());
                 command(shard, Command::Writers { op: op.into(), max_bytes })
             }

@@ -155,9 +155,8 @@ impl Writers {
         page
     }
 
-    fn usual_room_bytes(&self, session_bytes: usize, tables: &TableSet) -> usize {
-        let further_tables = tables.visible().count().saturating_sub(TABLES_WITHIN_SHARE);
-        let position_bytes = self.by_name.len() * further_tables * POSITION_BYTES;
+    fn usual_room_bytes(session_bytes: usize, writers: usize, tables: usize) -> usize {
+        let position_bytes = writers * tables.saturating_sub(TABLES_WITHIN_SHARE) * POSITION_BYTES;
         // A quarter must stay free, and a team gets only a part of the rest.
         let wanted_bytes = (session_bytes / SHARE).min(MAX_BYTES) + 2 * position_bytes;
         wanted_bytes.min(session_bytes).min(MAX_GROWN_BYTES)
@@ -172,9 +171,9 @@ impl Writers {
             WriterOp::Raise { writers } => self.bytes + WriterState::room_bytes_of(writers),
             _ => self.exempt_bytes(tables, |_| true),
         };
+        let usual_bytes = Self::usual_room_bytes(session_bytes, self.by_name.len(), tables.visible().count());
         // Names must find a quarter of the room free.
-        (self.usual_room_bytes(session_bytes, tables) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES)
-            as u32
+        (usual_bytes + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES) as u32
     }
 
     /// Of the positions in staged tables, of the names that have no others and were never taken, and of the unlisted writers.

@@ -73,7 +73,13 @@ impl Writers {
         session_bytes: usize,
         tables: &TableSet,
     ) -> bool {
-        let room_bytes = self.usual_room_bytes(session_bytes, tables);
+        // A restore is judged by the room that there will be once its tables are in place.
+        let restore = added.positions.first().and_then(|id| tables.get(*id)?.staged);
+        let (writers, table_count) = restore.map_or((self.by_name.len(), tables.visible().count()), |key| {
+            let names = BTreeSet::from_iter(tables.visible().chain(tables.staged_by(key)).map(|it| &it.name));
+            (self.by_name.len() + added.names.len(), names.len())
+        });
+        let room_bytes = Self::usual_room_bytes(session_bytes, writers, table_count);
         let share_bytes = |others_bytes| Team::share(room_bytes / 4 * 3, others_bytes);
         if self.bytes + logged_bytes + added.bytes() <= share_bytes(0) {
             return true;

@@ -286,3 +286,21 @@ def test_the_dense_half_is_read_from_any_file_system(name: str) -> None:
     with dense.loaded(state, ranks, weights_only=True):
         pass
     assert (state["weight"].tolist(), state["step"], dense.frozen()) == ([1, 1], 5, {})
+
+
+def test_a_new_optimizer_gets_its_saved_state_unless_the_load_fails(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    first = Trainer(client, name)
+    first.train(3)
+    save({"model": first.model, "optimizer": first.optimizer}, tmp_path, client).result(PATIENCE_S)
+    expected = first.train(3)
+    client.flush(PATIENCE_S)
+
+    second = Trainer(client, name)
+    state = {"model": second.model, "optimizer": second.optimizer}
+    with pytest.raises(ValueError, match="would leave out"):
+        load(state, tmp_path, client, tables=["another"])
+    assert not second.optimizer.state
+    load(state, tmp_path, client)
+    assert second.train(3) == expected

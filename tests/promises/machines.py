@@ -550,8 +550,12 @@ class Cluster:
 
     def holders(self, shard: int) -> list[Node]:
         """The shard's nodes, its leader first."""
-        assert self.wait(lambda status: status["shards"][shard]["leader"], 30), self.problems()
-        found = self.status()["shards"][shard]
+
+        def find(status: dict) -> dict:
+            return next(it for it in status["shards"] if it["id"] == shard)
+
+        assert self.wait(lambda status: find(status)["leader"], 30), self.problems()
+        found = find(self.status())
         return sorted(
             (node for node in self.nodes if node.address in found["replicas"]),
             key=lambda node: node.address != found["leader"],

@@ -116,12 +116,12 @@ def mixed_lost_zone(run: Run) -> None:
 
 
 @contextlib.contextmanager
-def losing_shards(run: Run) -> Iterator[list[list[Node]]]:
+def losing_shards(run: Run, splits: bool = True) -> Iterator[list[list[Node]]]:
     """Takes a snapshot, and yields the zones. Then splits, destroys a replica set, and loads its shards."""
     path = run.folder / "disks" / "backup"
     run.defaults = {"spread": 80}
     with whole_job(
-        run, nodes=6, shards=2, grace=f"{GRACE_S}s", load=SUMS, loses=True, backs_off=True
+        run, nodes=6, shards=2 if splits else 4, grace=f"{GRACE_S}s", load=SUMS, loses=True, backs_off=True
     ) as zones:
         cluster, ledger = run.cluster, Ledger(run, rows=30_000, dim=256)
         ledger.push()
@@ -129,8 +129,9 @@ def losing_shards(run: Run) -> Iterator[list[list[Node]]]:
         assert (done := cluster.command("snapshot", path)).returncode == 0, done.stdout
         ledger.push()
         yield zones
-        split(run, zones, 4)
-        run.must_heal("the split")
+        if splits:
+            split(run, zones, 4)
+        run.must_heal("the changes")
         doomed = cluster.holders(cluster.shards[-1])
         addresses = {node.address for node in doomed}
         lost = [it["id"] for it in cluster.status()["shards"] if set(it["replicas"]) == addresses]

@@ -156,16 +156,16 @@ def upgrade(run: Run, **options) -> None:
 
 @scenario(**upgrading(**LOSES))
 def upgrade_recover(run: Run) -> None:
-    """As `mixed-recover`, but the snapshot is the old release's, and the cluster is upgraded since."""
-    with losing_shards(run) as zones:
+    """As `mixed-recover` without a split. The snapshot is from before an upgrade."""
+    with losing_shards(run, splits=False) as zones:
         roll(run, zones, CURRENT)
         finalize(run)
 
 
 @scenario(**upgrading(**LOSES))
 def upgrade_recover_midway(run: Run) -> None:
-    """As `mixed-recover`, while some zones run each release. Either release's commands are used."""
-    with losing_shards(run) as zones:
+    """As `upgrade-recover`, while some zones run each release. Either release's commands are used."""
+    with losing_shards(run, splits=False) as zones:
         roll(run, run.rng.sample(zones, run.rng.choice([1, 2])), CURRENT)
         run.cluster.release = run.rng.choice([CURRENT, EARLIER])
 

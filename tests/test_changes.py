@@ -137,6 +137,7 @@ def test_a_read_token_reads_changes_through_a_failover(
             assert store.starts == 4
 
 
+@pytest.mark.heavy
 def test_changes_keeps_its_timeout_while_one_node_of_three_is_silent(start_cluster: StartCluster) -> None:
     """There are 512 shards, which all serve, and one node hangs.
     With `timeout=1`, `changes` must return or raise after about two seconds at most."""

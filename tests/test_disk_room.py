@@ -70,6 +70,7 @@ def test_a_small_disk_with_room_for_twice_the_rows_and_the_default_log_never_fil
         close_quietly(client)
 
 
+@pytest.mark.heavy
 def test_a_node_with_more_replicas_than_descriptors_does_not_exit(start_cluster: StartCluster) -> None:
     """Every replica that is founded begins its first checkpoint, all at the same time."""
     cluster = start_cluster(

@@ -71,9 +71,10 @@ impl Demand {
         let Self { routing, max_rows, own, mut all } = self;
         let (rows, own) = own.finish(&routing)?;
         let fit = |shards: &[Occupancy]| shards.iter().all(|it| it.fits_beside(0));
+        let remedy = table.map_or("create the table with a higher one first", |_| "raise it");
         let refusal = |beside: &str| {
             Error::Invalid(format!(
-                "{rows} rows do not fit into a table whose max_rows is {max_rows}{beside}, since eviction begins before a table is full; raise it"
+                "{rows} rows do not fit into a table whose max_rows is {max_rows}{beside}, since eviction begins before a table is full; {remedy}"
             ))
         };
         if !fit(&own) {

@@ -164,7 +164,7 @@ fn needs_no_repair(view: &View) -> bool {
     voters.len() >= view.target().len() && voters.iter().all(is_sound)
 }
 
-fn next_members(view: &View) -> Option<(Membership, &'static str)> {
+pub(super) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
     let (target, members) = (view.target(), view.members());
     let lost = |member: &Member| view.peers.is_lost(member.id);
     let unwanted = |member: &&Member| lost(member) || !target.contains(&member.node);

@@ -200,7 +200,11 @@ BUGS = [
         "more-pushes-overrule-the-map",
         "An idle shard's present member gives way to former ones that have saved pushes.",
         [Edit(PARTING, "is_mapped_to_other_branch(view, members)", "(@ || true)")],
-        story("remains", "a_listed_member_stays_though_former_ones_have_more_pushes", "member is deleted"),
+        RustTest(
+            f"{REPLICA}/trust/tests.rs",
+            "more_pushes_make_a_replica_give_way_only_to_members_that_its_map_lists",
+            "member is deleted",
+        ),
     ),
     Bug(
         "new-voter-is-only-placement",

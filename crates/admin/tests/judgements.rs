@@ -199,14 +199,17 @@ fn a_host_with_a_majority_is_named_unless_it_is_the_only_one() {
 
 #[test]
 fn after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term() {
-    let mut reports = stalled(&NODES);
-    for (name, term, updates) in [("a", 3, 5), ("b", 2, 25), ("c", 3, 5)] {
-        let replica = &mut node(&mut reports, name).replicas[0];
-        (replica.last.term, replica.updates) = (term, updates);
-        replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
+    // With 30 entries yet to apply, the counts alone do not show that the later term lacks the pushes.
+    for applied in [90, 70] {
+        let mut reports = stalled(&NODES);
+        for (name, term, updates) in [("a", 3, 5), ("b", 2, 25), ("c", 3, 5)] {
+            let replica = &mut node(&mut reports, name).replicas[0];
+            (replica.last.term, replica.updates, replica.applied) = (term, updates, applied);
+            replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
+        }
+        let restart = restart_of_shard(&[reports]);
+        assert_eq!(restart, Some(("b".into(), Source::Replica(at(100)), 100)), "the pushes are given up");
     }
-    let restart = restart_of_shard(&[reports]);
-    assert_eq!(restart, Some(("b".into(), Source::Replica(at(100)), 100)), "the pushes are given up");
 }
 
 /// Node a has a replica with 10 pushes, and the others only these checkpoints.

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Command, Holder, Loss, Position, Reign, ReplicaId};
+use embedps_protocol::{Command, Holder, Loss, Membership, Position, Reign, ReplicaId};
 
 use super::*;
 use crate::stage::Stage;
@@ -68,4 +68,21 @@ fn a_former_member_is_dismissed_only_by_one_that_has_its_last_update() {
             (Body::Parting { last_update: position(index), is_sure: true }, (view.applied_claim(), None));
         assert_eq!(Parting::default().judge_note(&view, out, &JOINED, member(9).id, shown, &body), reaction);
     }
+}
+
+#[test]
+fn more_pushes_make_a_replica_give_way_only_to_members_that_its_map_lists() {
+    let mut scene = Scene::new();
+    // They are no newer than its own members, and were set in another reign.
+    let members =
+        Membership { voters: (4..=6).map(member).collect(), reign: Reign(7), ..scene.meta.members.clone() };
+    let body =
+        Body::Dismissed { members: members.clone(), last_update: position(1), is_sure: true, pushes: 1 };
+    let react = |scene: &mut Scene| {
+        let ((view, out, _), shown) = (scene.parts(), (members.claim(), None));
+        Parting::default().judge_note(&view, out, &JOINED, member(4).id, shown, &body)
+    };
+    assert_eq!(react(&mut scene), Reaction::Ignore, "a listed member is deleted");
+    scene.map_mut().shards[0].members = members.clone();
+    assert_eq!(react(&mut scene), Reaction::GiveWay(&members));
 }

@@ -21,11 +21,8 @@ NATIVE = "python/embedps/_native.abi3.so"
 SEEDS = 2000
 # Only a guard against hangs.
 PATIENCE_S = 3600
-QUICK_BUILD = {
-    "CARGO_INCREMENTAL": "1",
-    "CARGO_PROFILE_RELEASE_DEBUG": "false",
-    "CARGO_PROFILE_RELEASE_LTO": "off",
-}
+# That of `make test`, with the same assertions.
+PROFILE = "checked"
 
 
 class Copy:
@@ -35,7 +32,7 @@ class Copy:
         self.folder, self.cores = SCRATCH / str(number) / "source", cores
         self.environment = {
             **os.environ,
-            **QUICK_BUILD,
+            "CARGO_INCREMENTAL": "1",
             "CARGO_BUILD_JOBS": str(cores),
             "CARGO_TARGET_DIR": str(self.folder.parent),
             "EMBEDPS_PROGRAM": str(ROOT / "target/release/embedps"),
@@ -56,9 +53,9 @@ class Copy:
                 file.write_bytes(content)
 
     def build(self, target: str, product: str) -> Path:
-        build = ["cargo", "build", "--quiet", "--release", "--locked", "--workspace", target]
+        build = ["cargo", "build", "--quiet", f"--profile={PROFILE}", "--locked", "--workspace", target]
         subprocess.run(build, cwd=self.folder, env=self.environment, check=True)
-        return self.folder.parent / "release" / product
+        return self.folder.parent / PROFILE / product
 
     def run(self, bug: Bug) -> tuple[str, str | None]:
         """What its check printed, and the line in which it failed as it should, if it did."""
@@ -71,7 +68,7 @@ class Copy:
                 failure = rf"^FAILED \d+ times: {re.escape(says)}.*\n.*\n *(.*)"
             case RustTest(file, name, says):
                 _, crate, folder, target, *_ = Path(file).with_suffix("").parts
-                command = ["cargo", "test", "--release", "--locked", name]
+                command = ["cargo", "test", f"--profile={PROFILE}", "--locked", name]
                 # With all packages chosen the dependencies keep their features, and are compiled only once.
                 command += (
                     [f"-pembedps-{crate}", "--lib"]

@@ -131,7 +131,7 @@ BUGS = [
     Bug(
         "recovered-rate-goes-back",
         "`recover` has the shards go back to a learning rate that has been changed since.",
-        [Edit("crates/admin/src/rival_maps.rs", "table.is_as_created()", "!@")],
+        [Edit("crates/table/src/merge.rs", "{ self.clone() } else", "{ rival.clone() } else")],
         story("tables", "recover_keeps_a_learning_rate_that_only_the_shards_know", "the rate has gone back"),
     ),
     Bug(

@@ -27,7 +27,7 @@ BUGS = [
     Bug(
         "two-voters-short",
         "Every voter that is given up is removed, until a minority of the replicas can save a push.",
-        [Edit(STEERING, "|_| is_complete", "@ || true")],
+        [Edit(STEERING, "!(1..=voters.len()).contains(&view.target().len())", "@ && false")],
         story("given_up", "the_voters_fall_only_one_short_however_many_nodes_are_given_up", "not one short"),
     ),
     Bug(

@@ -30,5 +30,5 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - The flood of readers measures CPU, and not training. Its timed form, a step within three times the usual, failed twice in twelve runs, at a load of 150 on 32 cores. Whether the node or the machine was slow is not known.
 - The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.
 - The timed cases of 500 expiring tables, and of shrinking six million rows, became tests that count work on less data. They bound neither a step's time nor lateness.
-- The story of alterations that change nothing has no successor. The planted bugs `two-voters-short` and `recovered-rate-goes-back` no longer fit the source, and several refitted ones have not been run.
+- The story of alterations that change nothing has no successor.
 - No test checks that level 1 keeps a silent zone's votes. The case of three dead connections passed its last run, and may be fixed.

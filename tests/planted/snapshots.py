@@ -19,8 +19,18 @@ BUGS = [
     Bug(
         "cut-misses-deletions",
         "A row that is deleted after a cut is not put aside.",
-        [Edit(WORK, "while ids.peek().is_some()", "@ && section.action != Action::Delete")],
+        [Edit(WORK, "preserve_ids(store, positions", "@.filter(|_| section.action != Action::Delete)")],
         AS_THEY_WERE,
+    ),
+    Bug(
+        "cut-misses-packed-deletions",
+        "Nor is one that goes with a large deletion, whose IDs are packed.",
+        [Edit(WORK, "ids.clone(), sieve", "ids.clone().take(0), sieve")],
+        RustTest(
+            "crates/table/tests/large_deletions.rs",
+            "rows_counts_cuts_changes_and_copies_are_as_after_small_deletions",
+            "a cut differs",
+        ),
     ),
     Bug(
         "cut-misses-expiry",
@@ -162,7 +172,7 @@ BUGS = [
     Bug(
         "cut-misses-pushes",
         "A row that is pushed after a cut is not put aside.",
-        [Edit(WORK, "while ids.peek().is_some()", "@ && section.action != Action::Update")],
+        [Edit(WORK, "preserve_ids(store, positions", "@.filter(|_| section.action != Action::Update)")],
         AS_THEY_WERE,
     ),
     Bug(

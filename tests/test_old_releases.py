@@ -13,7 +13,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import embedps
-from cluster import PROGRAM, ROOT, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually
 from old.make_sample import (
     BATCHES,
     COPIES,
@@ -30,6 +30,7 @@ from old.make_sample import (
     tables,
     train,
 )
+from test_recover_from_snapshot import destroy
 
 
 def unpack(name: str, folder: Path) -> Path:
@@ -105,6 +106,37 @@ def test_the_folders_take_bfloat16_state_once_the_upgrade_is_finalized(
         other.drop_table("bfloat16")
         assert_whole(client, sample, has_writers=True)
     cluster.verify()
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["level-1"], indirect=True)
+def test_a_name_that_was_reused_before_the_upgrade_is_blocked_after_recover_from_a_snapshot(
+    start_cluster: StartCluster, sample: Path
+) -> None:
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+
+    def count_up(batches: int) -> None:
+        with embedps.connect(cluster.address, PATIENCE_S, writer="reused") as client:
+            table = client.table("counted", 1)
+            for batch in range(client.resume(table), batches):
+                table.push(IDS, -np.ones((len(IDS), 1), np.float32), batch=batch)
+
+    count_up(10)
+    cluster.run("snapshot", path := str(sample / "before"))
+    with cluster.connect() as client:
+        client.forget_writer("reused", PATIENCE_S)
+    count_up(20)
+    eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    # Some shard must outlast the loss.
+    cluster.prepare = lambda _: None
+    cluster.environment["EMBEDPS_ADDRESS"] += f",{cluster.add_node().address}"
+    cluster.run("split", "--shards", "8")
+    cluster.wait_settled()
+    destroy(cluster.replicas(0))
+    cluster.run("recover", "--yes", "--from", path)
+    cluster.wait_healthy()
+    with pytest.raises(embedps.Error, match="forget_writer"):
+        count_up(20)
 
 
 def test_the_snapshot(start_cluster: StartCluster, sample: Path) -> None:

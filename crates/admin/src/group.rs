@@ -15,6 +15,7 @@ use crate::Reports;
 /// All that is known of one group.
 pub(crate) struct Group<'a> {
     pub(crate) id: ShardId,
+    pub(crate) map: &'a ClusterMap,
     pub(crate) members: &'a Membership,
     pub(crate) target: &'a [Address],
     /// What it owns and is not handing over.
@@ -44,7 +45,7 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         let kept_range = map.ranges.of(id).map(|own| ceding.and_then(|it| own.without(it)).unwrap_or(own));
         groups.insert(
             id,
-            Group { id, members, target, kept_range, wanted, settings, replicas, relics, outdated },
+            Group { id, map, members, target, kept_range, wanted, settings, replicas, relics, outdated },
         );
     }
     for (node, report) in reports {

@@ -1,6 +1,6 @@
 //! A [`RecoveryPlan`] in the words that the operator accepts it by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use embedps_protocol::{ShardId, Source};
@@ -20,10 +20,16 @@ impl RecoveryPlan {
                 format!(". It keeps what can be read of the DAMAGED checkpoints of {}", group_names(&damaged))
             }
         };
+        let outdated = lacked_tables(self.closed.iter()).map_or(String::new(), |tables| {
+format!(
+                ". What is left is from before the restore or clone of {tables}. `--empty` keeps the other tables' rows, \
+                 and you can then restore again"
+)
+});
         (!ids.is_empty()).then(|| {
             format!(
                 "no node that answers has the rows of {}. Bring such a node back if you can. Otherwise `embedps recover \
-                 --from SNAPSHOT` loads them, and `--empty` puts initial values in their place{salvage}",
+                 --from SNAPSHOT` loads them, and `--empty` puts initial values in their place{salvage}{outdated}",
                 group_names(&ids)
             )
         })
@@ -47,6 +53,18 @@ impl RecoveryPlan {
             "Shard {parent} was being split. It keeps its whole range, and the new shard {child} is deleted.{risk}"
         ))
     }
+}
+
+/// As "t, u in shard 3", if the best remains of any of these lack the rows that a table was loaded with.
+fn lacked_tables<'a>(restarts: impl Iterator<Item = &'a Restart>) -> Option<String> {
+    let (mut shards, mut names) = (Vec::new(), BTreeSet::new());
+    for restart in restarts {
+        if let Some(best) = restart.remains.first().filter(|it| !it.lacked_tables.is_empty()) {
+            shards.push(restart.shard);
+            names.extend(best.lacked_tables.iter().map(|name| format!("{name:?}")));
+        }
+    }
+    (!shards.is_empty()).then(|| format!("{} in {}", Vec::from_iter(names).join(", "), group_names(&shards)))
 }
 
 impl Restart {
@@ -163,6 +181,11 @@ impl fmt::Display for RecoveryPlan {
                 .iter()
                 .flat_map(|it| self.split_text(it))
                 .try_for_each(|text| writeln!(f, "{text}"))?;
+            if let Some(tables) =
+                lacked_tables(self.restarts.iter().filter(|it| it.source != Source::Snapshot))
+            {
+                writeln!(f, "ALSO LOSES: the restored or cloned rows of {tables}, however old.")?;
+            }
             if !self.kept_tables.is_empty() {
                 let names = self.kept_tables.join(", ");
                 writeln!(

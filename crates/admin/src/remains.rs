@@ -25,6 +25,8 @@ pub struct Remains {
     pub is_apart: bool,
     /// Whether it is from a time when a split had not given the shard all rows of its present range.
     pub is_partial: bool,
+    /// The names of the tables that were restored or cloned since, and of which it may lack any row.
+    pub lacked_tables: Vec<String>,
 }
 
 struct Candidate<'a> {
@@ -39,6 +41,7 @@ struct Candidate<'a> {
     /// If not, at least so many of its pushes were.
     committed_updates: u64,
     is_partial: bool,
+    tables_version: Option<u64>,
 }
 
 impl Candidate<'_> {
@@ -104,12 +107,21 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         let is_accepted = best.history.replaces(it.history.id) || it.last == it.history.first_position();
         it.is_sound() && !best.contains(it, has_halted) && !is_accepted && !is_superseded(it)
     };
+    let lacked_tables = |it: &Candidate| {
+        let version = it.tables_version.filter(|_| group.id != ShardId::CATALOG);
+        version
+            .into_iter()
+            .flat_map(|it| group.map.loaded_after(it))
+            .map(|table| table.name.clone())
+            .collect()
+    };
     let describe = |it: &Candidate| Remains {
         node: it.node.clone(),
         source: it.source,
         pushes: pushes(it),
         is_apart: is_apart(it),
         is_partial: it.is_partial,
+        lacked_tables: lacked_tables(it),
     };
     ranked.into_iter().rev().map(describe).collect()
 }
@@ -117,7 +129,7 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
 /// Whether starting from the best of these would put initial values in the place of rows that a shard may have had.
 pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
     let has_rows = |best: &Remains| match best.source {
-        _ if best.is_partial => false,
+        _ if best.is_partial || !best.lacked_tables.is_empty() => false,
         Source::Replica(_) => true,
         Source::Relic(_) => best.pushes > 0,
         Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
@@ -139,6 +151,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         is_committed: !replica.retiring,
         committed_updates: replica.committed_updates,
         is_partial: is_partial(replica.tenancy),
+        tables_version: replica.tables_version,
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
     let relics = relics.map(|&(node, relic)| Candidate {
@@ -155,6 +168,7 @@ fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
         is_committed: relic.is_committed,
         committed_updates: relic.committed_updates,
         is_partial: is_partial(relic.tenancy),
+        tables_version: relic.tables_version,
     });
     replicas.chain(relics).collect()
 }

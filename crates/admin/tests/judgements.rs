@@ -39,6 +39,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         tenancy: None,
         is_committed: true,
         committed_updates: 0,
+        tables_version: None,
     }
 }
 

@@ -148,11 +148,11 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
     plan.check_choices(&options)?;
-    if let Some((snapshot, cluster)) = snapshot.as_ref().zip(plan.refilled_cluster) {
-        for name in snapshot.check(cluster, &plan.refilled_tables).map_err(unchanged)? {
+    if let Some((snapshot, map)) = snapshot.as_ref().zip(plan.refilled_map.as_ref()) {
+        for name in snapshot.check(map, &plan.refilled_tables).map_err(unchanged)? {
             show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;
         }
-        for name in snapshot.with_other_rates(cluster, &plan.refilled_tables) {
+        for name in snapshot.with_other_rates(map, &plan.refilled_tables) {
             show(format_args!(
                 "The learning rate of table {name:?} was altered since the snapshot. For the same rows, replay each batch \
                  at the rate that it had.\n"

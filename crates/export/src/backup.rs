@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
-use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
+use embedps_protocol::{ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
-use embedps_table::{Aspects, Table, TableSet, TableSpec};
+use embedps_table::{Aspects, Table, TableSet, TableSpec, name_hash};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -49,12 +49,22 @@ impl SnapshotBackup {
     }
 
     /// Fails unless it can stand for these tables. Returns the names of those that it lacks, if it may.
-    pub fn check<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Result<Vec<&'a str>> {
+    pub fn check<'a>(&self, map: &ClusterMap, tables: &'a TableSet) -> Result<Vec<&'a str>> {
         let (mut lacking, mut unproven) = (Vec::new(), Vec::new());
         let ids: Vec<_> = Ticket::tables_in(&self.snapshot.parts[0].source)
-            .filter(|_| self.snapshot.is_of(cluster))
+            .filter(|_| self.snapshot.is_of(map.cluster))
             .collect();
-        for (Table { id, name, spec, .. }, held) in self.pair(cluster, tables) {
+        let origins = self.snapshot.origins(map.cluster);
+        let names_then = BTreeMap::from_iter(origins.iter().map(|(name, origin)| (origin, *name)));
+        for (Table { id, name, spec, origin, .. }, held) in self.pair(map, tables) {
+            if let Some((then, Described { table: other, .. })) = names_then.get(origin).zip(held) {
+                ensure!(
+                    *then == other || ids.contains(id),
+                    "table {name:?} was named {then:?} when the snapshot was taken, and has been restored as {other:?} \
+                     since, so its rows may be those of either. Name a later snapshot, or run `embedps recover --empty` \
+                     and then restore the table"
+                );
+            }
             match held {
                 Some(held) if !held.definition.fitted_to(spec).is_like(spec) => bail!(
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
@@ -83,35 +93,40 @@ impl SnapshotBackup {
     }
 
     /// The tables whose learning rate has changed since. A replay must set the rates of its time.
-    pub fn with_other_rates<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Vec<&'a str> {
+    pub fn with_other_rates<'a>(&self, map: &ClusterMap, tables: &'a TableSet) -> Vec<&'a str> {
         let differs =
             |(table, held): &(&Table, Option<&Described>)| held.is_some_and(|it| it.lr != table.rate.lr);
-        self.pair(cluster, tables).filter(differs).map(|(table, _)| &*table.name).collect()
+        self.pair(map, tables).filter(differs).map(|(table, _)| &*table.name).collect()
     }
 
-    /// Each table, with the snapshot's that has its ID, or else its name. After a rename, a name may be another table's.
+    /// Each table, with the snapshot's that has its ID, or else the name under which it was restored, or else its present name.
+    /// After a rename, that may be another table's. None is given out twice.
     fn pair<'a>(
         &self,
-        cluster: ClusterId,
+        map: &ClusterMap,
         tables: &'a TableSet,
     ) -> impl Iterator<Item = (&'a Table, Option<&Described>)> {
-        let (held, ids) =
-            (&self.snapshot.parts[0].about.tables, Ticket::tables_in(&self.snapshot.parts[0].source));
-        let by_id: BTreeMap<_, _> = ids
+        let (held, ids) = (self.snapshot.tables(), Ticket::tables_in(&self.snapshot.parts[0].source));
+        let by_id = ids
             .zip(held)
-            .filter(|(id, _)| self.snapshot.is_of(cluster) && tables.has_in_place(*id))
-            .collect();
-        tables.visible().map(move |table| {
-            let is_unclaimed = |it: &&Described| by_id.values().all(|claimed| claimed.table != it.table);
-            let namesake = || held.iter().find(|it| it.table == table.name).filter(is_unclaimed);
-            (table, by_id.get(&table.id).copied().or_else(namesake))
-        })
+            .filter(|_| self.snapshot.is_of(map.cluster))
+            .map(|(id, it)| (id, name_hash(&it.table)));
+        let by_restore = map.loads.iter().rev().filter_map(|(id, load)| Some((*id, load.restored_as?)));
+        let by_name = tables.visible().map(|table| (table.id, name_hash(&table.name)));
+        let mut unclaimed = BTreeMap::from_iter(held.iter().map(|it| (name_hash(&it.table), it)));
+        let mut pairs = BTreeMap::new();
+        for (id, name) in by_id.chain(by_restore).chain(by_name) {
+            if tables.has_in_place(id) && !pairs.contains_key(&id) {
+                pairs.extend(unclaimed.remove(&name).map(|it| (id, it)));
+            }
+        }
+        tables.visible().map(move |table| (table, pairs.get(&table.id).copied()))
     }
 
     /// The table that takes the rows of each of the snapshot's, if any does.
-    fn heirs<'a>(&self, cluster: ClusterId, tables: &'a TableSet) -> Vec<Option<&'a Table>> {
+    fn heirs<'a>(&self, map: &ClusterMap, tables: &'a TableSet) -> Vec<Option<&'a Table>> {
         let by_name =
-            BTreeMap::from_iter(self.pair(cluster, tables).filter_map(|(it, held)| Some((&held?.table, it))));
+            BTreeMap::from_iter(self.pair(map, tables).filter_map(|(it, held)| Some((&held?.table, it))));
         self.snapshot.tables().iter().map(|held| by_name.get(&held.table).copied()).collect()
     }
 
@@ -140,7 +155,7 @@ impl Backup for SnapshotBackup {
         let as_held = |(table, held): (&Table, Option<&Described>)| {
             Some(Table { name: held?.table.clone(), ..table.clone() })
         };
-        let tables = Vec::from_iter(self.pair(map.cluster, tables).filter_map(as_held));
+        let tables = Vec::from_iter(self.pair(map, tables).filter_map(as_held));
         let dealer = self.snapshot.dealer(map.cluster, tables.iter().map(|table| &*table.name));
         map.ranges.of(shard).map_or(Vec::new(), |range| dealer.deal(range, &tables))
     }
@@ -166,9 +181,9 @@ impl Backup for SnapshotBackup {
         shard: ShardId,
     ) -> LocalBoxStream<'a, Result<FillContent, String>> {
         let contents = async move {
-            self.check(map.cluster, tables)?;
+            self.check(map, tables)?;
             let range = map.ranges.of(shard).context("it owns no range of IDs")?;
-            let (heirs, is_ours) = (self.heirs(map.cluster, tables), self.snapshot.is_of(map.cluster));
+            let (heirs, is_ours) = (self.heirs(map, tables), self.snapshot.is_of(map.cluster));
             let near = BTreeSet::from_iter(
                 self.snapshot.ranges().iter().filter(|it| it.overlaps(range)).map(|it| it.shard),
             );

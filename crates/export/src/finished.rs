@@ -50,6 +50,16 @@ impl Finished {
         self.is_of(map.cluster) && known.is_none_or(|known| growing.all(|table| known.contains(&table.name)))
     }
 
+    /// The [origins](Table::origin) of its tables by name, if it is of this cluster.
+    pub(crate) fn origins(&self, cluster: ClusterId) -> BTreeMap<&String, TableId> {
+        let Manifest { source, about: Snapshot { tables: held, catalog, .. }, .. } = &self.parts[0];
+        let origin = |nth: usize| catalog.as_ref()?.origins.get(nth).copied();
+        let ids = Ticket::tables_in(source).filter(|_| self.is_of(cluster)).enumerate();
+        BTreeMap::from_iter(
+            held.iter().zip(ids).map(|(it, (nth, id))| (&it.table, origin(nth).unwrap_or(id))),
+        )
+    }
+
     /// Fails if what it holds under the name of one of these tables is known to be of another, which has had that name.
     /// A table that was created anew after a drop may take its namesake's rows, so with each comes whether it was renamed.
     pub(crate) fn check_identities<'a>(
@@ -57,12 +67,7 @@ impl Finished {
         map: &WorkerMap,
         tables: impl Iterator<Item = (&'a Table, bool)>,
     ) -> Result<()> {
-        let Manifest { source, about: Snapshot { tables: held, catalog, .. }, .. } = &self.parts[0];
-        let origin = |nth: usize| catalog.as_ref()?.origins.get(nth).copied();
-        let ids = Ticket::tables_in(source).filter(|_| self.is_of(map.cluster)).enumerate();
-        let by_name = BTreeMap::from_iter(
-            held.iter().zip(ids).map(|(it, (nth, id))| (&it.table, origin(nth).unwrap_or(id))),
-        );
+        let (by_name, catalog) = (self.origins(map.cluster), &self.parts[0].about.catalog);
         let is_of = |id: TableId, table: &Table| id == table.origin || id == table.id;
         for (table @ Table { name, .. }, was_renamed) in tables {
             let Some(&namesake) = by_name.get(name).filter(|id| !is_of(**id, table)) else { continue };

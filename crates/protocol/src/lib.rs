@@ -13,6 +13,7 @@ mod history;
 pub mod layout;
 mod level;
 mod level_2;
+mod loads;
 mod map;
 mod map_encoding;
 mod names;
@@ -43,6 +44,7 @@ pub use history::{
     Claim, ClaimKeys, History, HistoryAge, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
 pub use level::{FolderLevels, Level, LevelOffer, Levels};
+pub use loads::TableLoad;
 pub use map::{
     Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,
     NodeState, Placement, Settings,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::snapshot::restores_crossed_by_renames;
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
-    RestoreStep, Routing, ShardId, SplitChange, Splitting, Team, Tombstones, Verdict,
+    RestoreStep, Routing, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones, Verdict,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -279,6 +279,8 @@ pub struct ClusterMap {
     pub tombstones: Arc<Tombstones>,
     /// See [`RestoreStep::Vacate`].
     pub vacated: Vec<Table>,
+    /// Of the tables that have come by a restore or a clone.
+    pub loads: BTreeMap<TableId, TableLoad>,
 }
 
 /// One edit of the map.
@@ -371,6 +373,7 @@ impl ClusterMap {
             splitting: Splitting::default(),
             tombstones: Arc::default(),
             vacated: Vec::new(),
+            loads: BTreeMap::new(),
             nodes: BTreeMap::new(),
             routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
@@ -464,6 +467,7 @@ impl ClusterMap {
         let before = Vec::from_iter(self.tables.visible().map(|table| table.id));
         self.carry_out(change);
         self.fill_vacancies();
+        self.note_loads(change, &before);
         let mut find = self.tables.finder();
         for dropped in before.into_iter().filter(|id| find(*id).is_none()) {
             Arc::make_mut(&mut self.tombstones).add_table(dropped);

@@ -8,13 +8,13 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embedps_table::{Table, TableSet};
+use embedps_table::{Table, TableId, TableSet};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Routing, Settings,
-    Splitting, Tombstones,
+    Splitting, TableLoad, Tombstones,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +47,7 @@ enum Addition {
     Splitting(Splitting),
     Tombstones(Arc<Tombstones>),
     Vacated(Vec<Table>),
+    Loads(BTreeMap<TableId, TableLoad>),
 }
 
 impl Serialize for ClusterMap {
@@ -62,6 +63,7 @@ impl Serialize for ClusterMap {
             splitting,
             tombstones,
             vacated,
+            loads,
             nodes,
             shards,
             routing: Routing { seed, ranges },
@@ -76,6 +78,7 @@ impl Serialize for ClusterMap {
             (*splitting != Splitting::default()).then(|| Addition::Splitting(splitting.clone())),
             (**tombstones != Tombstones::default()).then(|| Addition::Tombstones(tombstones.clone())),
             (!vacated.is_empty()).then(|| Addition::Vacated(vacated.clone())),
+            (!loads.is_empty()).then(|| Addition::Loads(loads.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -119,6 +122,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::Splitting(splitting) => map.splitting = splitting,
                 Addition::Tombstones(tombstones) => map.tombstones = tombstones,
                 Addition::Vacated(tables) => map.vacated = tables,
+                Addition::Loads(loads) => map.loads = loads,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

@@ -134,6 +134,9 @@ pub struct ReplicaReport {
     /// Likewise. The catalog has none, and nor has a child's replica before its copy begins.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,
+    /// The newest version of the tables in its state or its log.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub tables_version: Option<u64>,
     /// The rows that it has ceded and not yet freed. They count in `row_bytes` alone.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub ceded_rows: u64,
@@ -254,6 +257,9 @@ pub struct Relic {
     /// `None` if no split has touched the shard, which then owns its [first range](crate::ClusterMap::first_range).
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,
+    /// The version of its tables. A node that has a whole replica does not say.
+    #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
+    pub tables_version: Option<u64>,
 }
 
 /// The room that a node has on its disk.

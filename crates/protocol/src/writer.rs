@@ -181,6 +181,7 @@ pub struct WriterPage {
     /// The list goes on.
     pub more: bool,
     /// In a list, for each writer: the index of the entry that took its name anew after any was forgotten, or else 0.
+    /// For one from level 1, the last index at which its name may have been forgotten.
     #[serde(skip_serializing_if = "crate::layout::omits", deserialize_with = "crate::layout::added")]
     pub births: Vec<u64>,
 }

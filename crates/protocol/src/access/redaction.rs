@@ -23,6 +23,7 @@ impl Prefix {
                 map.quotas.retain(|prefix, _| self.overlaps(prefix));
                 map.vacated.retain_mut(|table| self.shows(table));
                 map.tombstones = Arc::default();
+                map.loads.clear();
             }
             Answer::Table { table, .. } => _ = self.shows(table),
             Answer::Report(report) => self.redact_report(report, &map.tables),

@@ -27,6 +27,8 @@ pub(crate) struct Log {
     read_back: VecDeque<Vec<Entry>>,
     /// Those set by entries that have not been applied.
     pub(crate) memberships: VecDeque<Membership>,
+    /// The newest version of the tables that any entry has brought, even one that was replaced since.
+    pub(crate) tables_version: u64,
     /// No later entry is an [update](Command::is_update).
     last_update: u64,
     /// Entries up to here are as safe as this replica can make them.
@@ -124,6 +126,9 @@ impl Log {
                 voters: voters.clone(),
                 learners: learners.clone(),
             });
+        }
+        if let Command::Tables(changes) | Command::TablesOf(_, changes) = &entry.command {
+            self.tables_version = self.tables_version.max(changes.version);
         }
         if entry.command.is_update() {
             self.last_update = entry.position.index;

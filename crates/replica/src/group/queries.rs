@@ -265,6 +265,7 @@ impl Replica {
             applied: self.machine.applied(),
             level: self.machine.state().level(),
             tenancy: self.machine.tenancy(cx),
+            tables_version: Some(self.machine.state().tables.version.max(self.log().tables_version)),
             ceded_rows: self.machine.rows().ceded_rows(),
             members: self.meta.members.clone(),
             missing: self.view(cx).missing(&self.meta.members.voters),

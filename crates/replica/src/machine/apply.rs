@@ -151,7 +151,7 @@ impl Machine {
                 let page = self.state.writers.apply_at(self.state.level, index, op, *max_bytes);
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
-            Command::Level(level) => self.state.level = self.state.level.max(*level),
+            Command::Level(level) => self.state.raise_level(*level),
             Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
             Command::Tables(changes) => self.apply_tables(step, entry, changes, None),
             Command::TablesOf(claim, changes) => self.apply_tables(step, entry, changes, Some(**claim)),

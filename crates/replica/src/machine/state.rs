@@ -108,6 +108,13 @@ impl State {
         self.map.as_ref().map_or(self.level, |map| map.level)
     }
 
+    pub(super) fn raise_level(&mut self, level: Level) {
+        if self.level == Level::FIRST && level > Level::FIRST {
+            self.writers.bound_births();
+        }
+        self.level = self.level.max(level);
+    }
+
     /// What the shard owns. Of the map only the number of shards at `init` counts, which never changes.
     pub(crate) fn tenancy(&self, shard: ShardId, map: Option<&ClusterMap>) -> Option<Tenancy> {
         self.tenancy.or_else(|| map?.first_range(shard).map(Tenancy::of))
@@ -222,6 +229,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         is_committed: head.is_committed,
         committed_updates: head.committed_updates,
         tenancy,
+        tables_version: None,
     })
 }
 

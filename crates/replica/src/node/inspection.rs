@@ -8,6 +8,7 @@ use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport,
 use super::Node;
 use crate::catalog::Steward;
 use crate::group::Replica;
+use crate::machine::tables_in;
 
 impl Node {
     /// The node's copy of the map, once it belongs to a cluster.
@@ -61,7 +62,13 @@ impl Node {
 
     /// Only [`NodeReport::relics`].
     pub fn relics(&self) -> impl Iterator<Item = Relic> {
-        self.checkpoints.keys().filter_map(|shard| self.relic(*shard))
+        self.checkpoints.iter().filter_map(|(shard, head)| {
+            // A state may be large, so only one that `recover` could start from is decoded.
+            let is_source = !self.replicas.get(shard).is_some_and(Replica::is_whole);
+            let tables_version =
+                is_source.then(|| tables_in(head)).flatten().map(|(tables, _)| tables.version);
+            Some(Relic { tables_version, ..self.relic(*shard)? })
+        })
     }
 
     /// The node as of its last input.

@@ -129,11 +129,12 @@ impl Node {
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
-            let lacks_rows =
-                |range| replica.report(&self.cx).tenancy.is_some_and(|it| !it.has_rows_of(range));
+            let report = replica.report(&self.cx);
+            let lacks_rows = |range| report.tenancy.is_some_and(|it| !it.has_rows_of(range));
+            let lacks_tables = |version| order.map.loaded_after(version).next().is_some();
             if order.source == Source::Snapshot
                 && order.step != OrderStep::Begin
-                && order.range.is_some_and(lacks_rows)
+                && (order.range.is_some_and(lacks_rows) || report.tables_version.is_some_and(lacks_tables))
             {
                 return Ok(());
             }

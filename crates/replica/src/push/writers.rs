@@ -129,6 +129,11 @@ impl Writers {
         self.by_name.values_mut().zip(births).for_each(|(writer, born)| writer.born = born);
     }
 
+    /// Level 1 noted no births. If a name was forgotten there, that was before it was last taken, and no later than `forgotten`.
+    pub(crate) fn bound_births(&mut self) {
+        self.by_name.values_mut().for_each(|writer| writer.born = writer.taken.min(self.forgotten));
+    }
+
     /// As [`Self::apply`]. From level 2 on, it notes when a name may have begun to stand for other batches.
     pub(crate) fn apply_at(
         &mut self,

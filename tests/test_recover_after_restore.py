@@ -1,0 +1,125 @@
+"""`recover` gives a table that was restored or cloned its own rows, or leaves its shards closed."""
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from snapshots import count, counts
+from test_recover_from_snapshot import destroy, snapshot
+from test_tombstones import IN_MEMORY
+
+BOTH_ARE_THE_SAME = ["--same-table", "live", "--same-table", "trial"]
+
+
+def write_checkpoints(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.stop()
+    cluster.start()
+    cluster.wait_healthy()
+
+
+def crash(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.kill()
+    cluster.start()
+    eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
+
+
+def assert_closed_for(cluster: Cluster, table: str) -> None:
+    done = cluster.run("recover", "--yes", check=False)
+    assert done.returncode == 1 and "LEFT CLOSED" in done.stdout, done
+    assert f'before the restore or clone of "{table}"' in done.stdout
+
+
+def rows(cluster: Cluster, *names: str) -> list[set[float]]:
+    cluster.wait_healthy()
+    with cluster.connect() as client:
+        return [counts(client.table(name)) for name in names]
+
+
+def lose_a_shard(cluster: Cluster) -> None:
+    catalog = cluster.catalog_leader()
+    destroy([next(node for node in cluster.nodes if node is not catalog)])
+
+
+@pytest.mark.parametrize("way", ["restore", "clone"])
+def test_a_checkpoint_from_before_a_table_was_loaded_opens_no_shard(
+    start_cluster: StartCluster, way: str
+) -> None:
+    cluster = start_cluster(shards=2, init_arguments=IN_MEMORY)
+    with cluster.connect() as client:
+        count(client.table("t", 1)).result(PATIENCE_S)
+        path = snapshot(cluster)
+        write_checkpoints(cluster)
+        if way == "restore":
+            client.restore(path)
+        else:
+            client.clone_table("t", "other", storage="float16")
+            client.rename_table("other", "t", swap=True)
+    crash(cluster)
+    assert_closed_for(cluster, "t")
+    if way == "restore":
+        cluster.run("recover", "--yes", "--from", path, "--same-table", "t")
+        assert rows(cluster, "t") == [{1}]
+    else:
+        assert 'cloned rows of "t"' in cluster.run("recover", "--yes", "--empty").stdout
+        assert rows(cluster, "t", "other") == [{0}, {1}]
+
+
+def test_a_later_checkpoint_does_though_tables_have_changed_since(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, init_arguments=IN_MEMORY)
+    with cluster.connect() as client:
+        count(client.table("t", 1)).result(PATIENCE_S)
+        client.restore(snapshot(cluster))
+        write_checkpoints(cluster)
+        client.rename_table("t", "renamed")
+        client.table("new", 1)
+        client.rename_table("new", "newer")
+    crash(cluster)
+    cluster.run("recover", "--yes")
+    assert rows(cluster, "renamed") == [{1}]
+
+
+def test_a_replica_from_before_a_restore_opens_no_shard(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(4, shards=1)
+    cluster.wait_settled()
+    away, *others = cluster.replicas(0)
+    with cluster.connect() as client:
+        count(client.table("t", 1)).result(PATIENCE_S)
+        path = snapshot(cluster)
+        away.stop()
+        old_disk = away.save_disk()
+        away.start()
+        cluster.wait_healthy()
+        client.restore(path)
+    away.kill()
+    away.restore_disk(old_disk)
+    destroy(others)
+    away.start()
+    eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
+    assert_closed_for(cluster, "t")
+    cluster.run("recover", "--yes", "--from", path, "--same-table", "t")
+    assert rows(cluster, "t") == [{1}]
+
+
+@pytest.mark.parametrize("swaps_first", [False, True])
+def test_tables_that_were_restored_and_swapped_do_not_get_each_others_rows(
+    start_cluster: StartCluster, swaps_first: bool
+) -> None:
+    cluster = start_cluster(3, shards=3, replicas=1)
+    with cluster.connect() as client:
+        count(client.table("live", 1)).result(PATIENCE_S)
+        count(client.clone_table("live", "trial")).result(PATIENCE_S)
+        path = snapshot(cluster)
+        if not swaps_first:
+            client.restore(path)
+        client.rename_table("trial", "live", swap=True)
+        if swaps_first:
+            cluster.run("snapshot", later := str(cluster.folder / "later"))
+            client.restore(later)
+    lose_a_shard(cluster)
+    if swaps_first:
+        done = cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME, check=False)
+        assert done.returncode != 0 and "may be those of either" in done.stderr, done
+        path = later
+    cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME)
+    assert rows(cluster, "live", "trial") == [{2}, {1}]

@@ -1,6 +1,6 @@
 """Two modules share a table, and a wrapping optimizer raises between their inner steps."""
 
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -39,10 +39,28 @@ def test_a_flush_has_the_inner_step_before_one_that_raised(client: embedps.Clien
     assert saved(client, towers[0]) == -1
 
 
-@pytest.mark.parametrize(
-    ("sequel", "expected"),
-    [("flush", [-1, 0]), ("close", [-1, 0]), ("other optimizer", [-1, -1]), ("same step", [-2, -1])],
-)
+@pytest.mark.parametrize("flushes", [False, True])
+@pytest.mark.parametrize("caught", [(), (FloatingPointError,)], ids=["raised", "caught"])
+def test_a_batch_is_whole_after_a_restart(
+    cluster: Cluster, client: embedps.Client, name: str, flushes: bool, caught: tuple[type[Exception], ...]
+) -> None:
+    for fails in True, False:
+        writer = embedps.connect(cluster.address, PATIENCE_S, writer=name)
+        with suppress(FloatingPointError), closing(writer), ExitStack() as ending, suppress(*caught):
+            if flushes:
+                ending.callback(writer.flush, PATIENCE_S)
+            optimizer = InTurn(towers := [Embedding(sums(writer, name)) for _ in range(2)])
+            if fails:
+                optimizer.parts[1].register_step_pre_hook(refuse)
+            assert writer.resume(towers[0].table) == 0
+            with writer.batch(0):
+                (towers[0](IDS) + towers[1](IDS + 1)).sum().backward()
+                optimizer.step()
+    table = client.table(name)
+    eventually(lambda: table.pull([7, 8], PATIENCE_S).ravel().tolist() == [-1, -1], "the whole batch")
+
+
+@pytest.mark.parametrize(("sequel", "expected"), [("other optimizer", [-1, -1]), ("same step", [-2, -1])])
 def test_a_writer_keeps_the_inner_step_however_it_goes_on(
     cluster: Cluster, client: embedps.Client, name: str, sequel: str, expected: list[int]
 ) -> None:
@@ -53,9 +71,7 @@ def test_a_writer_keeps_the_inner_step_however_it_goes_on(
         with writer.batch(0), pytest.raises(FloatingPointError):
             optimizer.step()
         hook.remove()
-        if sequel == "flush":
-            assert saved(writer, towers[0]) == -1
-        elif sequel == "other optimizer":
+        if sequel == "other optimizer":
             with writer.batch(1):
                 optimizer.parts[1].step()
         elif sequel == "same step":

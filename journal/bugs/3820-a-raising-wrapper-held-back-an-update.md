@@ -8,7 +8,7 @@
 
 **Fix.** The public `step` of such an optimizer's class is wrapped, and pushes what is owed when it raises.
 A writer cannot do that at once: its table takes one push for a batch, and `resume` would then skip the batch's other half.
-Its push waits for the thread's next flush, close or later batch. A repeated step takes it along, and a `resume` drops it.
+Its push waits for the thread's next batch (at first also for a flush or close: see 3970). A repeated step takes it along, and a `resume` drops it.
 If the error ends the program, the position still asks for the whole batch. Also, what is owed is now forgotten only once its push is accepted.
 
 **Tests.** `test_held_inner_steps.py`.

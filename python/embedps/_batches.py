@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import inspect
-import math
 import sys
 import threading
 import traceback
@@ -122,10 +121,10 @@ class Batches:
             positions.update({new: positions[old] for old, new in new_names.items() if old in positions})
 
     def defer(self, number: int, push: Callable[[], None]) -> None:
-        """Until this thread flushes, or goes on to a later batch."""
+        """Until this thread goes on to a later batch. Any sooner, a replay would skip the other part."""
         self._deferred.setdefault(threading.current_thread(), []).append((number, push))
 
-    def push_deferred(self, before: float = math.inf) -> None:
+    def push_deferred(self, before: int) -> None:
         for thread in _callers.threads() if self._deferred and self.writer is not None else ():
             deferred = self._deferred.get(thread, [])
             while deferred and deferred[0][0] < before:

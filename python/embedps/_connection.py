@@ -152,7 +152,6 @@ class Connection:
 
     @_exit_code.even_in_exit_handlers()
     def flush(self, timeout: float) -> None:
-        self.batches.push_deferred()
         native, left_s = self.in_order(timeout, is_flush=True)
         native.flush(left_s)
 
@@ -163,10 +162,7 @@ class Connection:
         if own is None:
             return
         try:
-            try:
-                self.batches.push_deferred()
-            finally:
-                own.close(timeout)
+            own.close(timeout)
         except KeyboardInterrupt:
             own.close_unattended(0.0)
             raise

@@ -95,8 +95,9 @@ class TrainPipeline:
         """Returns the output for the next batch, and trains on it unless the model is in `eval()` mode.
 
         If it raises, the next call goes on with the same batch, and pushes nothing twice. `reset` drops it.
-        An evaluation that has raised is given up if the next call trains. If the model raises half way, its
-        buffers are put back. Where that would not undo the pass, as in a `Join`, the next call refuses.
+        An evaluation that has raised is given up if the next call trains. If the model raises half way, a
+        BatchNorm's statistics are put back. If other buffers have changed, or in a `Join`, the next call
+        refuses.
 
         Raises:
             StopIteration: Every batch has had its step. The pipeline can then take another iterator.

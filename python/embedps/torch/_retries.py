@@ -13,6 +13,8 @@ from embedps.torch._joins import is_joined
 
 # Running statistics are far smaller. A larger buffer is mostly constant, and too dear to copy in each step.
 _MAX_COPIED_ELEMENTS = 1 << 16
+# These change nothing but their buffers. Any other layer may also have noted that it has filled one.
+_UNDOABLE = (nn.BatchNorm1d.forward, nn.InstanceNorm1d.forward)
 
 
 class HalfStep:
@@ -62,21 +64,29 @@ class _Buffer:
     def __init__(self, module: nn.Module, name: str, tensor: Tensor) -> None:
         self.module, self._name, self._tensor = module, name, tensor
         self._version = self._version_now()
-        is_plain = tensor.layout == torch.strided and not tensor.is_meta
-        self.copy = tensor.detach().clone() if is_plain and tensor.numel() <= _MAX_COPIED_ELEMENTS else None
+        is_plain = not nn.parameter.is_lazy(tensor) and tensor.layout == torch.strided and not tensor.is_meta
+        is_copied = is_plain and tensor.numel() <= _MAX_COPIED_ELEMENTS
+        self.copy: Tensor | None = tensor.detach().clone() if is_copied else None
 
     def has_changed(self) -> bool:
-        if getattr(self.module, self._name) is not self._tensor:
+        if not hasattr(self.module, self._name) or getattr(self.module, self._name) is not self._tensor:
             return True
         if self.copy is None:
             return self._version != self._version_now()
+        if (self._tensor.shape, self._tensor.type()) != (self.copy.shape, self.copy.type()):
+            return True
         return not torch.allclose(self._tensor, self.copy, 0, 0, equal_nan=True)
+
+    def can_put_back(self) -> bool:
+        return self.copy is not None and getattr(self.module.forward, "__func__", None) in _UNDOABLE
 
     def put_back(self) -> None:
         self._tensor.detach().copy_(self.copy)
         setattr(self.module, self._name, self._tensor)
 
     def _version_now(self) -> int:
+        if nn.parameter.is_lazy(self._tensor):
+            return -1
         return 0 if self._tensor.is_inference() else int(self._tensor._version)
 
 
@@ -88,7 +98,6 @@ class ForwardPass:
             _Buffer(module, name, it)
             for module in model.modules()
             for name, it in module.named_buffers(recurse=False)
-            if not nn.parameter.is_lazy(it)
         ]
 
     def undo(self, error: BaseException) -> bool:
@@ -107,7 +116,7 @@ class ForwardPass:
         changed = [it for it in buffers if it.has_changed()]
         # A BatchNorm leaves the versions of its statistics as they are, but not its count.
         modules = {it.module for it in changed}
-        if any(it.copy is None for it in buffers if it.module in modules):
+        if not all(it.can_put_back() for it in buffers if it.module in modules):
             return False
         for each in changed:
             each.put_back()

@@ -88,7 +88,8 @@ def test_a_table_that_is_swapped_in_while_a_restore_reads_its_manifest_is_kept(
         client.rename_table("trial", "live", swap=True, timeout=PATIENCE_S)
         s3.wake.set()
         said = restoring.result().stderr
-        assert [it.pull([0]).item() for it in (live, trial)] == [1, 2], said
+        assert [it.pull([0]).item() for it in (live, trial)] == [1, 2]
+        assert "renamed meanwhile" in said
 
 
 @pytest.mark.parametrize("is_newer", [False, True], ids=["older-table", "newer-table"])
@@ -114,4 +115,5 @@ def test_a_restore_that_a_rename_has_ended_does_not_begin_again(
         client.rename_table("new", "small", timeout=PATIENCE_S)
         s3.wake.set()
         said = restoring.result().stderr
-        assert client.table("small").pull([0]).item() == 2, said
+        assert client.table("small").pull([0]).item() == 2
+        assert "renamed meanwhile" in said

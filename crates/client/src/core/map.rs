@@ -74,7 +74,7 @@ impl MapState {
         self.claims.retain(|it| it.claim == map.claim() || is_open(&it.claim));
     }
 
-    /// A fetch that was put off lapses with the connection, and the next call asks for it again. Otherwise a client that has no
+    /// A fetch that was put off lapses when any connection ends, and the next call asks for it again. Otherwise a client that has no
     /// call would show its claims to nodes that have since gone back on purpose, before the operator has said so.
     pub(super) fn call_off_fetch(&mut self, disconnected: &Address) {
         self.wanted = false;

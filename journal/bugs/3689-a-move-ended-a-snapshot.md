@@ -1,11 +1,12 @@
-# 3689: Adding nodes ended a snapshot
+# 3689: Adding nodes can end a snapshot (open)
 
 **Found by** a tester of backups. Three nodes joined three, a shard moved to them, and its snapshot failed.
 
 **Cause.** A cut is no part of the replicated state, so a new replica lacks those that were taken before it was whole.
 
-**Fix.** The leader promotes a learner only once the cuts that it lacks have ended. Later cuts do not count, so a series of snapshots cannot hold a move up for good. Nothing waits if a voter is missing, stalled or full, or for longer than an hour. To have removed replicas go on serving their cuts would keep moves prompt, but a drained node must be free to stop, and the planner counts on the memory of a replica that has left.
+**Tried, and undone.** The leader promoted a learner only once the cuts that it lacked had ended, or after an hour. Nothing waited if a voter was missing, stalled or full. The case then passed 20 of 20 runs.
+But the tester of that fix found that two waiting learners use up a node's places for incoming copies. When another node died during a long snapshot, ten shards stayed at two replicas. That is worse than a snapshot that fails with an error.
 
-**Tests.** `test_snapshots_beside_moves.py`, and the story `a_move_waits_for_earlier_cuts_but_not_for_later_ones_or_beside_a_fault`. The first used to demand that the move end before the snapshot. It now gives the move 20 s, and demands it afterwards.
+**Left to try.** Repairs would need places of their own. To have removed replicas go on serving their cuts would keep moves prompt, but a drained node must be free to stop, and the planner counts on the memory of a replica that has left.
 
-**Cost.** A move or a drain can take as much longer as a snapshot or a clone does, or one grace period if its writer has died.
+**Test.** `tests/known_issues/test_snapshots_beside_moves.py`.

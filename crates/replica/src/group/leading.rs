@@ -283,8 +283,7 @@ impl Replica {
         if self.leader.is_none() || !self.may_change_members(cx) {
             return;
         }
-        let steering = self.leader.as_mut().map(|it| it.steering_mut());
-        if let Some((members, why)) = steering.and_then(|it| it.next_step(view!(self, cx), &cx.memory)) {
+        if let Some((members, why)) = steering::next_members(view!(self, cx)) {
             return self.propose_members(cx, members, why);
         }
         for (trial, why) in [

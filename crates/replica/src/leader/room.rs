@@ -251,7 +251,7 @@ pub(crate) fn is_worth_a_wait(view: &View, id: ReplicaId) -> bool {
     })
 }
 
-pub(super) fn has_full_voter(view: &View, memory: &Memory) -> bool {
+fn has_full_voter(view: &View, memory: &Memory) -> bool {
     let mut voters = view.members().voters.iter().filter_map(|voter| view.peers.get(voter.id));
     memory.out_of_memory
         || voters.any(|it| {

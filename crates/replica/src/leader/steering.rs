@@ -14,19 +14,15 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::Note;
-use embedps_protocol::{Address, Level, Member, Membership, NodeInfo, ReplicaId, Time};
+use embedps_protocol::{Address, Level, Member, Membership, NodeInfo, ReplicaId};
 
-use super::room::has_full_voter;
 use super::spread::Spread;
 use crate::consensus::{Sighting, Stalls};
 use crate::context::Outbox;
-use crate::memory::Memory;
 use crate::view::View;
 
 /// The catalog gets so long to give a node up first, which spares each group a change of members.
 const CATALOG_LEAD_ANNOUNCEMENTS: u32 = 2;
-/// A reader that never ends must not pin a shard to its nodes.
-const MAX_WAIT_FOR_CUTS: Duration = Duration::from_secs(3600);
 
 /// A change of members that is made only once the voters have shown that they can save an entry.
 #[derive(Clone, Copy)]
@@ -62,37 +58,9 @@ pub(crate) struct Steering {
     stalls: Stalls,
     /// For each kind of [`Trial`] that is under way, its entry.
     trial_indexes: [Option<u64>; 3],
-    ready: Option<Ready>,
-}
-
-/// When a learner was first ready to be promoted. It has the cuts that were taken later.
-#[derive(Clone, Copy)]
-struct Ready {
-    members_index: u64,
-    index: u64,
-    at: Time,
 }
 
 impl Steering {
-    /// The next step, unless it must wait.
-    ///
-    /// No copy carries the cuts of snapshots, so a move would take them away with the old voters. It therefore waits for those
-    /// that its learner lacks. A repair does not, and nor does a move that may relieve a full node.
-    pub(crate) fn next_step(&mut self, view: &View, memory: &Memory) -> Option<(Membership, &'static str)> {
-        let ((next, why), members) = (next_members(view)?, view.members());
-        if next.voters.len() <= members.voters.len() {
-            return Some((next, why));
-        }
-        self.ready.take_if(|it| it.members_index != members.index);
-        let now = Ready { members_index: members.index, index: view.log().last().index, at: view.env.now };
-        let ready = *self.ready.get_or_insert(now);
-        let waits = view.machine.cuts().has_any_through(ready.index)
-            && now.at - ready.at < MAX_WAIT_FOR_CUTS
-            && needs_no_repair(view)
-            && !has_full_voter(view, memory);
-        (!waits).then_some((next, why))
-    }
-
     /// Returns whether the trial begins now. The next entry of the log must then be one for it.
     pub(crate) fn begin_trial(&mut self, view: &View, trial: Trial) -> bool {
         let index = &mut self.trial_indexes[trial as usize];
@@ -155,16 +123,7 @@ pub(crate) fn invite_lacking(view: &View, out: &mut Outbox) {
     }
 }
 
-fn needs_no_repair(view: &View) -> bool {
-    let is_sound = |voter: &Member| {
-        let info = view.env.map.as_ref().and_then(|map| map.nodes.get(&voter.node));
-        view.is_present(voter.id) && info.is_some_and(|it| !it.is_given_up() && !it.is_stalled())
-    };
-    let voters = &view.members().voters;
-    voters.len() >= view.target().len() && voters.iter().all(is_sound)
-}
-
-pub(super) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
+pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
     let (target, members) = (view.target(), view.members());
     let lost = |member: &Member| view.peers.is_lost(member.id);
     let unwanted = |member: &&Member| lost(member) || !target.contains(&member.node);

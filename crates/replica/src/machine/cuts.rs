@@ -110,11 +110,6 @@ impl Cuts {
         self.0.iter_mut().filter_map(end).collect()
     }
 
-    /// Whether one that was taken by this index can still be read.
-    pub(crate) fn has_any_through(&self, index: u64) -> bool {
-        self.0.iter().any(|cut| cut.position.index <= index && cut.charge.is_some())
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

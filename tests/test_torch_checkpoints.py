@@ -304,3 +304,37 @@ def test_a_new_optimizer_gets_its_saved_state_unless_the_load_fails(
     assert not second.optimizer.state
     load(state, tmp_path, client)
     assert second.train(3) == expected
+
+
+def test_a_new_optimizer_with_other_parameters_is_refused(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    trainer = Trainer(client, name)
+    trainer.train(1)
+    save({"model": trainer.model, "optimizer": trainer.optimizer}, tmp_path, client).result(PATIENCE_S)
+    other = torch.optim.Adam([trainer.rows.stand_in, *nn.Linear(3, 50).parameters()])
+    with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.* no place"):
+        load({"model": trainer.model, "optimizer": other}, tmp_path, client)
+
+
+def test_a_new_optimizer_of_torchrec_is_refused_until_it_has_state(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    def keyed_trainer() -> Trainer:
+        trainer = Trainer(client, name)
+        trainer.optimizer = wrapper(dict(trainer.model.named_parameters()), torch.optim.Adam)
+        return trainer
+
+    wrapper = pytest.importorskip("torchrec.optim.keyed").KeyedOptimizerWrapper
+    (first := keyed_trainer()).train(3)
+    save({"model": first.model, "optimizer": first.optimizer}, tmp_path, client).result(PATIENCE_S)
+    expected = first.train(3)
+    client.flush(PATIENCE_S)
+
+    second = keyed_trainer()
+    state = {"model": second.model, "optimizer": second.optimizer}
+    with pytest.raises(embedps.SnapshotError, match="init_state"):
+        load(state, tmp_path, client)
+    second.optimizer.init_state()
+    load(state, tmp_path, client)
+    assert second.train(3) == expected

@@ -20,6 +20,7 @@ import torch
 from fsspec.implementations.local import LocalFileSystem
 
 from embedps._errors import SnapshotError
+from embedps.torch._new_optimizers import expect_saved_state
 from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
 from embedps.torch._state_dict import is_stand_in, keep_rows
@@ -130,7 +131,7 @@ class Dense:
         def read() -> None:
             for key, it in objects.items():
                 if isinstance(it, torch.optim.Optimizer):
-                    _expect_saved_state(it, state[key], f"{key}.state.", reader.read_metadata())
+                    expect_saved_state(it, key, state[key], reader.read_metadata())
             try:
                 load(state, storage_reader=reader, planner=_planner(weights_only), process_group=ranks.group)
             except CheckpointException as error:
@@ -219,24 +220,6 @@ class Dense:
             while block := file.read(1 << 20):
                 digest.update(block)
         return digest.hexdigest()
-
-
-def _expect_saved_state(optimizer: torch.optim.Optimizer, own: Any, prefix: str, metadata: Any) -> None:
-    """PyTorch loads only the keys that it is given, and an optimizer has none before its first step."""
-    listed = (it for group in optimizer.param_groups for it in group["params"])
-    parameters = {str(number): it for number, it in enumerate(listed)}
-    for key, saved in metadata.state_dict_metadata.items():
-        number, _, name = key.removeprefix(prefix).partition(".")
-        if key.startswith(prefix) and number in parameters and "." not in name:
-            parameter, entries = parameters[number], own["state"].setdefault(int(number), {})
-            if name in entries:
-                continue
-            if not hasattr(saved, "size"):
-                entries[name] = None
-            elif saved.size == parameter.shape:
-                entries[name] = torch.zeros_like(parameter, dtype=saved.properties.dtype)
-            else:
-                entries[name] = torch.zeros(saved.size, dtype=saved.properties.dtype)
 
 
 def _of_keyed_optimizers(keys: set[str]) -> set[str]:

@@ -9,3 +9,4 @@
 **Fix.** A node leaves dropped tables out of a reservation. A restore is judged by the room that there will be once its tables are in place.
 
 **Test.** `test_room_of_restored_writers.py`.
+A unit test demanded that a restore's third table be refused, though creating that table would have made room for it. It now demands that a restore let in no more writers than its first bound.

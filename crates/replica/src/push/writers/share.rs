@@ -141,7 +141,8 @@ mod tests {
         let count = (0..1000).take_while(|nth| raise("ads.", *nth, 1)).count();
         assert!((250..300).contains(&count), "{count} writers were let in");
         assert!((0..count).all(|nth| raise("ads.", nth, 2)), "its own snapshot does not fit");
-        assert!(!(0..count).all(|nth| raise("ads.", nth, 3)), "a restore passes the share");
+        assert!((0..count).all(|nth| raise("ads.", nth, 3)), "a third table brings no room of its own");
+        assert!(!(count..300).all(|nth| raise("ads.", nth, 3)), "a restore passes the share");
         assert!((0..20).all(|nth| raise("feed.", nth, 4)));
     }
 }

@@ -272,15 +272,16 @@ class Node:
         )
         if not alive:
             self.process = None
-        elif self.memory and (
-            peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
-        ):
+        elif self.memory and (peak := self.peak_mib()) is not None:
             self.record.fact(
-                [20],
-                int(peak[1]) // 1024 <= self.memory,
-                f"{self.name} took {int(peak[1]) // 1024} MiB, with a limit of {self.memory}",
+                [20], peak <= self.memory, f"{self.name} took {peak} MiB, with a limit of {self.memory}"
             )
         return alive
+
+    def peak_mib(self) -> int | None:
+        """Without the program's own pages, which a node does not count. None if it has just exited."""
+        kib = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{self.process.pid}/status").read_text()))
+        return (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10 if "VmHWM" in kib else None
 
     def ready(self) -> bool:
         with (

@@ -102,14 +102,20 @@ def lost_zone(run: Run) -> None:
         cluster = run.cluster
         run.rng.shuffle(zones)
 
-        def counts(status: dict, zone: list[Node]) -> set[int]:
-            return {sum(node.address in it["replicas"] for node in zone) for it in status.get("shards", [])}
+        def counts(status: dict, zone: list[Node], voters: bool = False) -> set[int]:
+            """How many replicas of a shard the zone has. A silent one loses its vote, and keeps its place."""
+            addresses = {node.address for node in zone}
+            return {
+                sum(it["node"] in addresses for it in shard["members"] if it["voter"] or not voters)
+                for shard in status.get("shards", [])
+            }
 
         run.network.cut(zones[0], cluster.others(*zones[0]) + run.trainers)
         began = now()
         run.must_serve("a zone was cut off")
         time.sleep(max(0, began + 2 * GRACE_S - now()))
-        found = [counts(cluster.status(), zone) for zone in zones]
+        status = cluster.status()
+        found = [counts(status, zone) | counts(status, zone, voters=zone is not zones[0]) for zone in zones]
         run.fact(
             [64, 65], found == [{1}] * 3, f"{now() - began:.0f} s into the cut, zones hold {found} of a shard"
         )

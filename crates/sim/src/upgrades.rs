@@ -57,6 +57,16 @@ impl World {
         lacking.into_iter().for_each(|node| self.tell(node, Op::RaiseFloor(level)));
     }
 
+    /// A node may have come back with the old release, and no later fault may have restarted it.
+    pub(crate) fn complete_upgrade(&mut self) {
+        let Some(Upgrade { level, nodes, .. }) = self.upgrade_status() else { return };
+        for node in nodes.iter().filter(|node| node.levels == Some(OLD) && level < NEW.newest) {
+            assert!(self.restart_as(self.numbers[&node.address], NEW), "the next release refuses a folder");
+            self.settle();
+        }
+        self.finalize();
+    }
+
     /// Stops the node in good order, and says whether this release has then started on its folder.
     pub fn restart_as(&mut self, node: usize, release: Levels) -> bool {
         self.stop(node);

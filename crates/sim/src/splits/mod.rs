@@ -192,7 +192,7 @@ impl World {
                 present => {
                     // The faults may have kept the operator from it so far.
                     if world.finalize_from.is_some() {
-                        world.finalize();
+                        world.complete_upgrade();
                     }
                     let leader = world.leader(ShardId::CATALOG);
                     let answer = leader.and_then(|it| world.ask(it, Op::SetShards { shards }));

@@ -24,9 +24,13 @@ impl Replica {
         if !culprits.is_empty() || self.machine.state().level() < Level::SECOND {
             self.checkpoints.abandon_uncut(self.shard, &mut cx.out);
         }
+        // The rounds of a shrinking are few, and must not keep its user from calling it off.
+        let is_setback = !matches!(entry.command, Command::Shrink(_, ShrinkStep::Advance(_)));
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.giving.is_filling()) {
             leader.giving.end_run(&mut cx.out, self.shard);
-            culprits.extend(tables);
+            if is_setback {
+                tables.iter().for_each(|table| leader.giving.setbacks.count(cx.now, *table));
+            }
         }
         if let Stage::Copying(copy) = &self.stage
             && let Some(table) = copy.intake().and_then(|it| it.table_parted_by(entry.position.index))
@@ -35,8 +39,7 @@ impl Replica {
             self.restart_copy(cx);
             culprits.insert(table);
         }
-        // The rounds of a shrinking are few, and must not keep its user from calling it off.
-        if !matches!(entry.command, Command::Shrink(_, ShrinkStep::Advance(_))) {
+        if is_setback {
             culprits.into_iter().for_each(|table| self.setbacks.count(cx.now, table));
         }
     }
@@ -61,15 +64,16 @@ impl Replica {
     pub(super) fn tick_setbacks(&mut self, cx: &Context) {
         // A copy that starts over takes no pieces while it waits for its turn.
         let has_work = !self.is_whole()
-            || self.leader.as_ref().is_some_and(|leader| leader.giving.has_child())
             || self.checkpoints.is_hurrying()
             || self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period)
             || (self.checkpoints.is_owed() && cx.disk.log_full);
         self.setbacks.tick(cx.now, has_work);
+        self.leader.iter_mut().for_each(|leader| leader.giving.tick_setbacks(cx.now));
     }
 
     /// See [`Setbacks`](crate::transfer::Setbacks).
     pub(crate) fn pinned_tables(&self) -> impl Iterator<Item = TableId> {
-        self.setbacks.pinned_tables()
+        let for_split = self.leader.iter().flat_map(|leader| leader.giving.setbacks.pinned_tables());
+        self.setbacks.pinned_tables().chain(for_split)
     }
 }

@@ -145,7 +145,7 @@ impl Replica {
     }
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
-        if matches!(result, RowResult::Cut(_) | RowResult::Delivery(_) | RowResult::Installed { .. }) {
+        if matches!(result, RowResult::Cut(_) | RowResult::Installed { .. }) {
             self.setbacks.note_progress(cx.now);
         }
         match result {

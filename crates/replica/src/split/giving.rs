@@ -18,6 +18,7 @@ use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::link::Delays;
+use crate::transfer::Setbacks;
 use crate::view::View;
 
 /// A seal that has run out is given twice as long the next time, so often. A slow network needs that.
@@ -30,6 +31,8 @@ pub(crate) struct Giving {
     attempt: Option<Box<Attempt>>,
     /// Of the last step that it has proposed. Requests are judged by the applied range, so they wait for that.
     proposed_index: u64,
+    /// Apart from the replica's, since its checkpoints go on while a split stands still.
+    pub(crate) setbacks: Setbacks,
 }
 
 struct Attempt {
@@ -64,8 +67,8 @@ impl Giving {
         self.attempt.as_ref().and_then(|it| it.run.as_ref()).is_some_and(|run| run.brake.holds_pushes(now))
     }
 
-    pub(crate) fn has_child(&self) -> bool {
-        self.attempt.is_some()
+    pub(crate) fn tick_setbacks(&mut self, now: Time) {
+        self.setbacks.tick(now, self.attempt.is_some());
     }
 
     /// Whether another leader would have to send the rows again.
@@ -117,7 +120,12 @@ impl Giving {
         let Some(Attempt { run: Some(run), courier, .. }) = self.attempt.as_deref_mut() else { return };
         match delivery {
             _ if !run.awaits(ticket) => {}
-            Some(delivery) => run.handle_delivery(view.env, out, courier, delivery),
+            Some(delivery) => {
+                run.handle_delivery(view.env, out, courier, delivery);
+                if !run.is_overdue(view.env.now) {
+                    self.setbacks.note_progress(view.env.now);
+                }
+            }
             None => {
                 tracing::warn!(shard = %view.shard(), "the new shard does not keep up with the pushes; filling it anew");
                 out.cover("split: the child falls behind");

@@ -27,6 +27,9 @@ pub(super) struct Run {
     level_with: Option<(u64, u64)>,
     /// Of the pass, until it has ended. Changes are not paced, since they must outrun the pushes.
     pub(super) pace: Option<Pace>,
+    began_at: Time,
+    /// When the pass made its latest delivery.
+    scanned_at: Time,
     roll_call: RollCall,
     pub(super) brake: Brake,
     /// The rows note their changes only once the child has answered.
@@ -53,6 +56,8 @@ impl Run {
             asked: None,
             level_with: None,
             pace: Some(Pace::new(view.env)),
+            began_at: view.env.now,
+            scanned_at: view.env.now,
             roll_call: RollCall::Due(view.env.now),
             is_flowing: false,
             brake: Brake::default(),
@@ -103,6 +108,12 @@ impl Run {
         self.roll_call == RollCall::Passed
             && self.level_with.is_some()
             && (courier.bytes() <= 4 * delivery_bytes(env) || self.brake.is_engaged())
+    }
+
+    /// Whether more time has gone by since the pass than it took. The child's checkpoints need less, so a voter is likely missing.
+    /// Changes are still delivered, but bring the end no nearer.
+    pub(super) fn is_overdue(&self, now: Time) -> bool {
+        now - self.scanned_at > self.scanned_at - self.began_at
     }
 
     /// Asks the rows for the next delivery, if one is due.
@@ -168,6 +179,9 @@ impl Run {
         self.brake.hear(env, backlog);
         self.level_with =
             self.asked.take().filter(|_| backlog.is_none()).map(|(_, index)| (index, env.ticks));
+        if self.pace.is_some() {
+            self.scanned_at = env.now;
+        }
         self.pace.take_if(|_| !is_scanning);
         self.pace.iter_mut().for_each(|pace| pace.charge(env, scanned_bytes));
         if !payload.is_empty() {

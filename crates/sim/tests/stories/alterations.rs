@@ -1,7 +1,7 @@
-//! Tables that are altered while a replica is rebuilt or a checkpoint is written, or while they are large.
+//! Tables that are altered while a replica is rebuilt, a checkpoint is written or a shard is split, or while they are large.
 
 use embedps_protocol::{Answer, Decline, Durability, Op, PushTag, ShardId};
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{Moment, Plan, World, ms};
 use embedps_table::{
     Alteration, Aspects, Capacity, Eviction, Init, Optimizer, TableEdit, TableId, TableSpec,
 };
@@ -95,6 +95,52 @@ fn a_replica_is_rebuilt_however_often_its_largest_table_is_altered() {
         assert!(put_off > 0, "the copy is too quick for this story");
         world.run_for(ms(2000));
         assert!(matches!(alter(world, id, bounded(9000)), Some(Ok(_))), "the table stays pinned");
+    });
+}
+
+fn slow_splits(plan: &mut Plan) {
+    *plan = plan.clone().splitting(true);
+    slow_copies(plan);
+    (plan.workload.model_rows, plan.settings.grace) = (40, ms(600_000));
+    plan.limits.checkpoint_period = ms(10_000);
+}
+
+/// Gives the table an expiry, or takes it away. Returns whether that was put off.
+fn is_alteration_put_off(world: &mut World, id: TableId) -> bool {
+    let expire_after_s = world.map().unwrap().tables.get(id).unwrap().spec.expire_after_s.xor(Some(9999));
+    let answer = alter(world, id, TableSpec { expire_after_s, ..SPEC });
+    assert!(matches!(answer, Some(Ok(_) | Err(Decline::Busy))), "{answer:?}");
+    world.run_for(ms(1000));
+    answer == Some(Err(Decline::Busy))
+}
+
+#[test]
+fn a_shard_is_split_however_often_a_table_is_altered() {
+    tell(slow_splits, |world| {
+        let id = create_with_rows(world, 2000);
+        world.want_shards(2);
+        let mut put_off = 0;
+        let is_split = (0..120).any(|_| {
+            put_off += usize::from(is_alteration_put_off(world, id));
+            world.shards().len() == 2
+        });
+        assert!(is_split && put_off > 0, "{put_off} alterations were put off");
+    });
+}
+
+#[test]
+fn a_split_that_waits_for_a_dead_node_lets_go_of_the_table() {
+    tell(slow_splits, |world| {
+        let id = create(world);
+        world.want_shards(2);
+        world.await_moment(Moment::Filling, ms(10_000)).expect("the split begins");
+        let leaders = [SHARD, ShardId::CATALOG].map(|group| world.leader(group));
+        let dead = cast(world).into_iter().find(|node| !leaders.contains(&Some(*node))).unwrap();
+        world.crash(dead);
+        assert!((0..10).any(|_| is_alteration_put_off(world, id)), "the table is never pinned");
+        assert!((0..60).any(|_| !is_alteration_put_off(world, id)), "the table stays pinned");
+        assert_eq!(world.shards().len(), 1);
+        world.start(dead);
     });
 }
 

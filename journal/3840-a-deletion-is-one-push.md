@@ -16,7 +16,7 @@ though "in doubt" means once or not at all ([3841](bugs/3841-a-huge-deletion-was
 Runs would be shorter with one shard, but routing scatters them among several. They would also let a few bytes ask for unbounded work. Here each ID takes a byte at least, so a bound on the bytes keeps the work within that of the largest plain push.
 A replica never unpacks the whole: each stripe walks through the bytes, and picks its own IDs.
 
-**Only large deletions are packed,** those that a full node might refuse. The form needs level 2, and a worker's map does not tell the level. So ordinary deletions work throughout an upgrade, and the leader refuses a packed one until `upgrade finalize`.
+**Only large deletions are packed,** those that a full node might refuse. The form needs level 2, and a worker's map does not tell the level. The leader refuses a packed one until `upgrade finalize`. We took that to spare ordinary deletions, which was wrong ([3960](bugs/3960-deletions-were-refused-during-an-upgrade.md)).
 
 **Guessed wrong.** That parts of the full size would take the least full nodes past their limit again ([1043](bugs/1043-large-deletions-on-a-full-small-node.md)).
 The leader now refuses them before they are replicated. With six of 4.9 MB at once, nodes of 64 MiB peaked at 49 MiB with 8 shards, 48 with 32 and 54 with 128, in one run each.

@@ -3,15 +3,18 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster
+from cluster import PATIENCE_S, StartCluster, eventually
+from old.make_sample import TRAINED, at_ports
 from process_memory import peak_mib
 from tallies import connected, count, error_of
 from test_full_cluster import IDS, fill
+from test_old_releases import unpack
 
 LEAST_MEMORY = ["--memory-limit", "64MiB"]
 
@@ -46,6 +49,35 @@ def test_so_is_one_that_is_many_times_the_largest_push(start_cluster: StartClust
             assert time.monotonic() < deadline
         error = error_of(lambda: client.close(0))
         assert table.stats(PATIENCE_S)["rows"] == 0, f"rows are left, after: {error}"
+
+
+@pytest.mark.isolated
+def test_during_an_upgrade_only_one_beyond_the_largest_push_is_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    folders = at_ports(TRAINED, unpack("level-1", tmp_path))
+    cluster = start_cluster(init_arguments=None, prepare=folders, serve_arguments=LEAST_MEMORY)
+    assert cluster.wait_healthy()["level"] == 1
+    with connected(cluster) as client:
+        table, large, huge = client.table("t", 1), np.arange(600_000), np.arange(2_000_000)
+
+        def delete_huge() -> BaseException | None:
+            error = table.delete(huge, PATIENCE_S).exception(PATIENCE_S)
+            error_of(lambda: client.flush(PATIENCE_S))
+            return error
+
+        # The sample's map has the memory limits of the nodes that wrote it.
+        eventually(lambda: "upgrade finalize" in str(delete_huge()), "the client to know the new limit")
+        count(table, large[::1000])
+        deletion = table.delete(large, PATIENCE_S)
+        count(table, large[:7]).result(PATIENCE_S)
+        deletion.result(PATIENCE_S)
+        assert "split the call" in str(delete_huge())
+        assert table.stats(PATIENCE_S)["rows"] == 7
+
+        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: not delete_huge(), "every leader to know the level")
+        assert table.stats(PATIENCE_S)["rows"] == 0
 
 
 def scattered(size: int, seed: int = 0) -> np.ndarray:

@@ -205,7 +205,7 @@ impl Greetings {
 
 fn pass(role: Role, terms: Terms, theirs: Versions, secret: &Secret) -> Pass {
     let access = Access { role, prefix: terms.prefix.clone(), levels: theirs.levels.speaks };
-    Pass { access, terms, secret: secret.clone() }
+    Pass { access, offer: theirs.levels, terms, secret: secret.clone() }
 }
 
 /// Says why, and waits for the caller to hang up: closing with bytes unread would reset the connection, and

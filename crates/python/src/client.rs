@@ -211,9 +211,7 @@ impl Client {
         self.check_pushes(py, false)?;
         let (client, ids) = (on_their_behalf(py, self.client.get()?)?, ids.as_slice()?);
         let editing = async {
-            client
-                .push_batch(PushPlan::edit(&client.map(), &table.0, ids, edit)?, batch, seconds(timeout))
-                .await
+            client.push_batch(client.plan_edit(&table.0, ids, edit)?, batch, seconds(timeout)).await
         };
         let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
         Ok(Ack::new(ack, self.push_wait.clone(), self.client.get()?.losses()))

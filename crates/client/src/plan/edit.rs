@@ -2,7 +2,7 @@
 
 use bytemuck::cast_slice;
 use embedps_protocol::codec::MAX_PACKED_BYTES;
-use embedps_protocol::{ShardId, WorkerMap};
+use embedps_protocol::{Level, LevelOffer, ShardId, WorkerMap};
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
 use embedps_table::{Table, TableId, TableSpec, USE_FLOATS};
 
@@ -99,14 +99,7 @@ impl PushPlan {
         for (shard, positions) in positions.iter().enumerate().filter(|(_, positions)| !positions.is_empty())
         {
             let batch = &mut batches[shard];
-            let bytes = check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?;
-            if action == Action::Delete
-                && let Some(packed) = pack(map, ShardId(shard as u32), table.id, positions)
-            {
-                *batch = packed;
-                continue;
-            }
-            batch.reserve(bytes);
+            batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
             batch.extend(match action {
                 Action::Assign => assignment(table.id, dim, positions.len() as u32),
                 _ => action.header(table.id, dim, positions.len() as u32),
@@ -123,17 +116,34 @@ impl PushPlan {
             ..Self::empty(map)
         })
     }
+
+    /// Packs the parts of a deletion that have a better chance so, in a cluster whose nodes make this `offer`.
+    pub(crate) fn pack_deletion(&mut self, map: &WorkerMap, offer: LevelOffer) {
+        if offer.speaks.newest < Level::SECOND {
+            return;
+        }
+        for (shard, part) in &mut self.parts {
+            let location = &map.shards[shard.0 as usize];
+            let max_plain_bytes = match offer.active {
+                // A larger one would be refused anyway, and the upgrade may have been finalized since the offer.
+                Some(Level::FIRST) => map.max_part_bytes(location),
+                _ => map.small_part_bytes(location),
+            };
+            if part.len() as u64 > max_plain_bytes
+                && let Some(packed) = pack(&part.to_bytes())
+            {
+                *part = Payload::Own(packed.into());
+            }
+        }
+    }
 }
 
-/// One shard's part of a deletion in its packed form, if a full node might refuse the plain one.
-/// Smaller ones stay plain, because a client does not know whether the cluster has reached level 2.
-fn pack(map: &WorkerMap, shard: ShardId, table: TableId, ids: &[(usize, u64)]) -> Option<Vec<u8>> {
-    let plain_bytes = HEADER_BYTES + ids.len() * size_of::<u64>();
-    if plain_bytes as u64 <= map.small_part_bytes(map.location(shard)?) {
-        return None;
-    }
-    let mut ids = Vec::from_iter(ids.iter().map(|(_, id)| *id));
+/// `None` unless the part is a deletion that gains by it.
+fn pack(plain: &[u8]) -> Option<Vec<u8>> {
+    let section = batch::sections(plain).flatten().next().filter(|it| it.action == Action::Delete)?;
+    let mut ids = Vec::from_iter(section.each_id());
     ids.sort_unstable();
     ids.dedup();
-    Some(batch::packed_deletion(table, ids)).filter(|it| it.len() <= plain_bytes.min(MAX_PACKED_BYTES))
+    Some(batch::packed_deletion(section.table, ids))
+        .filter(|it| it.len() <= plain.len().min(MAX_PACKED_BYTES))
 }

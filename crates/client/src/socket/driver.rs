@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Landing, Outbox};
-use embedps_protocol::{Address, Answer, Level, Levels, Request, Response, Time, WorkerMap};
+use embedps_protocol::{Address, Answer, Level, LevelOffer, Levels, Request, Response, Time, WorkerMap};
 use embedps_table::Table;
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
@@ -58,6 +58,8 @@ pub(super) struct State {
     pub doubts_wires: bool,
     /// Goes on asking for the wires, after no node has answered in time.
     pub wires_call: Option<CallId>,
+    /// Of the handshakes that have shown the highest active level, the last. A worker's map does not tell the level.
+    pub level_offer: LevelOffer,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
@@ -113,6 +115,12 @@ impl State {
         self.heard_at = Instant::now();
         if let Some(link) = self.links.get_mut(node) {
             link.has_answered = true;
+        }
+    }
+
+    pub(super) fn hear_levels(&mut self, offer: LevelOffer) {
+        if offer.active >= self.level_offer.active {
+            self.level_offer = offer;
         }
     }
 
@@ -225,6 +233,7 @@ impl Driver {
             heard_at: Instant::now(),
             doubts_wires: false,
             wires_call: None,
+            level_offer: LevelOffer::OURS,
             abandoned: Vec::new(),
             links: QuickMap::default(),
             tasks: Vec::new(),

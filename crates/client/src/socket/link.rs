@@ -38,6 +38,7 @@ pub(super) async fn run(
         }
         let error = match embedps_net::connect(&node, callee, Purpose::Client, &driver.credentials).await {
             Ok(Connection { reader, mut writer, pass, .. }) => {
+                driver.lock().hear_levels(pass.offer);
                 let releasing = async {
                     loop {
                         driver.release_held(&node, pass.access.levels);

@@ -229,6 +229,15 @@ impl Client {
         Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
     }
 
+    /// As [`PushPlan::edit`], with a large deletion in the form that suits the cluster's level.
+    pub fn plan_edit(&self, table: &Table, ids: &[u64], edit: Edit) -> Result<PushPlan, Error> {
+        let map = self.map();
+        let offer = self.driver().lock().level_offer;
+        let mut plan = PushPlan::edit(&map, table, ids, edit)?;
+        plan.pack_deletion(&map, offer);
+        Ok(plan)
+    }
+
     /// As [`Client::push_many`], for an assignment or a deletion.
     pub async fn edit(
         &self,
@@ -237,7 +246,7 @@ impl Client {
         edit: Edit<'_>,
         timeout: Duration,
     ) -> Result<Ack, Error> {
-        let plan = PushPlan::edit(&self.map(), table, ids, edit)?;
+        let plan = self.plan_edit(table, ids, edit)?;
         Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
     }
 

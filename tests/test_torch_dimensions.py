@@ -1,6 +1,7 @@
 """Code that picks parameters by their dimensions finds the rows, and optimizer states of 0.3.0 still load."""
 
 from collections.abc import Callable
+from copy import deepcopy
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -158,3 +159,142 @@ def test_other_changes_of_groups_are_still_refused(model: Any) -> None:
     changed[0]["params"].append(changed[1]["params"].pop())
     with pytest.raises(ValueError, match="doesn't match the size"):
         AdamW(changed).load_state_dict(old.state_dict())
+
+
+REFUSED = pytest.mark.open_bug("Some optimizer states of 0.3.0 that were split by `ndim` are refused")
+
+
+@pytest.mark.parametrize(
+    "way", ["load_state_dict", "set_optimizer_state_dict", pytest.param("load", marks=REFUSED)]
+)
+@pytest.mark.parametrize("rates", [(0.005, 0.01), (0.005, 0.005), (0.005, 0.02), (0.0, 0.0)])
+def test_old_groups_go_on_with_rates_set_by_hand(
+    client: embedps.Client, model: Any, tmp_path: Path, way: str, rates: tuple[float, float]
+) -> None:
+    old = AdamW(groups(model, True))
+    for group, rate in zip(old.param_groups, rates, strict=True):
+        group["lr"] = rate
+    step(old, model)
+    state, model = {"optimizer": get_optimizer_state_dict(model, old)}, new_model(model[0].table)
+    new = AdamW(groups(model, False))
+    if way == "load":
+        save({"model": model, **state}, tmp_path / "saved", client).result(PATIENCE_S)
+        state = {"model": model, "optimizer": get_optimizer_state_dict(model, new)}
+        load(state, tmp_path / "saved", client)
+    if way == "load_state_dict":
+        new.load_state_dict(old.state_dict())
+    else:
+        set_optimizer_state_dict(model, new, state["optimizer"])
+    before, new.param_groups[0]["lr"] = row(model[0]), 0.0025
+    step(new, model[0])
+    assert row(model[0]) == pytest.approx(before - 0.25)
+
+
+def test_old_groups_tell_their_full_rate_to_an_optimizer_made_with_another(model: Any) -> None:
+    old = AdamW([{**it, "lr": 0.01} for it in groups(model, True)])
+    for group in old.param_groups:
+        group["lr"] = 0.005
+    new = AdamW([{**it, "lr": 0.005} for it in groups(model, False)])
+    new.load_state_dict(old.state_dict())
+    step(new, model[0])
+    assert row(model[0]) == -0.5
+
+
+@pytest.mark.parametrize("has_rows", [False, True])
+def test_old_groups_load_beside_a_third(model: Any, has_rows: bool) -> None:
+    third = Embedding(model[0].table) if has_rows else nn.Embedding(int(IDS.max()) + 1, 1)
+    old, new = (AdamW([{"params": third.parameters()}, *groups(model, it)]) for it in (True, False))
+    (model(IDS) + third(IDS)).sum().backward()
+    old.step()
+    new.load_state_dict(old.state_dict())
+    model.append(third)
+    assert contents(model, [new]) == contents(model, [old])
+
+
+@REFUSED
+def test_an_optimizer_for_each_old_group_loads_its_own_state(model: Any) -> None:
+    old, new = ([SGD([it]) for it in groups(model, is_old)] for is_old in (True, False))
+    for before, now in zip(old, new, strict=True):
+        now.load_state_dict(before.state_dict())
+    assert contents(model, new) == contents(model, old)
+
+
+@pytest.mark.parametrize("zeros", [lambda p: torch.zeros_like(p.data), lambda p: p.new_zeros(p.size())])
+def test_a_gradient_can_be_set_to_zeros(model: Any, zeros: Any) -> None:
+    optimizer = SGD(model.parameters(), 1.0)
+    for _ in range(2):
+        for parameter in model.parameters():
+            parameter.grad = zeros(parameter)
+        model[0](IDS).sum().backward()
+        optimizer.step()
+    assert row(model[0]) == -2
+
+
+@pytest.mark.parametrize("place", ["closure", "closure of a subclass", "closure of another", "compiled"])
+def test_clipping_all_matrices_clips_the_rows(model: Any, place: str) -> None:
+    class Subclass(SGD):
+        def step(self, closure: Any = None) -> None:
+            closure()
+            super().step()
+
+    def compute() -> Any:
+        (100 * model[0](IDS)).sum().backward()
+        nn.utils.clip_grad_norm_([it for it in model.parameters() if it.ndim >= 2], 1.0)
+
+    optimizer = (Subclass if place == "closure of a subclass" else SGD)(model[0].parameters(), 1.0)
+    if place == "compiled":
+        torch.compile(compute, backend="eager")()
+        optimizer.step()
+    elif place == "closure of another":
+        SGD(model[1].parameters(), 1.0).step(compute)
+        optimizer.step()
+    else:
+        optimizer.step(compute)
+    assert row(model[0]) == pytest.approx(-1)
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        torch.zeros_like,
+        lambda p: torch.zeros(p.shape),
+        lambda p: p.detach().clone(),
+        lambda p: p.data.clone(),
+        lambda p: deepcopy(p.data),
+        lambda p: nn.Parameter(p.data.clone(), requires_grad=False),
+    ],
+)
+def test_a_backup_can_follow_the_parameters(model: Any, tmp_path: Path, copy: Any) -> None:
+    for parameter in model.parameters():
+        backup = copy(parameter).copy_(parameter.data).mul_(0.5).add_(parameter.data, alpha=0.5)
+        torch.save([backup, parameter.data], tmp_path / "backup")
+        assert [it.item() for it in torch.load(tmp_path / "backup")] == [parameter.item()] * 2
+
+
+@pytest.mark.open_bug("A `stand_in` has two shapes")
+def test_a_parameter_has_the_shape_of_its_saved_value(model: Any) -> None:
+    assert all(model.state_dict()[name].shape == it.shape for name, it in model.named_parameters())
+
+
+@pytest.mark.open_bug("A `stand_in` has two shapes")
+def test_the_gradient_of_the_rows_is_among_those_of_the_matrices(model: Any) -> None:
+    optimizer = SGD(model.parameters(), 1.0)
+    (100 * model(IDS)).sum().backward()
+    nn.utils.clip_grad_norm_([it for it in model.parameters() if it.grad.ndim >= 2], 1.0)
+    optimizer.step()
+    assert row(model[0]) == pytest.approx(-1)
+
+
+def test_one_graph_sees_a_matrix_and_a_compiled_step_a_vector(model: Any) -> None:
+    seen = []
+
+    class Subclass(SGD):
+        def step(self, closure: Any = None) -> None:
+            seen.append(model[0].stand_in.ndim)
+            super().step()
+
+    optimizer = Subclass(model.parameters(), 1.0)
+    torch.compile(lambda: seen.append(model[0].stand_in.ndim), backend="eager", fullgraph=True)()
+    model(IDS).sum().backward()
+    torch.compile(optimizer.step, backend="eager")()
+    assert (seen, row(model[0])) == ([2, 1], -1)

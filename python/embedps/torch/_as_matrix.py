@@ -9,10 +9,15 @@ from types import FrameType
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor
+
+_LIBRARIES = ("torch", "torchrec", "embedps")
 
 
-class AsMatrix(nn.Parameter):
+class AsMatrix(Tensor):
+    # The results of operations are plain tensors.
+    __torch_function__: Any = torch._C._disabled_torch_function_impl
+
     @property
     def shape(self) -> torch.Size:
         return shape_for_caller()
@@ -31,22 +36,63 @@ class AsMatrix(nn.Parameter):
         return shape if dim is None else shape[dim]
 
 
+class Data(AsMatrix):
+    """A stand-in's `data`, as a program gets it. It is saved as a plain tensor."""
+
+    @classmethod
+    def of(cls, plain: Tensor) -> Tensor:
+        plain.__class__ = cls
+        return plain
+
+    def detach(self) -> Tensor:
+        return self.of(Tensor.detach(self))
+
+    def clone(self, **options: Any) -> Tensor:
+        return self.of(Tensor.clone(self, **options))
+
+    def __deepcopy__(self, _: Any) -> Tensor:
+        return self.detach().clone().requires_grad_(self.requires_grad)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return Tensor.detach(self).requires_grad_(self.requires_grad).__reduce_ex__(protocol)
+
+
 def shape_for_caller() -> torch.Size:
     """For the caller of the function that calls this."""
-    if torch.compiler.is_compiling() or not _is_program(sys._getframe(2)):
-        return torch.Size([1])
-    return torch.Size([1, 1])
+    if torch.compiler.is_dynamo_compiling():
+        is_matrix = _is_program_traced()
+    else:
+        is_matrix = not torch.compiler.is_compiling() and _is_program(sys._getframe(2))
+    return torch.Size([1, 1] if is_matrix else [1])
+
+
+@torch.compiler.assume_constant_result
+def _is_program_traced() -> bool:
+    """Only the tracer has the frames of traced code. A step has a real one, as our hooks are not traced."""
+    from torch._dynamo.symbolic_convert import InstructionTranslator
+
+    caller: Any = InstructionTranslator.current_tx().output.current_tx
+    while caller.f_globals is globals() and getattr(caller, "parent", None):
+        caller = caller.parent
+    modules = (it.f_globals.get("__name__") for it, _ in walk_stack(sys._getframe()))
+    return _package(caller) not in _LIBRARIES and "torch.optim.optimizer" not in modules
 
 
 def _is_program(caller: FrameType) -> bool:
-    if _package(caller) in ("torch", "torchrec", "embedps"):
+    if _package(caller) in _LIBRARIES:
         # These go on to write to it, and then the error tells what to do.
         return bool(caller.f_globals["__name__"] == "torch.nn.init")
     for frame, _ in walk_stack(caller):
+        # This calls the program's closure.
+        if frame.f_code.co_name == "compute_and_begin":
+            return True
         is_method = frame.f_code.co_varnames[:1] == ("self",)
         if is_method and isinstance(frame.f_locals.get("self"), torch.optim.Optimizer):
-            # PyTorch's constructor may be running the program's generator of parameters.
-            return _package(frame) != _package(caller) and frame.f_code.co_name != "step"
+            # PyTorch's own steps leave PyTorch only for a closure.
+            if frame.f_code.co_name == "step":
+                return _package(frame) == "torch"
+            # A constructor may be running the program's generator of parameters.
+            return _package(frame) != _package(caller)
     return True
 
 

@@ -47,18 +47,23 @@ def _groups_being_set() -> Any:
 
 def _move_stand_ins(optimizer: Any, groups: list[dict[str, Any]], states: dict[Any, Any]) -> None:
     ours = [it["params"] for it in optimizer.param_groups]
-    longer = [it for it, own in zip(groups, ours, strict=False) if len(it["params"]) > len(own)]
-    if len(groups) != len(ours) or len(longer) != 1:
+    if len(groups) != len(ours):
         return
-    count, keys = sum(isinstance(it, AsMatrix) for own in ours for it in own), longer[0]["params"]
-    filled = {it: states[it] for it in keys if states.get(it)}
-    # Entries without a state are all alike.
-    moved = _candidates(optimizer, filled) if filled else keys[:count]
-    rest = [[key for key in it["params"] if key not in moved] for it in groups]
-    dense = [[it for it in own if not isinstance(it, AsMatrix)] for own in ours]
-    if len(moved) != count or list(map(len, rest)) != list(map(len, dense)):
+    changes, moved = [], list[Any]()
+    for group, own in zip(groups, ours, strict=True):
+        if len(keys := group["params"]) == len(own):
+            continue
+        count = len(keys) - sum(not isinstance(it, AsMatrix) for it in own)
+        filled = {it: states[it] for it in keys if states.get(it)}
+        # Entries without a state are all alike.
+        found = _candidates(optimizer, filled) if filled and count else keys[:count]
+        if len(found) != count:
+            return
+        moved += found
+        changes.append((group, own, [it for it in keys if it not in found]))
+    if len(moved) != sum(len(own) - len(others) for _, own, others in changes):
         return
-    for group, own, others in zip(groups, ours, rest, strict=True):
+    for group, own, others in changes:
         group["params"] = [(moved if isinstance(it, AsMatrix) else others).pop(0) for it in own]
         group.pop("param_names", None)
 

@@ -16,6 +16,7 @@ import torch
 
 from embedps._client import Client
 from embedps._table import Table
+from embedps.torch._as_matrix import AsMatrix
 from embedps.torch._held import Held, members_of
 from embedps.torch._old_groups import regroup
 
@@ -55,14 +56,36 @@ def _before_load(optimizer: Any, state: dict[str, Any]) -> None:
     """A state that does not tell its full rate is taken to have ours only if it began at that."""
     state["param_groups"] = groups = [dict(it) for it in state["param_groups"]]
     regroup(optimizer, state)
-    for ours, theirs in zip(optimizer.param_groups, groups, strict=False):
-        saved = theirs.pop(SAVED_RATE, None)
+    pairs = list(zip(optimizer.param_groups, groups, strict=False))
+    _follow_stand_ins(pairs)
+    for ours, theirs in pairs:
+        is_told = _tells_full_rate(theirs)
+        theirs.pop(SAVED_RATE, None)
         if FULL_RATE not in ours or theirs.get("lr") is None:
             continue
         full = ours[FULL_RATE] if theirs.get(FULL_RATE) is None else theirs[FULL_RATE]
-        is_told = theirs.get(FULL_RATE) is not None and saved in (None, float(theirs["lr"]))
         fits = full is not None and math.isclose(_base(theirs), full, rel_tol=1e-6)
         theirs[FULL_RATE] = full if is_told or fits else None
+
+
+def _tells_full_rate(saved: Group) -> bool:
+    if saved.get(FULL_RATE) is None or saved.get("lr") is None:
+        return False
+    return saved.get(SAVED_RATE) in (None, float(saved["lr"]))
+
+
+def _follow_stand_ins(pairs: list[tuple[Group, Group]]) -> None:
+    """A regrouped state tells the full rate only of the group that the stand-ins have left."""
+    for left, saved in pairs:
+        if not _tells_full_rate(saved) or any(isinstance(it, AsMatrix) for it in left["params"]):
+            continue
+        is_made_as_before = saved[FULL_RATE] in (_base(left), left.get("max_lr"))
+        for ours, theirs in pairs:
+            if FULL_RATE not in ours or theirs.get("lr") is None or _tells_full_rate(theirs):
+                continue
+            if is_made_as_before or _base(theirs) == _base(saved):
+                theirs[FULL_RATE] = (ours if is_made_as_before else saved)[FULL_RATE]
+                theirs.pop(SAVED_RATE, None)
 
 
 def rate_factor(optimizer: Any, group: Group) -> float:

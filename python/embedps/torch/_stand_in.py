@@ -20,7 +20,7 @@ from torch.utils._foreach_utils import _foreach_supported_types as _types_for_cl
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embedps.torch import _norms
-from embedps.torch._as_matrix import AsMatrix, shape_for_caller
+from embedps.torch._as_matrix import AsMatrix, Data, shape_for_caller
 from embedps.torch._gradient import overflow_of
 from embedps.torch._held import Held, own_grad, set_own_grad
 
@@ -40,7 +40,7 @@ _RAW_MEMORY = ("data_ptr", "untyped_storage", "__dlpack__")
 _helds: weakref.WeakValueDictionary[int, Held] = weakref.WeakValueDictionary()
 
 
-class StandIn(AsMatrix):
+class StandIn(AsMatrix, nn.Parameter):
     @property
     def grad(self) -> Tensor | None:
         return _get_grad(self)
@@ -58,7 +58,8 @@ class StandIn(AsMatrix):
     # Unlike PyTorch's, this counts writes in the parameter's version.
     @property
     def data(self) -> Tensor:
-        return self.detach().view(shape_for_caller())
+        is_plain = torch.compiler.is_compiling() or len(shape_for_caller()) == 1
+        return self.detach() if is_plain else Data.of(self.detach())
 
     @data.setter
     def data(self, new: Tensor) -> None:
@@ -145,7 +146,7 @@ def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
                 held.refuse(f"were replaced; {_WAY_OUT}")
             held.clear()
             held.clearings += 1
-    set_own_grad(stand_in, new)
+    set_own_grad(stand_in, new[0] if new is not None and new.shape == (1, 1) else new)
 
 
 class RowsGrad(Tensor):

@@ -6,6 +6,8 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 
 - `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table.
 - Two identical swaps at once count as one at level 1.
+- The map's `loads` are not merged between rival maps, and an old `restored_as` may claim a newer table's rows.
+- `save` may accept a replay if two counters of batches happen to take turns as one (bugs/3822).
 - In a process group, a custom optimizer that skips the gradient but adds noise to its parameters is pushed (bugs/3823).
 - At level 1, alters evict, `--drop-first` reserves no name, and `recover` can still prefer fewer pushes or skip a reused name's batches.
 
@@ -23,7 +25,10 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - A node whose log is not read may hang when it exits with an error. A checkpoint that is put back is read only at a restart.
 - After a split, the export of a full `max_rows` table is refused even by its own table. Columns that a clone adds to a trained Adam table take a first step of 2.5 times the rate.
 - `tables drop` says "dropped" when it only frees a name, and `quota --remove` accepts a prefix that has no quota. `verify` takes 15 s to refuse a token. A missing `--from-token-file` is blamed on the variable.
-  `Table.load` raises `AttributeError` for a list, and `(unlisted)` is accepted as a writer's name.
+  `Table.load` raises `AttributeError` for a list.
+- An `alter` during a restore is undone without the warning. After `max_rows` was lowered to 1,000, `recover --from` left 1,160 rows.
+- In memory mode with one replica, a crash seconds after `recover --from` closes the shard again. A very slow disk keeps `status` at DEGRADED.
+- The judge's `upgrade-zones` scenarios fail on seed 740913, where a clone by release 0.3.0 hangs after `finalize`.
 
 ## Tests that second readers found weaker than the cases that they replaced
 
@@ -31,4 +36,6 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - The doubling of an index is tested at a sixteenth of its case's size. The case needs 5 GB, and passed its three runs.
 - The timed cases of 500 expiring tables, and of shrinking six million rows, became tests that count work on less data. They bound neither a step's time nor lateness.
 - The story of alterations that change nothing has no successor.
+- The judge's upgrades no longer split before `recover --from`, and its bound on memory leaves out the program's own pages, about 20 MiB.
+- The older tests of large deletions are lighter, since their IDs pack small.
 - No test checks that level 1 keeps a silent zone's votes. The case of three dead connections passed its last run, and may be fixed.

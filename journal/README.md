@@ -44,6 +44,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3607: The last of two voters still does not go on alone](3607-the-last-voter-does-not-go-on.md)
 - [3684: Tombstones in the map](3684-tombstones-in-the-map.md)
 - [3688: Two limits that stay](3688-two-limits-that-stay.md)
+- [3842: Four limits of old disks that stay](3842-four-limits-of-old-disks.md)
 
 ## The link, flow control and overload
 
@@ -195,6 +196,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1631: One matrix for a PyTorch step](1631-one-matrix-for-a-pytorch-step.md)
 - [1930: Checking the rebuilt step](1930-checking-the-rebuilt-step.md)
 - [3493: The stand-in stays a vector](3493-the-stand-in-stays-a-vector.md)
+- [3825: The stand-in reads as a matrix](3825-the-stand-in-reads-as-a-matrix.md)
+- [3826: Exits that run no code](3826-exits-that-run-no-code.md)
+- [3840: A deletion is one push](3840-a-deletion-is-one-push.md)
 
 ## Snapshots, exports and following
 
@@ -310,3 +314,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2470: The planted bugs after the replica was rebuilt](2470-planted-bugs-after-the-rebuild.md)
 - [2471: Attacks that reach splits, loads from snapshots and upgrades](2471-attacks-on-splits-and-upgrades.md)
 - [3548: Leads, and tests that got weaker](3548-leads-and-weaker-tests.md)
+- [3860: What came of the leads](3860-what-came-of-the-leads.md)
+- [3890: The planted bugs after the round of fixes](3890-planted-bugs-after-the-round-of-fixes.md)
+- [3917: The checks before 0.4.0](3917-the-checks-before-0.4.0.md)

@@ -29,6 +29,7 @@ def living() -> set[str]:
 
 
 @pytest.mark.heavy
+@pytest.mark.heavy
 def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
     machines: Any, tmp_path: Path, port: int
 ) -> None:

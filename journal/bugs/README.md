@@ -70,6 +70,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3681: `recover` of the catalog forgot drains and drops](3681-recover-forgot-drains-and-drops.md)
 - [3707: `recover --from` evicted rows after a split](3707-a-refill-evicted-rows-after-a-split.md)
 - [3708: After `recover --from`, a reused name skipped batches of a restored table](3708-a-reused-name-skipped-batches-of-a-restored-table.md)
+- [3861: A worker spoiled a return to volume snapshots](3861-a-worker-spoiled-a-return-to-volume-snapshots.md)
+- [3862: A reader went back to the table that a restore had replaced](3862-a-reader-went-back-to-a-replaced-table.md)
+- [3863: `recover` undid a `forget_writer` that only a rival map had](3863-a-rival-map-lost-its-forgotten-writers.md)
+- [3920: `recover` served a restored or cloned table as initial values](3920-recover-serves-a-restored-table-as-initial-values.md)
+- [3921: `recover --from` missed a writer's name that was reused before `upgrade finalize`](3921-a-name-that-was-reused-before-the-upgrade.md)
+- [3922: After a restore and a swap, `recover --from` loaded each table with the other's rows](3922-restored-and-swapped-tables-get-each-others-rows.md)
+- [3923: `recover` gives a writer's name back to a fenced process (open)](3923-recover-gives-a-name-back-to-a-fenced-process.md)
 
 ## Old disks and former members
 
@@ -236,6 +243,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3627: Open: taking a silent voter's vote after a few seconds makes things worse](3627-taking-a-vote-after-seconds.md)
 - [3628: Taking a silent zone's votes could give another zone a majority](3628-taking-a-zones-votes-crowded-another.md)
 - [3629: A copy that waited for its turn forgot its setbacks](3629-a-queued-copy-forgot-its-setbacks.md)
+- [3865: A drain crowded a zone while its own zone rebooted](3865-a-drain-crowded-a-zone-during-a-reboot.md)
+- [3940: A split that waited for a node held up every `alter` of a lifetime](3940-a-waiting-split-held-up-alters.md)
+- [3941: A split never ends beside a very slow disk (open)](3941-a-split-never-ends-beside-a-very-slow-disk.md)
 
 ## Overload and narrow links
 
@@ -342,6 +352,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3434: A new leader waited for only one push of each worker](3434-a-new-leader-waited-for-one-push.md)
 - [3435: A push whose session had ended kept no rows alive](3435-an-ended-session-kept-no-rows.md)
 - [3662: Sweeps of many tables held up every step](3662-sweeps-of-many-tables-held-up-steps.md)
+- [3801: A leader that was elected again forgot its grants](3801-a-leader-that-was-elected-again-forgot-its-grants.md)
 
 ## Hostile input, tokens and secrets
 
@@ -412,6 +423,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3704: Commands refused `1y` and a trailing comma](3704-commands-refused-valid-values.md)
 - [3705: Each call after a pause waited 2 s in an outage](3705-calls-waited-for-wires-in-an-outage.md)
 - [3710: A young client failed when a former node's address was reused](3710-a-young-client-failed-when-a-former-node-was-reused.md)
+- [3841: A huge deletion that was in doubt was applied in part](3841-a-huge-deletion-was-applied-in-part.md)
+- [3911: A worker could take the name of the unlisted writers](3911-a-worker-could-take-the-name-of-the-unlisted.md)
+- [3960: Deletions were refused during an upgrade](3960-deletions-were-refused-during-an-upgrade.md)
 
 ## Changes to tables
 
@@ -450,6 +464,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3711: A clone took a `max_rows` below the number of shards](3711-a-clone-took-too-few-rows.md)
 - [3712: An `alter` of its source failed a clone](3712-an-alter-failed-a-clone.md)
 - [3670: `recover` evicted rows by an old lifetime](3670-recover-evicted-rows-by-an-old-lifetime.md)
+- [3864: A drop that had happened was called refused](3864-a-drop-that-happened-was-refused.md)
 
 ## PyTorch
 
@@ -560,6 +575,16 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3732: An unsaved table hid a replay](3732-an-unsaved-table-hid-a-replay.md)
 - [3733: A rare table kept saves refused](3733-a-rare-table-kept-saves-refused.md)
 - [3734: A held inner step took the number of a replayed batch](3734-a-held-step-took-a-replayed-number.md)
+- [3820: A wrapper that raised held back an update](3820-a-raising-wrapper-held-back-an-update.md)
+- [3821: An unnamed lookup repeated half of a pass](3821-an-unnamed-lookup-repeated-half-a-pass.md)
+- [3822: A table alone in its block kept saves refused](3822-a-table-alone-in-its-block-kept-saves-refused.md)
+- [3823: A skipped gradient was pushed in a process group](3823-a-skipped-gradient-was-pushed-in-a-process-group.md)
+- [3824: Rows were taken for a bias](3824-rows-were-taken-for-a-bias.md)
+- [3915: `load` dropped the saved state of a new optimizer](3915-load-dropped-a-new-optimizers-state.md)
+- [3970: A close committed half of a batch](3970-a-close-committed-half-a-batch.md)
+- [3971: A pipeline undid half of a pass](3971-a-pipeline-undid-half-a-pass.md)
+- [3975: A regrouped state lost its full rate](3975-a-regrouped-state-lost-its-full-rate.md)
+- [3976: Programs met both shapes of the stand-in](3976-programs-met-both-shapes.md)
 
 ## Snapshots, restores and imports
 
@@ -614,6 +639,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3706: Programs of 0.3.0 copied a part of a table after a split](3706-earlier-programs-copied-half-a-table-after-a-split.md)
 - [3690: Open: `recover --from` blocks writers that have not gone back](3690-recover-from-blocks-writers-needlessly.md)
 - [3691: `forget_writer` missed a `recover` that another call had heard of](3691-forget-writer-missed-a-recover.md)
+- [3689: Adding nodes can end a snapshot (open)](3689-a-move-ended-a-snapshot.md)
+- [3912: A restore still replaced a table that was renamed into its way](3912-a-restore-still-replaced-a-renamed-table.md)
+- [3913: A clone brought back a forgotten writer](3913-a-clone-brought-back-a-forgotten-writer.md)
+- [3914: Writers lacked room after a restore](3914-writers-lacked-room-after-a-restore.md)
 
 ## Following
 
@@ -690,3 +719,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3547: The simulator took a waiting shard for a lost one](3547-a-waiting-shard-was-taken-for-lost.md)
 - [3545: The simulator took an unchecked replica in memory for a sound one](3545-an-unchecked-replica-in-memory-counted-as-sound.md)
 - [3760: The simulator missed a zone that a late announcement tipped](3760-the-simulator-missed-a-zone-that-a-late-announcement-tipped.md)
+- [3800: Tests that raced a log line or a leader](3800-tests-that-raced-a-log-line-or-a-leader.md)
+- [3910: A test took a decline for a verdict](3910-a-test-took-a-decline-for-a-verdict.md)
+- [3942: Three scenarios of the judge could not pass](3942-scenarios-that-could-not-pass.md)
+- [3943: The simulator left a node on the old release, and then demanded a split](3943-the-simulator-left-a-node-on-the-old-release.md)

@@ -8,16 +8,20 @@
 - [Writers' tombstones were not merged between rival maps.](bugs/3863-a-rival-map-lost-its-forgotten-writers.md) Their bound stops writers, and skips no batch.
 - [A drop that had happened was called refused.](bugs/3864-a-drop-that-happened-was-refused.md)
 - [A drain during its zone's reboot crowded the other zones.](bugs/3865-a-drain-crowded-a-zone-during-a-reboot.md)
+- [Two identical swaps counted as one.](bugs/3950-two-identical-swaps-counted-as-one.md) Its fix was first judged too large for the last day.
 
 ## Real, and open
 
-Both are in `tests/known_issues/test_names_in_doubt.py`, and failed there on real processes. No fix was built for either.
+It is in `tests/known_issues/test_names_in_doubt.py`, and failed there on real processes. No fix was built.
 
 **A shard that was stopped during a drop, and returns cut off from the catalog, lets a new worker open the table.** The shard and that worker hold and hear exactly what they would in an outage of the catalog
 with no drop, and then the table must open. So one of the two promises must give way. To have the drop wait for a stopped shard [was tried earlier](bugs/3370-a-new-worker-opened-a-dropped-table.md), and broke `recover --from`.
 
-**Two identical swaps count as one if a request or its answer is lost.** Without a fault, 40 pairs of simultaneous swaps all cancelled out. The client cannot tell its own lost swap from the other's.
-To raise would not help, since a repeat of the call completes whatever swap shows. The catalog would have to keep a key for each swap, in a new request and in its stored state. That was judged too large for the last day.
+A second reading found that argument sound, given that a drop takes effect while a shard is stopped. It weighed three ways out, and built none:
+
+- The drop could take effect and raise, as it does beside a silent shard. The operator would be warned, but the worker would open the table all the same.
+- A shard that has restarted could vouch for no name until it has heard from the catalog. That ends this case, but no worker could then start if all shards restart during an outage of the catalog. A shard that is only cut off would still vouch.
+- The drop could be refused until every shard has agreed to stop vouching for the table. That alone is always right. But no table could then be dropped while a shard is lost, which `recover --from` asks for, so `recover` would need a drop of its own.
 
 ## Tried, and not bugs
 

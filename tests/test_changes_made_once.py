@@ -50,6 +50,48 @@ def test_two_swaps_that_both_return_cancel_out(
         assert live(second) == 1
 
 
+def test_two_swaps_that_both_return_cancel_out_though_a_request_is_lost(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    cluster = start_cluster(prepare=proxies.attach)
+    with cluster.connect() as first, cluster.connect() as second:
+        filled(first, "live-table", 1)
+        filled(first, "next-table", 2)
+
+        def lose(request: bytes) -> None:
+            if b"live-table" in request:
+                proxies.on_request = lambda _: None
+                swap(second)
+                raise ConnectionResetError
+
+        proxies.on_request = lose
+        swap(first)
+        assert live(second) == 1
+
+
+def test_a_repeat_takes_no_rivals_swap_for_its_lost_one(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    cluster, lost = start_cluster(prepare=proxies.attach), []
+    with cluster.connect() as first, cluster.connect() as second:
+        filled(first, "live-table", 1)
+        filled(first, "next-table", 2)
+
+        def lose(request: bytes) -> None:
+            if b"live-table" in request:
+                lost.append(request)
+                raise ConnectionResetError
+
+        proxies.on_request = lose
+        while not lost:
+            with pytest.raises(embedps.ShardUnavailable):
+                swap(first, 1)
+        proxies.on_request = lambda _: None
+        swap(second)
+        swap(first)
+        assert live(second) == 1
+
+
 def test_an_alter_that_was_seen_and_undone_is_not_made_again(
     start_cluster: StartCluster, proxies: Proxies
 ) -> None:
@@ -85,6 +127,21 @@ def swap_and_time_out(cluster: Cluster, client: embedps.Client) -> None:
         with pytest.raises(embedps.ShardUnavailable):
             swap(client, 1)
     other.resume()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_repeat_does_not_redo_a_swap_that_a_rival_has_undone(
+    start_cluster: StartCluster, restarts: bool
+) -> None:
+    cluster = start_cluster(2, replicas=1)
+    with cluster.connect() as first, cluster.connect() as second:
+        swap_and_time_out(cluster, first)
+        swap(second)
+        if restarts:
+            (catalog := cluster.catalog_leader()).stop()
+            catalog.start()
+        swap(first)
+        assert live(second) == 1
 
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "other swaps", "its own drop", "another's drop"])

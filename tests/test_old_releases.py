@@ -182,3 +182,18 @@ def test_the_followers_copies_and_records(start_cluster: StartCluster, sample: P
                     await_rows(reader, name, trainer.table(name).pull(IDS))
             finally:
                 follower.kill()
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["level-1"], indirect=True)
+def test_names_are_swapped_before_and_after_the_upgrade_is_finalized(
+    start_cluster: StartCluster, sample: Path
+) -> None:
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    with cluster.connect() as client:
+        names = [client.table(f"swapped-{dim}", dim).name for dim in (1, 2)]
+        client.rename_table(*names, swap=True)
+        assert [client.table(name).dim for name in names] == [2, 1]
+        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        client.rename_table(*names, swap=True)
+        assert [client.table(name).dim for name in names] == [1, 2]

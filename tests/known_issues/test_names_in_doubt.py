@@ -1,4 +1,4 @@
-"""A drop that a stopped shard misses, and a swap whose request is lost."""
+"""A drop that a stopped shard misses."""
 
 from contextlib import suppress
 
@@ -7,9 +7,6 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, StartCluster
 from network import Network
-from proxies import Proxies
-from proxies import proxies as proxies
-from test_changes_made_once import live, swap
 from test_recover_plans import shard_apart_from_the_catalog
 from test_table_races import filled
 
@@ -31,23 +28,3 @@ def test_a_shard_that_returns_cut_off_opens_no_dropped_table(start_cluster: Star
         node.start()
     with embedps.connect(apart[0].address, PATIENCE_S) as worker, suppress(embedps.ShardUnavailable):
         assert worker.table("t", timeout=20) is None, "the dropped table is opened"
-
-
-@pytest.mark.open_bug("Two identical swaps at once can count as one", always=False)
-def test_two_swaps_that_both_return_cancel_out_though_a_request_is_lost(
-    start_cluster: StartCluster, proxies: Proxies
-) -> None:
-    cluster = start_cluster(prepare=proxies.attach)
-    with cluster.connect() as first, cluster.connect() as second:
-        filled(first, "live-table", 1)
-        filled(first, "next-table", 2)
-
-        def lose(request: bytes) -> None:
-            if b"live-table" in request:
-                proxies.on_request = lambda _: None
-                swap(second)
-                raise ConnectionResetError
-
-        proxies.on_request = lose
-        swap(first)
-        assert live(second) == 1

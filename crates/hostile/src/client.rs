@@ -268,6 +268,7 @@ fn edit_op(dice: &mut Dice, tables: &TableSet) -> Op {
         0 => TableEdit::Rename(name),
         1 => TableEdit::SwapWith(name),
         2 => TableEdit::Free(name),
+        3 => TableEdit::KeyedSwap { name, key: version % 4, since: version },
         _ => TableEdit::Alter(Alteration { aspects, model }.into()),
     };
     Op::EditTable { id, version, edit }

@@ -20,7 +20,11 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
             format!("drop {}", table(id))
         }
         Op::EditTable { id, edit: TableEdit::Alter(_), .. } => format!("alter {}", table(id)),
-        Op::EditTable { id, edit: TableEdit::Rename(_) | TableEdit::SwapWith(_), .. } => {
+        Op::EditTable {
+            id,
+            edit: TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::KeyedSwap { .. },
+            ..
+        } => {
             format!("rename {}", table(id))
         }
         Op::SetNodeState { nodes, state: NodeState::Draining } => format!("drain {}", all_shown(nodes)),

@@ -1,4 +1,4 @@
-//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], [tombstones](crate::Tombstones), and [`Op::DiskSize`].
+//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`].
 //!
 //! A program of level 1 can decode none of them. So a request for a split or such a table is neither sent to such a node nor taken in before the level is
 //! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
@@ -54,7 +54,7 @@ fn level_of_edit(edit: &TableEdit) -> Level {
     match edit {
         TableEdit::Alter(alteration) => Level::of_specs([&alteration.model]),
         TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::Free(_) => Level::FIRST,
-        TableEdit::Drop => Level::SECOND,
+        TableEdit::Drop | TableEdit::KeyedSwap { .. } => Level::SECOND,
     }
 }
 

@@ -25,6 +25,15 @@ pub enum TableEdit {
     Free(String),
     /// Deletes the table and its rows. Since level 2.
     Drop,
+    /// As [`Self::SwapWith`], but the catalog's answer says whether any request with this key was applied. Since level 2.
+    KeyedSwap {
+        /// The other table's.
+        name: String,
+        /// A random one for each swap.
+        key: u64,
+        /// The version of a map from before its first request.
+        since: u64,
+    },
 }
 
 impl TableEdit {
@@ -32,8 +41,15 @@ impl TableEdit {
     pub fn other_name(&self) -> Option<&str> {
         match self {
             Self::Alter(_) | Self::Drop => None,
-            Self::Rename(name) | Self::SwapWith(name) | Self::Free(name) => Some(name),
+            Self::Rename(name) | Self::SwapWith(name) | Self::KeyedSwap { name, .. } | Self::Free(name) => {
+                Some(name)
+            }
         }
+    }
+
+    /// Whether to send it again asks what became of it.
+    pub fn is_keyed(&self) -> bool {
+        matches!(self, Self::KeyedSwap { .. })
     }
 
     /// Whether the table is as this edit leaves it.
@@ -45,7 +61,7 @@ impl TableEdit {
                         || table.rate == Rate::chosen(table.spec.optimizer.lr()))
             }
             Self::Drop => false,
-            Self::Rename(name) | Self::SwapWith(name) => table.name == *name,
+            Self::Rename(name) | Self::SwapWith(name) | Self::KeyedSwap { name, .. } => table.name == *name,
             Self::Free(name) => !table.former_names.contains(name),
         }
     }
@@ -102,7 +118,7 @@ impl TableSet {
                     MAX_FORMER_NAMES_AT_FIRST_LEVEL
                 });
             }
-            TableEdit::SwapWith(name) => {
+            TableEdit::SwapWith(name) | TableEdit::KeyedSwap { name, .. } => {
                 let other = self.named(name).filter(|other| other.id != id);
                 let other = other.ok_or_else(|| format!("there is no other table {name:?} to swap with"))?;
                 let mut other = Table { name: old_name, ..other.clone() };

@@ -225,7 +225,8 @@ impl TableCalls {
         match next {
             Continue(stage) => {
                 if stage.is_change() {
-                    call.copies = Copies::new(cx.map.current.as_ref().map_or(0, |map| map.tables.version));
+                    let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
+                    call.copies = Copies::new(version, matches!(&stage, Stage::Edit(_, it) if it.is_keyed()));
                 }
                 call.stage = stage;
                 call.asking.answered();
@@ -304,6 +305,7 @@ impl Call {
         if let TableCall::EditVersion(table, edit) = &self.what {
             return match present(cx, table) {
                 Ok(now) if now.version == table.version => Continue(Stage::Edit(now, edit.clone())),
+                _ if edit.is_keyed() => Continue(Stage::Edit(table.clone(), edit.clone())),
                 _ => Break(Ok(Vec::new())),
             };
         }

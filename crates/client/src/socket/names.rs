@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use super::edits::countdown;
-use super::renames::Renaming;
+use super::renames::{Renaming, Sent};
 use crate::{Error, Keys, Skip, TableCall};
 
 /// How long a call waits for the catalog, if it can do without.
@@ -101,6 +101,7 @@ impl Client {
         loop {
             let before = self.map();
             let holders = [name, new_name].map(|name| before.tables.named(name).map(|it| it.origin));
+            let repeated = renaming.take_repeated(holders, swaps);
             if renaming.is_done(holders, swaps)? {
                 return named(&before.tables, new_name).cloned();
             }
@@ -110,9 +111,17 @@ impl Client {
                     "table {name:?} cannot reserve more former names; first drop one, such as {oldest:?}"
                 )));
             }
-            let earlier = renaming.in_doubt.replace(holders);
+            let keyed = swaps.then(|| {
+                let (name, key) = (new_name.clone(), embedps_net::random());
+                TableCall::EditVersion(
+                    table.clone(),
+                    TableEdit::KeyedSwap { name, key, since: before.version },
+                )
+            });
+            let earlier = renaming.in_doubt.take();
+            let sent = renaming.in_doubt.insert(repeated.unwrap_or(Sent { holders, keyed }));
             let call = TableCall::EditVersion(table.clone(), edit(new_name.clone()));
-            let (result, after) = (self.ask_catalog(call, left()).await, self.map());
+            let (result, after) = (self.send_rename(sent, call, left()).await, self.map());
             match result.map(|mut tables| tables.pop()) {
                 Ok(Some(gone)) if after.tables.has_dropped(gone.id) => {
                     return Ok(Table { name: new_name.clone(), version: after.tables.version, ..gone });
@@ -125,6 +134,39 @@ impl Client {
                 }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// Sends the keyed swap if there is one and the cluster's level has those, or else the `plain` call.
+    async fn send_rename(
+        &self,
+        sent: &mut Sent,
+        plain: TableCall,
+        timeout: Duration,
+    ) -> Result<Vec<Table>, Error> {
+        let Some(keyed) = sent.keyed.clone() else { return self.ask_catalog(plain, timeout).await };
+        let left = countdown(timeout);
+        if let Some(tables) = self.ask_if_level_allows(keyed.clone(), timeout).await? {
+            return Ok(tables);
+        }
+        sent.keyed = None;
+        let tables = self.ask_catalog(plain, left()).await?;
+        if !tables.is_empty() {
+            return Ok(tables);
+        }
+        // If the upgrade has just been finalized, the change that came first may be a late copy of the keyed swap.
+        sent.keyed = Some(keyed.clone());
+        Ok(self.ask_if_level_allows(keyed, left()).await?.unwrap_or_default())
+    }
+
+    async fn ask_if_level_allows(
+        &self,
+        call: TableCall,
+        timeout: Duration,
+    ) -> Result<Option<Vec<Table>>, Error> {
+        match self.ask_catalog(call, timeout).await {
+            Err(Error::Refused(refusal)) if refusal.is_for_level() => Ok(None),
+            other => other.map(Some),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use embedps_table::TableId;
 
-use crate::Error;
+use crate::{Error, TableCall};
 
 /// A call that comes later than this after the last one has failed may not be its repeat.
 const REPEAT_TIME: Duration = Duration::from_secs(60);
@@ -18,21 +18,29 @@ type Names = [String; 2];
 /// The origins of the tables that have those.
 type Holders = [Option<TableId>; 2];
 
-/// With each, who had the names when it was sent, and when its call ended.
+/// A rename that may have happened.
+#[derive(Clone)]
+pub(super) struct Sent {
+    /// Who had the names before.
+    pub holders: Holders,
+    /// Of a swap, unless the cluster was at level 1.
+    pub keyed: Option<TableCall>,
+}
+
+/// With each, when its call ended.
 #[derive(Default)]
-pub(super) struct Renames(Mutex<BTreeMap<Names, (Holders, Instant)>>);
+pub(super) struct Renames(Mutex<BTreeMap<Names, (Sent, Instant)>>);
 
 /// One call. If it is dropped with its rename in doubt, the next call with the same names takes that over.
 pub(super) struct Renaming<'a> {
     all: &'a Renames,
     pub names: Names,
-    /// Who had the names before a rename that may have happened.
-    pub in_doubt: Option<Holders>,
+    pub in_doubt: Option<Sent>,
     is_prompt: bool,
 }
 
 impl Renames {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Names, (Holders, Instant)>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Names, (Sent, Instant)>> {
         self.0.lock().expect("nothing panics under it")
     }
 
@@ -48,9 +56,15 @@ impl Renames {
 }
 
 impl Renaming<'_> {
-    /// Whether an earlier call has done its work, given who has the names now.
+    /// The keyed swap that this call repeats, given who has the names now. Only the catalog knows whose swaps left them so.
+    pub(super) fn take_repeated(&mut self, [old, new]: Holders, swaps: bool) -> Option<Sent> {
+        let is_same = |it: &Sent| it.keyed.is_some() && [[old, new], [new, old]].contains(&it.holders);
+        self.in_doubt.take_if(|it| swaps && self.is_prompt && is_same(it))
+    }
+
+    /// Whether any other earlier call has done its work.
     pub(super) fn is_done(&self, [old, new]: Holders, swaps: bool) -> Result<bool, Error> {
-        match self.in_doubt {
+        match self.in_doubt.as_ref().map(|it| it.holders) {
             Some(before) if before == [new, old] && (self.is_prompt || !swaps) => Ok(true),
             Some([renamed, _]) if swaps && renamed == new => Err(Error::SwappedEarlier(self.names.clone())),
             _ => Ok(false),
@@ -60,7 +74,7 @@ impl Renaming<'_> {
 
 impl Drop for Renaming<'_> {
     fn drop(&mut self) {
-        self.all.lock().extend(self.in_doubt.map(|holders| (self.names.clone(), (holders, Instant::now()))));
+        self.all.lock().extend(self.in_doubt.take().map(|it| (self.names.clone(), (it, Instant::now()))));
     }
 }
 
@@ -73,7 +87,8 @@ mod tests {
         let is_done = |holders: [u64; 2], pause| {
             let (all, names) = (Renames::default(), ["next", "live"].map(String::from));
             let now = Instant::now();
-            all.begin(names.clone(), now).in_doubt = Some([1, 2].map(|id| Some(TableId(id))));
+            all.begin(names.clone(), now).in_doubt =
+                Some(Sent { holders: [1, 2].map(|id| Some(TableId(id))), keyed: None });
             all.begin(names, now + pause).is_done(holders.map(|id| Some(TableId(id))), true).ok()
         };
         let holders = [[1, 2], [2, 1], [3, 1]];

@@ -281,6 +281,9 @@ impl Machine {
 
     /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
     fn add_tables(&mut self, step: &mut Step, entry: &Entry, change: &Change) -> Answer {
+        if let Some(answer) = self.state.map.as_ref().and_then(|map| self.state.swaps.recall(change, map)) {
+            return answer;
+        }
         let verdict = self.state.map.as_ref().map_or(Ok(()), |map| {
             check_room(map, change)?;
             match map.level {
@@ -307,7 +310,11 @@ impl Machine {
             other => matches!(other, [Change::SetRate { .. }]),
         };
         if is_edit && map.level >= embedps_protocol::Level::SECOND {
-            return Answer::Edited { is_applied: map.tables.version != tables_version };
+            let is_applied = map.tables.version != tables_version;
+            if is_applied {
+                self.state.swaps.note(&changes[0], map.version);
+            }
+            return Answer::Edited { is_applied };
         }
         let created =
             if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };

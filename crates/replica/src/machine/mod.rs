@@ -14,6 +14,7 @@ mod golden;
 mod room;
 mod row_work;
 mod state;
+mod swaps;
 mod tenancy;
 #[cfg(test)]
 mod tests;
@@ -153,6 +154,8 @@ impl Machine {
     ) {
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
+        // The new map may have undone any swap.
+        self.state.swaps = swaps::Swaps::default();
         map.iter().for_each(|map| self.state.former_nodes.catch_up_with(map));
         self.state.map = map.or(self.state.map.take());
         self.state.lineage.extend(position, self.max_reigns(limits));

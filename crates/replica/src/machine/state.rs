@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
 use super::expiry::Holds;
+use super::swaps::Swaps;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
 use crate::push::sessions::Sessions;
@@ -62,6 +63,9 @@ pub(crate) struct State {
     /// Likewise. Only a child has any.
     #[serde(skip)]
     pub(crate) ancestors: Ancestors,
+    /// In the catalog's group alone, where they are encoded in the place of a shard's level.
+    #[serde(skip)]
+    pub(super) swaps: Swaps,
 }
 
 /// Comes before a tenancy, or the sessions' teams. Without those a varint follows, and none is written with a needless zero.
@@ -100,6 +104,7 @@ enum Extension {
     Holding(Level, Option<Claim>, Shrinkings, Holds),
     Writers(Level, Option<Claim>, Shrinkings, Holds, Additions),
     Child(Level, Option<Claim>, Shrinkings, Holds, Option<Additions>, Ancestors),
+    Swaps(Swaps),
 }
 
 impl State {
@@ -137,6 +142,7 @@ impl State {
         let (shrinkings, holds, additions) =
             (self.shrinkings.clone(), self.holds.clone(), self.writers.additions());
         let extension = match (self.level, self.tables_claim, additions) {
+            _ if !self.swaps.is_empty() => Extension::Swaps(self.swaps.clone()),
             (level, claim, additions) if !self.ancestors.is_empty() => {
                 Extension::Child(level, claim, shrinkings, holds, additions, self.ancestors.clone())
             }
@@ -163,6 +169,10 @@ impl State {
                 Extension::None => (Level::FIRST, None),
                 Extension::TablesClaim(claim) => (Level::FIRST, Some(claim)),
                 Extension::AtLevel(level, claim) => (level, claim),
+                Extension::Swaps(swaps) => {
+                    state.swaps = swaps;
+                    (Level::FIRST, None)
+                }
                 Extension::Holding(level, claim, shrinkings, holds) => {
                     (state.shrinkings, state.holds) = (shrinkings, holds);
                     (level, claim)

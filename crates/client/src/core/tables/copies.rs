@@ -1,7 +1,8 @@
 //! Whether a change to a table was applied. It may be made anew only if it surely was not.
 //!
 //! The map cannot tell: another client may have undone the change, or have made the same one. So the catalog says what became
-//! of each copy of the request. One of level 1 does not, and an answer can be lost.
+//! of each copy of the request. One of level 1 does not, and an answer can be lost. A change that shows then passes for
+//! applied, since a second one would do nothing. That is not so for a swap, which therefore has a key.
 
 use std::collections::BTreeSet;
 
@@ -23,29 +24,33 @@ pub(super) struct Copies {
     tables_version: u64,
     unanswered: BTreeSet<Attempt>,
     is_applied: bool,
+    is_keyed: bool,
     /// Of one of several. It stands only if the table turns out to be unchanged.
     pub(super) refusal: Option<Refusal>,
 }
 
 impl Copies {
-    pub(super) fn new(tables_version: u64) -> Self {
-        Self { tables_version, ..Self::default() }
+    pub(super) fn new(tables_version: u64, is_keyed: bool) -> Self {
+        Self { tables_version, is_keyed, ..Self::default() }
     }
 
     pub(super) fn note_sent(&mut self, attempt: Attempt) {
         self.unanswered.insert(attempt);
     }
 
-    /// Says whether the answer is to one of them.
+    /// Says whether the answer is to one of them. With a key, it is for them all.
     pub(super) fn hear(&mut self, attempt: Attempt, is_applied: bool) -> bool {
         let is_own = self.unanswered.remove(&attempt);
         self.is_applied |= is_own && is_applied;
+        if is_own && self.is_keyed {
+            self.unanswered.clear();
+        }
         is_own
     }
 
     /// Says whether another copy may have been applied all the same, as before the client's token was narrowed.
     pub(super) fn hear_refusal(&mut self, attempt: Attempt, refusal: &Refusal) -> bool {
-        let is_open = self.hear(attempt, false) && (self.is_applied || !self.unanswered.is_empty());
+        let is_open = self.unanswered.remove(&attempt) && (self.is_applied || !self.unanswered.is_empty());
         if is_open {
             self.refusal = Some(refusal.clone());
         }
@@ -58,6 +63,7 @@ impl Copies {
         match (self.is_applied, self.unanswered.is_empty()) {
             (true, _) => Fate::Applied,
             (_, true) => Fate::Ignored,
+            _ if shows && self.is_keyed => Fate::Unknown,
             _ if shows => Fate::Applied,
             _ if has_changed_once => Fate::Ignored,
             _ => Fate::Unknown,

@@ -1,5 +1,6 @@
 """A table that `recover` of the catalog brings back can be used as soon as it is listed."""
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -10,9 +11,10 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from slow_disks import slow_syncs
+from tallies import count, tally
 from test_recover_plans import IDS, counts, reboot_onto, roll_the_catalog_back, shard_apart_from_the_catalog
 from test_rollbacks import save
-from test_tombstones import forget, position, train
+from test_tombstones import forget, position, train, use_three_names
 
 
 def test_recover_waits_until_the_shards_have_its_tables(start_cluster: StartCluster) -> None:
@@ -80,7 +82,13 @@ def test_a_table_is_never_called_dropped_while_recover_runs(start_cluster: Start
         assert start_a_worker()
 
 
-def recover_two_lines(cluster: Cluster, old_disks: dict[Node, Path], shard: int, new_tables: int) -> None:
+def recover_two_lines(
+    cluster: Cluster,
+    old_disks: dict[Node, Path],
+    shard: int,
+    new_tables: int,
+    force: Sequence[str] = ("--force", "all"),
+) -> None:
     """The catalog goes back to these disks, and creates tables before the sound shard's nodes return."""
     cluster.verify()
     others = cluster.replicas(shard)
@@ -94,7 +102,7 @@ def recover_two_lines(cluster: Cluster, old_disks: dict[Node, Path], shard: int,
         node.start()
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     eventually(lambda: cluster.status()["shards"][shard]["healthy"], "the sound shard")
-    cluster.run("recover", "--force", "all", "--yes")
+    cluster.run("recover", *force, "--yes")
 
 
 @pytest.mark.filterwarnings("ignore::embedps.PushesLost")
@@ -138,3 +146,28 @@ def test_a_writer_stays_forgotten_though_the_newest_map_is_of_another_line(
     assert position(cluster, "kept") == 5
     with pytest.raises(embedps.Error, match="forget_writer"):
         position(cluster, "w")
+
+
+@pytest.mark.parametrize("force", [[], ["--force", "all"]], ids=["plain", "forced"])
+@pytest.mark.parametrize(("true_tables", "new_tables"), [(0, 0), (50, 3), (0, 50)])
+def test_a_forgotten_writer_is_blocked_on_a_shard_that_went_back_with_the_catalog(
+    start_cluster: StartCluster, force: list[str], true_tables: int, new_tables: int
+) -> None:
+    cluster = start_cluster(6, shards=2)
+    others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
+    use_three_names(cluster)
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    forget(cluster, "w")
+    with cluster.connect() as client:
+        for nth in range(true_tables):
+            counts(client, f"true{nth}")
+    recover_two_lines(cluster, old_disks, shard, new_tables, force)
+    with pytest.raises(embedps.Error, match="forget_writer"):
+        position(cluster, "w")
+    assert [position(cluster, it) for it in ("kept", "reused")] == [5, 2]
+    forget(cluster, "w")
+    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
+        table = counts(client)
+        before = table.pull(IDS, PATIENCE_S)
+        count(table, IDS, batch=0).result(PATIENCE_S)
+        assert tally(table.pull(IDS, PATIENCE_S) - before) == {1: len(IDS)}

@@ -24,13 +24,16 @@ pub struct Tombstones {
     writers: BTreeMap<Team, ForgottenWriters>,
 }
 
-/// The versions are those of the map's tables. A shard that has that version or a later one had forgotten the name before.
+/// The versions are those of the map's tables. A shard that has that version or a later one had forgotten the name before,
+/// unless it has gone back together with the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct ForgottenWriters {
     /// The hash of each name, with its version, oldest first.
     listed: VecDeque<(u64, u64)>,
     /// Up to this version, any of the team's names may have been forgotten.
     unlisted_through: u64,
+    /// The last version to which any have been [postdated](ClusterMap::postdate_forgotten_writers).
+    postdated_to: u64,
 }
 
 impl Tombstones {
@@ -57,6 +60,17 @@ impl Tombstones {
                 .max()
                 .unwrap_or(0)
         }
+    }
+
+    fn postdated_to(&self) -> u64 {
+        self.writers.values().map(|it| it.postdated_to).max().unwrap_or(0)
+    }
+
+    /// If a shard at this version of the tables has yet to hear of [postdated](ClusterMap::postdate_forgotten_writers) writers, tells which.
+    pub fn postdated_after(&self, tables_version: u64) -> Option<impl Fn(&str) -> bool + use<>> {
+        let last = Some(self.postdated_to()).filter(|it| *it > tables_version)?;
+        let forgotten_at = self.forgotten_at();
+        Some(move |name: &str| (tables_version + 1..=last).contains(&forgotten_at(name)))
     }
 
     /// Adds the writers that only another map has forgotten. Its versions may be of another line, so they count as forgotten at this one.
@@ -97,6 +111,27 @@ impl ClusterMap {
             let version = self.tables.version.max(other.tables.version).saturating_add(1);
             Arc::make_mut(&mut self.tombstones).add_writers_of(&other.tombstones, version);
         }
+    }
+
+    /// For `embedps recover`: has the writers that were forgotten after version `through`, or that a `rolled_back` catalog lacks,
+    /// count as forgotten at a new version of the tables.
+    ///
+    /// Any shard may have gone back with the catalog, and then passed their versions without forgetting them. Nothing tells which.
+    pub fn postdate_forgotten_writers(&mut self, through: u64, rolled_back: Option<&Self>) {
+        let (version, before) = (self.tables.version.saturating_add(1), self.tombstones.clone());
+        let known = rolled_back.map_or(&before, |it| &it.tombstones);
+        for (team, own) in &mut Arc::make_mut(&mut self.tombstones).writers {
+            let known = known.writers.get(team).cloned().unwrap_or_default();
+            let (listed, unlisted) = (BTreeMap::from_iter(known.listed), known.unlisted_through);
+            let names = own.listed.iter_mut().map(|(hash, at)| (at, *listed.get(hash).unwrap_or(&unlisted)));
+            for (at, known_at) in names.chain([(&mut own.unlisted_through, unlisted)]) {
+                if *at > known_at.min(through) {
+                    *at = version.max(*at);
+                    own.postdated_to = own.postdated_to.max(*at);
+                }
+            }
+        }
+        self.tables.version = self.tables.version.max(self.tombstones.postdated_to());
     }
 }
 

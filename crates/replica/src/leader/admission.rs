@@ -160,6 +160,12 @@ impl Leader {
             Some(Command::TablesOf(_, changes)) => self.shrinker.hold(view, old, &changes.defined),
             _ => Vec::new(),
         };
+        // These come first, since no later leader would make up for them once the shard has the new version.
+        if let Some(is_void) =
+            change.as_ref().and(map).and_then(|it| it.tombstones.postdated_after(old.version))
+        {
+            commands.extend(state.writers.stopping(is_void));
+        }
         commands.extend(change.into_iter().chain(self.tables.forget_strays(state)));
         commands
     }

@@ -18,7 +18,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Batch, Level, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,
+    Batch, Command, Level, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name,
+    fingerprint,
 };
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ const MAX_RESTORED_BYTES: usize = 4 * MAX_BYTES;
 const MAX_UNLISTED_POSITIONS: usize = 16 << 10;
 /// A list ends with the writer that takes it beyond this.
 const PAGE_BYTES: usize = 64 << 10;
+/// So many fit in an entry, even with a position in every table.
+const STOPS_PER_ENTRY: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Writers {
@@ -379,6 +382,15 @@ impl Writers {
         let stopped = self.by_name.iter_mut().filter(|(name, _)| is_stopped(name));
         stopped.flat_map(|(_, it)| &mut it.positions).for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
         self.stairs.remove(|_, name| is_stopped(name));
+    }
+
+    /// The entries that do as [`Self::stop`], in a group that runs.
+    pub(crate) fn stopping(&self, is_stopped: impl Fn(&str) -> bool) -> Vec<Command> {
+        let mut all =
+            Vec::from_iter(self.after("").filter(|it| !it.positions.is_empty() && is_stopped(&it.name)));
+        all.iter_mut().flat_map(|it| &mut it.positions).for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
+        let ops = all.chunks(STOPS_PER_ENTRY).map(|some| WriterOp::Raise { writers: some.into() });
+        ops.map(|op| Command::Writers { op: op.into(), max_bytes: self.max_bytes as u32 }).collect()
     }
 
     /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.

@@ -29,17 +29,25 @@ impl Takeover {
         matches!(self.order.source, Source::DamagedRelic(_))
     }
 
-    /// The map that the catalog goes on from, with the tables of all maps that are known to have been committed.
-    ///
     /// A higher version alone is no reason to prefer one: it may be a deposed leader's, or come after a rollback.
-    fn map(&self, held: Option<&Arc<ClusterMap>>, logged: Option<&Arc<ClusterMap>>) -> ClusterMap {
+    fn newest<'a>(
+        &'a self,
+        held: Option<&'a Arc<ClusterMap>>,
+        logged: Option<&'a Arc<ClusterMap>>,
+    ) -> &'a ClusterMap {
         let mut newest = &self.order.map;
         for map in held.into_iter().chain(logged) {
             if map.version > newest.version && map.comes_from(&newest.claim()) {
                 newest = map;
             }
         }
-        let mut map = ClusterMap::clone(newest);
+        newest
+    }
+
+    /// The map that the catalog goes on from, with the tables of all maps that are known to have been committed.
+    fn map(&self, held: Option<&Arc<ClusterMap>>, logged: Option<&Arc<ClusterMap>>) -> ClusterMap {
+        let newest = self.newest(held, logged);
+        let mut map = newest.clone();
         map.keep_forgotten_writers(&self.order.map);
         // The plan's orders for the shards would be refused for a history that only this log has heard of.
         let known = held.filter(|held| held.is_newer_than(&self.order.map)).unwrap_or(&self.order.map);
@@ -149,12 +157,16 @@ impl Takeover {
             learners: Vec::new(),
         };
         let map = (machine.shard() == ShardId::CATALOG).then(|| {
-            let mut map = self.map(env.map.as_ref(), machine.state().map.as_ref());
+            let (held, logged) = (env.map.as_ref(), machine.state().map.as_ref());
+            let mut map = self.map(held, logged);
             map.advance_to(position);
             map.catalog.members = members.clone();
             // Shards and clients may know of tables that lost entries made, and must take them for dropped.
             let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
             map.tables.version = map.tables.version.max(least);
+            // Those that a rival has forgotten are above the newest map's version.
+            let rolled_back = logged.filter(|_| view.meta.halted.is_some()).map(Arc::as_ref);
+            map.postdate_forgotten_writers(self.newest(held, logged).tables.version, rolled_back);
             Arc::new(map)
         });
         (members, map)
@@ -164,7 +176,8 @@ impl Takeover {
 #[cfg(test)]
 mod tests {
     use embedps_protocol::{
-        ClusterMap, History, Membership, Order, OrderStep, Placement, Position, Reign, ReplicaId, ShardId,
+        Change, ClusterMap, History, MapDelta, Membership, Order, OrderStep, Placement, Position, Reign,
+        ReplicaId, ShardId, Team,
     };
     use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSpec};
 
@@ -189,6 +202,30 @@ mod tests {
             force: false,
             survivors: Vec::new(),
         }
+    }
+
+    #[test]
+    fn shards_stop_once_the_writers_that_a_rolled_back_catalog_lacks() {
+        let forget = |map: &mut ClusterMap, name: &str| {
+            let position = Position { index: map.version + 1, term: 1, reign: Reign(1) };
+            let changes = vec![Change::WriterForgotten(Team::UNCONFINED, name.into())];
+            assert!(map.apply(&MapDelta { from: map.claim().position, to: position, changes }));
+        };
+        let stopped = |map: &ClusterMap, version| {
+            map.tombstones.postdated_after(version).map(|it| ["early", "late", "kept"].map(it))
+        };
+        let mut map = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        forget(&mut map, "early");
+        let old = map.clone();
+        forget(&mut map, "late");
+        let version = map.tables.version;
+        map.postdate_forgotten_writers(version, None);
+        assert_eq!(stopped(&map, 0), None);
+        map.postdate_forgotten_writers(version, Some(&old));
+        assert_eq!(stopped(&map, version), Some([false, true, false]));
+        assert_eq!(stopped(&map, map.tables.version), None);
+        forget(&mut map, "late");
+        assert_eq!(stopped(&map, version), Some([false; 3]));
     }
 
     #[test]

@@ -1,9 +1,12 @@
 """`recover` gives a table that was restored or cloned its own rows, or leaves its shards closed."""
 
+from pathlib import Path
+
 import pytest
 
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from snapshots import count, counts
+from test_deleting import flip_a_byte
 from test_recover_from_snapshot import destroy, snapshot
 from test_tombstones import IN_MEMORY
 
@@ -24,8 +27,8 @@ def crash(cluster: Cluster) -> None:
     eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
 
 
-def assert_closed_for(cluster: Cluster, table: str) -> None:
-    done = cluster.run("recover", "--yes", check=False)
+def assert_closed_for(cluster: Cluster, table: str, *options: str) -> None:
+    done = cluster.run("recover", "--yes", *options, check=False)
     assert done.returncode == 1 and "LEFT CLOSED" in done.stdout, done
     assert f'before the restore or clone of "{table}"' in done.stdout
 
@@ -99,6 +102,58 @@ def test_a_replica_from_before_a_restore_opens_no_shard(start_cluster: StartClus
     assert_closed_for(cluster, "t")
     cluster.run("recover", "--yes", "--from", path, "--same-table", "t")
     assert rows(cluster, "t") == [{1}]
+
+
+def train_past_a_snapshot(cluster: Cluster) -> str:
+    """Counts table "t" up to 10, and returns a snapshot in which it is 1."""
+    with cluster.connect() as client:
+        count(table := client.table("t", 1)).result(PATIENCE_S)
+        path = snapshot(cluster)
+        for _ in range(9):
+            count(table).result(PATIENCE_S)
+    cluster.verify()
+    return path
+
+
+@pytest.mark.parametrize("way_out", ["drop", "empty"])
+def test_a_snapshot_replaces_no_checkpoint_for_the_sake_of_a_clone(
+    start_cluster: StartCluster, way_out: str
+) -> None:
+    cluster = start_cluster(shards=2, init_arguments=IN_MEMORY)
+    path = train_past_a_snapshot(cluster)
+    write_checkpoints(cluster)
+    with cluster.connect() as client:
+        client.clone_table("t", "scratch")
+    crash(cluster)
+    assert_closed_for(cluster, "scratch", "--from", path)
+    if way_out == "drop":
+        cluster.run("tables", "drop", "scratch")
+        cluster.run("recover", "--yes", "--from", path)
+    else:
+        cluster.run("recover", "--yes", "--from", path, "--empty")
+    assert rows(cluster, "t") == [{10}]
+
+
+def test_a_damaged_snapshot_does_not_cost_the_last_replica_that_missed_a_clone(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(4, shards=1, serve_arguments=["--memory-limit", "1GiB"])
+    cluster.wait_settled()
+    away, *others = cluster.replicas(0)
+    path = train_past_a_snapshot(cluster)
+    away.kill()
+    with cluster.connect() as client:
+        client.clone_table("t", "scratch")
+    destroy(others)
+    # The roomiest node would take the snapshot's rows.
+    away.arguments = ["--memory-limit", "8GiB"]
+    away.start()
+    eventually(lambda: "CLOSED" in str(cluster.status().get("problems")), "a closed shard")
+    size, file = max((it.stat().st_size, it) for it in Path(path).rglob("*") if it.is_file())
+    flip_a_byte(file, size // 2)
+    cluster.run("recover", "--yes", "--from", path, "--empty", check=False)
+    cluster.run("recover", "--yes", "--empty")
+    assert rows(cluster, "t") == [{10}]
 
 
 @pytest.mark.parametrize("swaps_first", [False, True])

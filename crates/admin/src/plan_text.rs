@@ -5,13 +5,16 @@ use std::fmt;
 
 use embedps_protocol::{ShardId, Source};
 
+use crate::remains::may_refill;
 use crate::text::{group_names, listed};
 use crate::{RecoveryPlan, Remains, Restart};
 
 impl RecoveryPlan {
     /// Names the shards that stay closed, if there are any, and says what opens them.
     pub fn closed_text(&self) -> Option<String> {
-        let ids: Vec<_> = self.closed.iter().map(|it| it.shard).collect();
+        let (lost, outdated): (Vec<_>, Vec<_>) =
+            self.closed.iter().partition(|it| may_refill(it.shard, &it.remains));
+        let ids: Vec<_> = lost.iter().map(|it| it.shard).collect();
         let damaged = self.closed.iter().filter(|it| matches!(it.source, Source::DamagedRelic(_)));
         let damaged: Vec<_> = damaged.map(|it| it.shard).collect();
         let salvage = match &damaged[..] {
@@ -20,19 +23,24 @@ impl RecoveryPlan {
                 format!(". It keeps what can be read of the DAMAGED checkpoints of {}", group_names(&damaged))
             }
         };
-        let outdated = lacked_tables(self.closed.iter()).map_or(String::new(), |tables| {
-format!(
-                ". What is left is from before the restore or clone of {tables}. `--empty` keeps the other tables' rows, \
-                 and you can then restore again"
-)
-});
-        (!ids.is_empty()).then(|| {
+        let cause = lacked_tables(lost.into_iter()).map_or(String::new(), |tables| {
+            format!(". What is left is from before the restore or clone of {tables}")
+        });
+        let lost = (!ids.is_empty()).then(|| {
             format!(
                 "no node that answers has the rows of {}. Bring such a node back if you can. Otherwise `embedps recover \
-                 --from SNAPSHOT` loads them, and `--empty` puts initial values in their place{salvage}{outdated}",
+                 --from SNAPSHOT` loads them, and `--empty` puts initial values in their place{salvage}{cause}",
                 group_names(&ids)
             )
-        })
+        });
+        let outdated = lacked_tables(outdated.into_iter()).map(|tables| {
+            format!(
+                "what is left is from before the restore or clone of {tables} had ended, but has rows that `--from` would \
+                 lose. Bring back a node with a later state if you can. Otherwise drop those tables and run `embedps \
+                 recover` again, or add `--empty` and then restore or clone them again. Both keep the other tables' rows"
+            )
+        });
+        lost.into_iter().chain(outdated).reduce(|lost, outdated| format!("{lost}. Elsewhere, {outdated}"))
     }
 
     fn split_text(&self, restart: &Restart) -> Option<String> {

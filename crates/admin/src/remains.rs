@@ -27,6 +27,20 @@ pub struct Remains {
     pub is_partial: bool,
     /// The names of the tables that were restored or cloned since, and of which it may lack any row.
     pub lacked_tables: Vec<String>,
+    /// Whether it is from before any of the present tables was created, so that it has no row of them.
+    pub predates_all_tables: bool,
+}
+
+impl Remains {
+    /// Whether it has the shard's rows in the tables of its time.
+    fn has_rows(&self) -> bool {
+        match self.source {
+            _ if self.is_partial => false,
+            Source::Replica(_) => true,
+            Source::Relic(_) => self.pushes > 0,
+            Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
+        }
+    }
 }
 
 struct Candidate<'a> {
@@ -122,19 +136,23 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         is_apart: is_apart(it),
         is_partial: it.is_partial,
         lacked_tables: lacked_tables(it),
+        predates_all_tables: it
+            .tables_version
+            .is_some_and(|version| group.map.tables.visible().all(|table| table.id.0 > version)),
     };
     ranked.into_iter().rev().map(describe).collect()
 }
 
 /// Whether starting from the best of these would put initial values in the place of rows that a shard may have had.
 pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
-    let has_rows = |best: &Remains| match best.source {
-        _ if best.is_partial || !best.lacked_tables.is_empty() => false,
-        Source::Replica(_) => true,
-        Source::Relic(_) => best.pushes > 0,
-        Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
-    };
+    let has_rows = |best: &Remains| best.has_rows() && best.lacked_tables.is_empty();
     shard != ShardId::CATALOG && !remains.first().is_some_and(has_rows)
+}
+
+/// Whether a snapshot may take the place of these. It replaces every table, so one that they lack does not justify it.
+pub(crate) fn may_refill(shard: ShardId, remains: &[Remains]) -> bool {
+    let has_a_table = |best: &Remains| best.has_rows() && !best.predates_all_tables;
+    lacks_rows(shard, remains) && !remains.first().is_some_and(has_a_table)
 }
 
 fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {

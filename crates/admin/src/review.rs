@@ -14,7 +14,7 @@ use embedps_protocol::{Address, ClusterMap, Op, Phase, ShardId, Source, SplitSte
 use crate::group::{Group, groups};
 use crate::ownership::settle;
 use crate::plan::{is_alive, is_stuck};
-use crate::remains::lacks_rows;
+use crate::remains::may_refill;
 use crate::restart::restart;
 use crate::text::{group_names, listed};
 use crate::{Remains, Reports, Restart};
@@ -95,7 +95,7 @@ impl Restart {
             return Some(Review::Abandon("another `embedps recover` has started it anew".into()));
         }
         if self.source == Source::Snapshot {
-            let found = now.remains.first().filter(|_| !lacks_rows(self.shard, &now.remains));
+            let found = now.remains.first().filter(|_| !may_refill(self.shard, &now.remains));
             return found.map(|it| Review::Abandon(format!("{} has its rows after all", it.node)));
         }
         let own = now.remains.iter().find(|it| it.node == self.node);

@@ -161,12 +161,7 @@ def test_other_changes_of_groups_are_still_refused(model: Any) -> None:
         AdamW(changed).load_state_dict(old.state_dict())
 
 
-REFUSED = pytest.mark.open_bug("Some optimizer states of 0.3.0 that were split by `ndim` are refused")
-
-
-@pytest.mark.parametrize(
-    "way", ["load_state_dict", "set_optimizer_state_dict", pytest.param("load", marks=REFUSED)]
-)
+@pytest.mark.parametrize("way", ["load_state_dict", "set_optimizer_state_dict", "load"])
 @pytest.mark.parametrize("rates", [(0.005, 0.01), (0.005, 0.005), (0.005, 0.02), (0.0, 0.0)])
 def test_old_groups_go_on_with_rates_set_by_hand(
     client: embedps.Client, model: Any, tmp_path: Path, way: str, rates: tuple[float, float]
@@ -211,7 +206,7 @@ def test_old_groups_load_beside_a_third(model: Any, has_rows: bool) -> None:
     assert contents(model, [new]) == contents(model, [old])
 
 
-@REFUSED
+@pytest.mark.open_bug("Some optimizer states of 0.3.0 that were split by `ndim` are refused")
 def test_an_optimizer_for_each_old_group_loads_its_own_state(model: Any) -> None:
     old, new = ([SGD([it]) for it in groups(model, is_old)] for is_old in (True, False))
     for before, now in zip(old, new, strict=True):

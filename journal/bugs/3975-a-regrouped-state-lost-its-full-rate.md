@@ -11,5 +11,5 @@ Copying it whenever the rates are equal would be wrong for two schedules that en
 
 **Tests.** The three tests of old groups' rates and of a third group, in `test_torch_dimensions.py`.
 
-**Left.** Both of these raise, and work if the old groups are kept. `load` reads only the keys that the new state has, so the hook never sees the biases' full rate.
+**Left.** `load` missed the full rate until [3990](3990-load-missed-the-full-rate-of-old-groups.md). One case still raises, and works if the old groups are kept.
 With an optimizer for each group, `load_state_dict` would need a hook on one that holds no module. That was not built, since it would loosen the check of every optimizer in the process.

@@ -240,6 +240,11 @@ def _planner(weights_only: bool) -> Any:
             for key in self.state_dict.keys() - self.metadata.state_dict_metadata.keys():
                 if is_stand_in(key) or key.rpartition(".")[2] in (FULL_RATE, SAVED_RATE):
                     del self.state_dict[key]
+            # The full rate may have been saved in a group that the stand-ins have since left.
+            for key, path in (self.metadata.planner_data or {}).items():
+                if path[-1] in (FULL_RATE, SAVED_RATE) and key.rpartition(".")[0] + ".lr" in self.state_dict:
+                    self.state_dict.setdefault(key, None)
+                    self.mappings.setdefault(key, path)
             return super().create_local_plan()
 
         def load_bytes(self, read_item: ReadItem, value: io.BytesIO) -> None:

@@ -74,6 +74,7 @@ def test_initializing_all_matrices_is_refused(model: Any) -> None:
         model(IDS)
 
 
+@pytest.mark.skipif(not hasattr(torch.optim, "Muon"), reason="this PyTorch has no Muon")
 def test_muon_refuses_the_rows(model: Any) -> None:
     with pytest.raises(ValueError, match="named stand_in"):
         torch.optim.Muon(it for it in model.parameters() if it.ndim == 2)
@@ -293,3 +294,28 @@ def test_one_graph_sees_a_matrix_and_a_compiled_step_a_vector(model: Any) -> Non
     model(IDS).sum().backward()
     torch.compile(optimizer.step, backend="eager")()
     assert (seen, row(model[0])) == ([2, 1], -1)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_loop_that_the_compiler_gives_up_sees_the_same_shapes(model: Any, is_resumed: bool) -> None:
+    seen = []
+
+    class Subclass(SGD):
+        def step(self, closure: Any = None) -> None:
+            if is_resumed:
+                torch._dynamo.graph_break()
+            for it in self.param_groups[0]["params"]:
+                torch._dynamo.graph_break()
+                seen.append({it.ndim, it.dim(), len(it.shape), len(it.size())})
+
+    def train() -> None:
+        for it in model[0].parameters():
+            torch._dynamo.graph_break()
+            seen.append({it.ndim, it.dim(), len(it.shape), len(it.size())})
+        optimizer.step()
+
+    optimizer = Subclass(model[0].parameters(), 1.0)
+    torch.compiler.reset()
+    for _ in range(2):
+        torch.compile(train, backend="eager")()
+    assert seen == [{2}, {1}] * 2

@@ -4,14 +4,23 @@ To PyTorch and to optimizers it is a vector of one element, so their states and 
 """
 
 import sys
+from collections.abc import Callable
 from traceback import walk_stack
 from types import FrameType
-from typing import Any
+from typing import Any, TypeVar
 
 import torch
 from torch import Tensor
+from torch._dynamo.eval_frame import skip_code
 
 _LIBRARIES = ("torch", "torchrec", "embedps")
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def _never_compiled_alone(function: _Function) -> _Function:
+    """It would be if the compiler gave up its caller, and would then give all callers the same answer."""
+    skip_code(function.__code__)
+    return function
 
 
 class AsMatrix(Tensor):
@@ -19,18 +28,22 @@ class AsMatrix(Tensor):
     __torch_function__: Any = torch._C._disabled_torch_function_impl
 
     @property
+    @_never_compiled_alone
     def shape(self) -> torch.Size:
         return shape_for_caller()
 
     @property
+    @_never_compiled_alone
     def ndim(self) -> int:
         return len(shape_for_caller())
 
+    @_never_compiled_alone
     def dim(self) -> int:
         return len(shape_for_caller())
 
     ndimension = dim
 
+    @_never_compiled_alone
     def size(self, dim: int | None = None) -> Any:
         shape = shape_for_caller()
         return shape if dim is None else shape[dim]
@@ -57,6 +70,7 @@ class Data(AsMatrix):
         return Tensor.detach(self).requires_grad_(self.requires_grad).__reduce_ex__(protocol)
 
 
+@_never_compiled_alone
 def shape_for_caller() -> torch.Size:
     """For the caller of the function that calls this."""
     if torch.compiler.is_dynamo_compiling():
@@ -78,6 +92,7 @@ def _is_program_traced() -> bool:
     return _package(caller) not in _LIBRARIES and "torch.optim.optimizer" not in modules
 
 
+@_never_compiled_alone
 def _is_program(caller: FrameType) -> bool:
     if _package(caller) in _LIBRARIES:
         # These go on to write to it, and then the error tells what to do.
@@ -96,5 +111,6 @@ def _is_program(caller: FrameType) -> bool:
     return True
 
 
+@_never_compiled_alone
 def _package(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]

@@ -77,6 +77,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3921: `recover --from` missed a writer's name that was reused before `upgrade finalize`](3921-a-name-that-was-reused-before-the-upgrade.md)
 - [3922: After a restore and a swap, `recover --from` loaded each table with the other's rows](3922-restored-and-swapped-tables-get-each-others-rows.md)
 - [3923: `recover` gives a writer's name back to a fenced process (open)](3923-recover-gives-a-name-back-to-a-fenced-process.md)
+- [3980: A forgotten writer came back on a shard that went back with the catalog](3980-a-forgotten-writer-went-back-with-the-catalog.md)
+- [3985: A clone made `recover --from` take sound shards back to the snapshot](3985-a-clone-makes-recover-take-sound-shards-back.md)
+- [3986: A failed `recover --from` hid the last whole replica](3986-a-failed-load-hides-the-last-replica.md)
 
 ## Old disks and former members
 
@@ -465,6 +468,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3712: An `alter` of its source failed a clone](3712-an-alter-failed-a-clone.md)
 - [3670: `recover` evicted rows by an old lifetime](3670-recover-evicted-rows-by-an-old-lifetime.md)
 - [3864: A drop that had happened was called refused](3864-a-drop-that-happened-was-refused.md)
+- [3950: Two identical swaps counted as one](3950-two-identical-swaps-counted-as-one.md)
 
 ## PyTorch
 
@@ -585,6 +589,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3971: A pipeline undid half of a pass](3971-a-pipeline-undid-half-a-pass.md)
 - [3975: A regrouped state lost its full rate](3975-a-regrouped-state-lost-its-full-rate.md)
 - [3976: Programs met both shapes of the stand-in](3976-programs-met-both-shapes.md)
+- [3990: `load` missed the full rate of old groups](3990-load-missed-the-full-rate-of-old-groups.md)
+- [3991: A compiled loop saw a vector](3991-a-compiled-loop-saw-a-vector.md)
 
 ## Snapshots, restores and imports
 

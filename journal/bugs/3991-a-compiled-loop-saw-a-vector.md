@@ -12,4 +12,5 @@
 
 **Cost.** It uses Dynamo's private `skip_code`, which was tried on 2.6 and 2.14.
 
-**Left.** On 2.6, compiled autograd raises in `backward()`, and PyTorch cannot save the dense half to a file system whose files have no descriptor. Both were so in 0.3.0.
+**Left.** On 2.6, compiled autograd raises in `backward()`, and PyTorch cannot save the dense half to a file system whose files have no descriptor.
+A rank of `test_a_checkpoint_of_a_wrapped_model_can_be_loaded[compile]` also hangs at times in `destroy_process_group`, for a reason that was not found. All three were so in 0.3.0.

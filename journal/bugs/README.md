@@ -469,6 +469,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3670: `recover` evicted rows by an old lifetime](3670-recover-evicted-rows-by-an-old-lifetime.md)
 - [3864: A drop that had happened was called refused](3864-a-drop-that-happened-was-refused.md)
 - [3950: Two identical swaps counted as one](3950-two-identical-swaps-counted-as-one.md)
+- [3951: At level 1, the second repeat of a swap swapped back](3951-a-second-repeat-swapped-back-at-level-1.md)
 
 ## PyTorch
 

@@ -111,7 +111,7 @@ impl Client {
                     "table {name:?} cannot reserve more former names; first drop one, such as {oldest:?}"
                 )));
             }
-            let keyed = swaps.then(|| {
+            let keyed = (swaps && !renaming.repeats_plain(holders)).then(|| {
                 let (name, key) = (new_name.clone(), embedps_net::random());
                 TableCall::EditVersion(
                     table.clone(),

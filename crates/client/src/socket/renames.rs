@@ -62,6 +62,11 @@ impl Renaming<'_> {
         self.in_doubt.take_if(|it| swaps && self.is_prompt && is_same(it))
     }
 
+    /// Whether the same request without a key may still arrive. A repeat with one would not know it, and would swap back.
+    pub(super) fn repeats_plain(&self, holders: Holders) -> bool {
+        self.in_doubt.as_ref().is_some_and(|it| it.keyed.is_none() && it.holders == holders)
+    }
+
     /// Whether any other earlier call has done its work.
     pub(super) fn is_done(&self, [old, new]: Holders, swaps: bool) -> Result<bool, Error> {
         match self.in_doubt.as_ref().map(|it| it.holders) {
@@ -81,6 +86,15 @@ impl Drop for Renaming<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_repeat_of_a_swap_without_a_key_gets_none() {
+        let (all, holders) = (Renames::default(), |ids: [u64; 2]| ids.map(|id| Some(TableId(id))));
+        let mut renaming = all.begin(["next", "live"].map(String::from), Instant::now());
+        assert!(!renaming.repeats_plain(holders([1, 2])));
+        renaming.in_doubt = Some(Sent { holders: holders([1, 2]), keyed: None });
+        assert_eq!([[1, 2], [3, 2]].map(|it| renaming.repeats_plain(holders(it))), [true, false]);
+    }
 
     #[test]
     fn only_a_prompt_call_for_the_same_tables_passes_for_a_repeat() {

@@ -39,4 +39,5 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - The story of alterations that change nothing has no successor.
 - The judge's upgrades no longer split before `recover --from`, and its bound on memory leaves out the program's own pages, about 20 MiB.
 - The older tests of large deletions are lighter, since their IDs pack small.
+- The unit test of a team's share now refuses a restore only for its new names, and no longer for further positions of present writers.
 - No test checks that level 1 keeps a silent zone's votes. The case of three dead connections passed its last run, and may be fixed.

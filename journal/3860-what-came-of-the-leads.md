@@ -8,7 +8,7 @@
 - [Writers' tombstones were not merged between rival maps.](bugs/3863-a-rival-map-lost-its-forgotten-writers.md) Their bound stops writers, and skips no batch.
 - [A drop that had happened was called refused.](bugs/3864-a-drop-that-happened-was-refused.md)
 - [A drain during its zone's reboot crowded the other zones.](bugs/3865-a-drain-crowded-a-zone-during-a-reboot.md)
-- [Two identical swaps counted as one.](bugs/3950-two-identical-swaps-counted-as-one.md) Its fix was first judged too large for the last day.
+- [Two identical swaps counted as one.](bugs/3950-two-identical-swaps-counted-as-one.md) Its fix was first judged too large.
 
 ## Real, and open
 

@@ -25,6 +25,20 @@ At 09833fd6, two of 15,000 failed. Both are outages, and no row was lost or wron
 - `--splits --seed 7000185`: a new shard removed a dead voter, and 74 ms later another lost its disk. That is the known issue of a disk that is lost during a rebuild.
 - `--seed 7001887`: of five voters, two were in a lost zone, and one of them kept its vote. The shard served, but could not have lost another.
 
+At 166b3a5e, five of the first 27,000 failed. `tests/known_issues/test_failing_seeds.py` replays them.
+
+- **`--rollbacks --seed 8001940` loses rows.** A shard was recovered, and then its three nodes, which also held the catalog, went back to disks from before that. The next `recover` went on from the other nodes' map. That shows a majority of the later history, so the halted replicas deleted themselves (`give_way_to`). It was found too late for a fix. A halted replica should give way only to a group that answers, and never to a map.
+- Two are the lost zone that keeps a vote. In the other two, a lasting fault began within 0.1 s before a third voter was promoted.
+
+## Found in the last fixes
+
+The tester's 26 scenarios ran again at 166b3a5e, and no read was wrong. In one, two shards halted after a node got its old disk and mark back beside a hung disk. That probably equals a machine that is restored with its memory, but 18 staged runs did not repeat it, and those shards' rows were not checked.
+
+Two fixes each caused an outage, which is milder than the loss that it ended. Both are open, with their cases.
+
+- After [3985](bugs/README.md#recover), a table that was being restored counts as present, so `--from` is refused. `predates_all_tables` should also accept the tables of `loaded_after`.
+- After [3980](bugs/README.md#recover), a full list of tombstones has `unlisted_through` postdated too, which blocks every name. That is needed only if it is above the rolled-back map's newest tombstone.
+
 ## The Python tests at a load of 240
 
 Five of 2,056 failed. Two form clusters of 512 and 1,024 shards, whose syncs did not end in time; they now run with the heavy tests.

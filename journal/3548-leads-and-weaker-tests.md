@@ -7,6 +7,7 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table.
 - Two identical swaps at once count as one at level 1.
 - Until a rolled-back catalog is recovered, nothing blocks a forgotten name on a shard that serves from old disks (bugs/3980).
+- A shard that is rolled back with the catalog can hear of a restore before `recover` runs, and then serve that table as initial values (bugs/3918).
 - The map's `loads` are not merged between rival maps, and an old `restored_as` may claim a newer table's rows.
 - `save` may accept a replay if two counters of batches happen to take turns as one (bugs/3822).
 - In a process group, a custom optimizer that skips the gradient but adds noise to its parameters is pushed (bugs/3823).

@@ -119,7 +119,8 @@ def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
         cluster.run("snapshot", str(tmp_path / "snapshot"))
         old_disks = save([node for node in cluster.nodes if node not in others])
         cluster.run("restore", str(tmp_path / "snapshot"))
-        recover_two_lines(cluster, old_disks, shard, new_tables=1)
+        # The other shard goes back to before the restore.
+        recover_two_lines(cluster, old_disks, shard, new_tables=1, force=["--force", "all", "--empty"])
         (aside,) = (it for name, it in reader.tables(PATIENCE_S).items() if name.startswith("counts."))
         assert [set(it.pull(ids, PATIENCE_S).flat) for it in (table, aside)] == [{1}, {0}]
         with pytest.raises(embedps.TableRestored):

@@ -730,3 +730,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3910: A test took a decline for a verdict](3910-a-test-took-a-decline-for-a-verdict.md)
 - [3942: Three scenarios of the judge could not pass](3942-scenarios-that-could-not-pass.md)
 - [3943: The simulator left a node on the old release, and then demanded a split](3943-the-simulator-left-a-node-on-the-old-release.md)
+- [3918: Two fixes met in one test](3918-two-fixes-met-in-one-test.md)

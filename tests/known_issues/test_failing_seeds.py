@@ -7,7 +7,7 @@ import pytest
 
 from cluster import PROGRAM
 
-DELETES = pytest.mark.open_bug("`recover` can delete replicas from before an earlier `recover`", always=False)
+DELETES = pytest.mark.open_bug("Old disks from before a `recover` can lose their replicas", always=False)
 PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
 
 

@@ -1,7 +1,9 @@
 """`recover` gives a table that was restored or cloned its own rows, or leaves its shards closed."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
@@ -178,3 +180,32 @@ def test_tables_that_were_restored_and_swapped_do_not_get_each_others_rows(
         path = later
     cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME)
     assert rows(cluster, "live", "trial") == [{2}, {1}]
+
+
+def test_a_half_restored_replica_does_not_keep_the_snapshot_out(start_cluster: StartCluster) -> None:
+    """If the kill comes too late, the replica has all rows, and the outcome is the same."""
+    cluster, size = start_cluster(4, shards=1), 400_000
+    cluster.wait_settled()
+    away = next(it for it in cluster.replicas(0) if it is not cluster.leader(0))
+    others = [it for it in cluster.replicas(0) if it is not away]
+
+    def applied() -> int:
+        members = cluster.status()["shards"][0]["members"]
+        return int(next(it["applied"] for it in members if it["node"] == away.address))
+
+    with cluster.connect() as client, ThreadPoolExecutor() as pool:
+        client.table("t", 32).load(np.ones((size, 32), np.float32))
+        path = snapshot(cluster)
+        cluster.verify()
+        before = applied()
+        restoring = pool.submit(client.restore, path)
+        while applied() < before + 3 and not restoring.done():
+            pass
+        away.kill()
+        restoring.result(PATIENCE_S)
+    destroy(others)
+    away.start()
+    eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
+    cluster.run("recover", "--yes", "--from", path, "--same-table", "t")
+    with cluster.connect() as client:
+        assert counts(client.table("t"), ids=np.arange(0, size, 7)) == {1}

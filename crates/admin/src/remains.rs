@@ -8,6 +8,8 @@
 //! checkpoint give way to a log of a later term, as in an election, unless the group has halted. Committed pushes never do: a later
 //! term lacks them only if a majority has lost them.
 
+use std::collections::BTreeSet;
+
 use embedps_protocol::{Address, History, Position, ShardId, Source, Tenancy};
 
 use crate::group::Group;
@@ -27,7 +29,7 @@ pub struct Remains {
     pub is_partial: bool,
     /// The names of the tables that were restored or cloned since, and of which it may lack any row.
     pub lacked_tables: Vec<String>,
-    /// Whether it is from before any of the present tables was created, so that it has no row of them.
+    /// Whether it is from before any of the present tables was created, or put in place by its restore or clone.
     pub predates_all_tables: bool,
 }
 
@@ -129,6 +131,10 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
             .map(|table| table.name.clone())
             .collect()
     };
+    let predates_all_tables = |version| {
+        let loaded = BTreeSet::from_iter(group.map.loaded_after(version).map(|table| table.id));
+        group.map.tables.visible().all(|table| table.id.0 > version || loaded.contains(&table.id))
+    };
     let describe = |it: &Candidate| Remains {
         node: it.node.clone(),
         source: it.source,
@@ -136,9 +142,7 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         is_apart: is_apart(it),
         is_partial: it.is_partial,
         lacked_tables: lacked_tables(it),
-        predates_all_tables: it
-            .tables_version
-            .is_some_and(|version| group.map.tables.visible().all(|table| table.id.0 > version)),
+        predates_all_tables: it.tables_version.is_some_and(predates_all_tables),
     };
     ranked.into_iter().rev().map(describe).collect()
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
     Address, History, HistoryId, Holder, Loss, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
-    ReplicaReport, ShardId,
+    ReplicaReport, ShardId, TableLoad,
 };
 use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 use fixtures::{SHARD, at, map, well};
@@ -157,6 +157,22 @@ fn nothing_is_said_to_be_lost_only_while_a_majority_is_intact() {
     assert_eq!(says_so(|replica| replica.rolled_back = true), [false; 2]);
     assert_eq!(says_so(|replica| replica.whole = false), [false; 2]);
     assert_eq!(says_so(|replica| replica.id = ReplicaId(99)), [false; 2]);
+}
+
+#[test]
+fn a_snapshot_replaces_a_half_restored_replica_unless_it_has_another_table() {
+    let is_refilled = |ids: &[u64], tables_version| {
+        let (mut map, mut reports) = (map(NODES), stalled(&["a"]));
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        ids.iter().for_each(|id| map.tables.keep(Table::new(TableId(*id), format!("t{id}"), spec)));
+        map.loads.insert(TableId(5), TableLoad { version: 8, restored_as: None });
+        node(&mut reports, "a").replicas.iter_mut().for_each(|it| it.tables_version = Some(tables_version));
+        let options = RecoveryOptions { from_snapshot: true, ..RecoveryOptions::default() };
+        let plan = RecoveryPlan::draw_with(&map, &[reports], &options);
+        plan.restarts.iter().any(|it| it.source == Source::Snapshot)
+    };
+    assert_eq!([4, 5, 7, 8].map(|version| is_refilled(&[5], version)), [true, true, true, false]);
+    assert_eq!([4, 5, 7, 8].map(|version| is_refilled(&[1, 5], version)), [false; 4]);
 }
 
 #[test]

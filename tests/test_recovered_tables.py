@@ -172,3 +172,24 @@ def test_a_forgotten_writer_is_blocked_on_a_shard_that_went_back_with_the_catalo
         before = table.pull(IDS, PATIENCE_S)
         count(table, IDS, batch=0).result(PATIENCE_S)
         assert tally(table.pull(IDS, PATIENCE_S) - before) == {1: len(IDS)}
+
+
+@pytest.mark.heavy
+def test_a_writer_that_was_never_forgotten_resumes_though_the_tombstones_are_full(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(6, shards=2)
+    others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
+
+    def forget_some(first: int) -> None:
+        with cluster.connect() as client:
+            for nth in range(first, 16 << 10, 32):
+                client.forget_writer(f"old{nth}", PATIENCE_S)
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(forget_some, range(32)))
+    train(cluster, "kept", 5)
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    forget(cluster, "another")
+    recover_two_lines(cluster, old_disks, shard, 0, [])
+    assert position(cluster, "kept") == 5

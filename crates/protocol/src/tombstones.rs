@@ -2,7 +2,7 @@
 //!
 //! They are part of the map, which every node stores, and so outlive the catalog's disks. Level 1 keeps none.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embedps_table::{TableId, name_hash};
@@ -34,6 +34,19 @@ struct ForgottenWriters {
     unlisted_through: u64,
     /// The last version to which any have been [postdated](ClusterMap::postdate_forgotten_writers).
     postdated_to: u64,
+}
+
+impl ForgottenWriters {
+    /// Whether `other` may lack a name that has given way here.
+    ///
+    /// Versions alone do not tell, since a catalog that was rolled back uses them again. But if both list mostly the same later
+    /// names at the same versions, their lines parted only after those that have given way.
+    fn has_unlisted_news_for(&self, other: &Self) -> bool {
+        let theirs = BTreeSet::from_iter(&other.listed);
+        let shared =
+            self.listed.iter().filter(|it @ (_, at)| *at >= self.unlisted_through && theirs.contains(it));
+        self.unlisted_through > other.unlisted_through && shared.count() <= self.listed.len() / 2
+    }
 }
 
 impl Tombstones {
@@ -78,7 +91,7 @@ impl Tombstones {
         for (team, theirs) in &other.writers {
             let own = self.writers.entry(*team).or_default();
             let (listed, unlisted) = (BTreeMap::from_iter(own.listed.iter().copied()), own.unlisted_through);
-            if theirs.unlisted_through > unlisted {
+            if theirs.has_unlisted_news_for(own) {
                 own.unlisted_through = tables_version;
             }
             let news = theirs.listed.iter().filter(|(hash, at)| at > listed.get(hash).unwrap_or(&unlisted));
@@ -122,9 +135,10 @@ impl ClusterMap {
         let known = rolled_back.map_or(&before, |it| &it.tombstones);
         for (team, own) in &mut Arc::make_mut(&mut self.tombstones).writers {
             let known = known.writers.get(team).cloned().unwrap_or_default();
+            let known_through = if own.has_unlisted_news_for(&known) { 0 } else { own.unlisted_through };
             let (listed, unlisted) = (BTreeMap::from_iter(known.listed), known.unlisted_through);
             let names = own.listed.iter_mut().map(|(hash, at)| (at, *listed.get(hash).unwrap_or(&unlisted)));
-            for (at, known_at) in names.chain([(&mut own.unlisted_through, unlisted)]) {
+            for (at, known_at) in names.chain([(&mut own.unlisted_through, known_through)]) {
                 if *at > known_at.min(through) {
                     *at = version.max(*at);
                     own.postdated_to = own.postdated_to.max(*at);

@@ -176,8 +176,8 @@ impl Takeover {
 #[cfg(test)]
 mod tests {
     use embedps_protocol::{
-        Change, ClusterMap, History, MapDelta, Membership, Order, OrderStep, Placement, Position, Reign,
-        ReplicaId, ShardId, Team,
+        Change, ClusterMap, History, Level, MapDelta, Membership, Order, OrderStep, Placement, Position,
+        Reign, ReplicaId, ShardId, Team,
     };
     use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSpec};
 
@@ -204,16 +204,60 @@ mod tests {
         }
     }
 
+    fn map_at_level_2() -> ClusterMap {
+        let placement = Placement { members: Membership::default(), target: Vec::new() };
+        ClusterMap { level: Level::SECOND, ..map_with(placement) }
+    }
+
+    fn forget(map: &mut ClusterMap, name: &str) {
+        let position = Position { index: map.version + 1, term: 1, reign: Reign(1) };
+        let changes = vec![Change::WriterForgotten(Team::UNCONFINED, name.into())];
+        assert!(map.apply(&MapDelta { from: map.claim().position, to: position, changes }));
+    }
+
+    fn stopped(map: &ClusterMap, version: u64) -> Option<[bool; 3]> {
+        map.tombstones.postdated_after(version).map(|it| ["early", "late", "kept"].map(it))
+    }
+
+    fn fill_the_tombstones(map: &mut ClusterMap) {
+        (0..16 << 10).for_each(|nth| forget(map, &format!("w{nth}")));
+    }
+
+    #[test]
+    fn a_full_list_of_tombstones_stops_only_the_writer_that_a_rolled_back_catalog_lacks() {
+        let mut old = map_at_level_2();
+        forget(&mut old, "early");
+        fill_the_tombstones(&mut old);
+        let (mut lost, mut merged) = (old.clone(), old.clone());
+        forget(&mut lost, "late");
+        merged.keep_forgotten_writers(&lost);
+        let outcomes = [lost, merged].map(|mut map| {
+            let version = map.tables.version;
+            map.postdate_forgotten_writers(version, Some(&old));
+            stopped(&map, version)
+        });
+        assert_eq!(outcomes, [Some([false, true, false]); 2]);
+    }
+
+    #[test]
+    fn all_writers_stop_if_a_tombstone_that_a_rolled_back_catalog_lacks_has_given_way() {
+        let mut old = map_at_level_2();
+        let mut lost = old.clone();
+        forget(&mut lost, "late");
+        fill_the_tombstones(&mut lost);
+        // After the rollback it uses the same versions again, and one of them for the same name.
+        ["early", "w0"].into_iter().for_each(|name| forget(&mut old, name));
+        let mut merged = old.clone();
+        merged.keep_forgotten_writers(&lost);
+        for mut map in [lost, merged] {
+            let version = map.tables.version;
+            map.postdate_forgotten_writers(version, Some(&old));
+            assert!(matches!(stopped(&map, version), Some([_, true, true])));
+        }
+    }
+
     #[test]
     fn shards_stop_once_the_writers_that_a_rolled_back_catalog_lacks() {
-        let forget = |map: &mut ClusterMap, name: &str| {
-            let position = Position { index: map.version + 1, term: 1, reign: Reign(1) };
-            let changes = vec![Change::WriterForgotten(Team::UNCONFINED, name.into())];
-            assert!(map.apply(&MapDelta { from: map.claim().position, to: position, changes }));
-        };
-        let stopped = |map: &ClusterMap, version| {
-            map.tombstones.postdated_after(version).map(|it| ["early", "late", "kept"].map(it))
-        };
         let mut map = map_with(Placement { members: Membership::default(), target: Vec::new() });
         forget(&mut map, "early");
         let old = map.clone();

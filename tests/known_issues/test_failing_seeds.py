@@ -9,6 +9,9 @@ from cluster import PROGRAM
 
 DELETES = pytest.mark.open_bug("Old disks from before a `recover` can lose their replicas", always=False)
 PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+CUT_LINK = pytest.mark.open_bug("A broken link between two nodes can cost a shard a voter", always=False)
+SLOW_SPLIT = pytest.mark.open_bug("A split can be very slow beside frequent snapshots", always=False)
+LEFT_OUT = pytest.mark.open_bug("An old node that joins during `upgrade finalize` is ignored", always=False)
 
 
 @pytest.mark.parametrize(
@@ -18,6 +21,13 @@ PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False
         pytest.param("lasting", 8001136, marks=PAIRS),
         pytest.param("splits", 8000123, marks=PAIRS),
         pytest.param("alterations", 8001869, marks=PAIRS),
+        pytest.param("alterations", 8003390, marks=PAIRS),
+        pytest.param("writers", 8003390, marks=PAIRS),
+        pytest.param("cuts", 8002345, marks=PAIRS),
+        pytest.param("upgrades", 8002010, marks=PAIRS),
+        pytest.param("lasting", 8003616, marks=CUT_LINK),
+        pytest.param("cuts", 8002520, marks=SLOW_SPLIT),
+        pytest.param("upgrades", 8002393, marks=LEFT_OUT),
     ],
 )
 def test_the_simulated_cluster_keeps_its_promises(mode: str, seed: int) -> None:

@@ -100,6 +100,7 @@ impl Replica {
             _ if is_member => self.adopt_members(cx, members),
             _ if self.awaits_map_for(&members, &holder) => {}
             _ if self.may_have_forked_from(cx, &members) => self.begin_parting(cx, members),
+            _ if self.is_replaced_only_in_map(&members, &holder) => self.retire(cx),
             _ => self.give_way_to(cx, &members),
         }
     }
@@ -141,6 +142,13 @@ impl Replica {
         self.shard == ShardId::CATALOG
             && *holder != Holder::Catalog
             && members.may_lack_pushes_of(&self.meta.members)
+    }
+
+    /// A map may outlast every disk of the later history that it shows. So the rows stay until that answers (`node/spares.rs`).
+    fn is_replaced_only_in_map(&self, members: &Membership, holder: &Holder) -> bool {
+        self.shard != ShardId::CATALOG
+            && *holder == Holder::Catalog
+            && members.history.id != self.history().id
     }
 
     pub(super) fn is_parting(&self) -> bool {
@@ -245,7 +253,7 @@ impl Replica {
     /// After `recover` the members may be one disk, and the replicas that it replaced are all that stands behind it. Such a
     /// replica *retires*: it falls silent, and writes all that it has to a last checkpoint, which it leaves behind. That frees the
     /// node's log, which the other shards need, and its place for a replica of the new history. The checkpoint stays until a whole
-    /// copy has taken its place on the disk, or the map shows that majority. Until then another `recover` can start from it.
+    /// copy has taken its place on the disk, or a voter of that majority answers. Until then another `recover` can start from it.
     ///
     /// Of five replicas, the first copy makes only two. It is a gain all the same, unless the checkpoint has more pushes than
     /// the new history, or may have since it cannot be read. Then the copy *spares* it, and stays in memory until another makes the majority.

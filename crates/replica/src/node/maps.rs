@@ -305,7 +305,7 @@ impl Node {
         let relics = relics.filter(|(shard, head)| !is_in_doubt(**shard, head));
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
-        useless.into_iter().for_each(|shard| self.give_up_checkpoint(shard));
+        useless.into_iter().for_each(|shard| self.give_up_unlisted_checkpoint(shard));
     }
 }
 

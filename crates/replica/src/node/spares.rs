@@ -3,6 +3,9 @@
 //! A repair does not wait for a disk that has no room, so all voters may have an old checkpoint or none. Should they crash, this
 //! one is the best that `recover` could find. The node asks them to dismiss it as a stranger with nothing to show, which a
 //! replica does only if its last checkpoint has succeeded.
+//!
+//! In either mode, the checkpoint of a history that `recover` has replaced waits for that answer too. The members that the map
+//! shows may all have gone back to disks from before that run, and then such checkpoints are all that is left of the shard.
 
 use std::collections::BTreeMap;
 
@@ -21,10 +24,26 @@ impl Node {
     /// A majority goes on without this node's replica of the shard.
     pub(super) fn give_up_checkpoint(&mut self, shard: ShardId) {
         if self.cx.is_in_memory(shard) && self.checkpoints.contains_key(&shard) {
-            self.spares.entry(shard).or_insert_with(|| ReplicaId(self.cx.nonce()));
+            self.keep_as_spare(shard);
         } else {
             self.delete_checkpoint(shard);
         }
+    }
+
+    /// As [`Node::give_up_checkpoint`], if only the map says so.
+    pub(super) fn give_up_unlisted_checkpoint(&mut self, shard: ShardId) {
+        let relic_and_group = self.relic(shard).zip(self.cx.placement(shard));
+        let is_replaced =
+            relic_and_group.is_some_and(|(relic, it)| relic.history.id != it.members.history.id);
+        if is_replaced && shard != ShardId::CATALOG {
+            self.keep_as_spare(shard);
+        } else {
+            self.give_up_checkpoint(shard);
+        }
+    }
+
+    fn keep_as_spare(&mut self, shard: ShardId) {
+        self.spares.entry(shard).or_insert_with(|| ReplicaId(self.cx.nonce()));
     }
 
     pub(super) fn tick_spares(&mut self) {

@@ -511,3 +511,25 @@ fn a_claim_that_a_client_has_shown_before_a_leap_halts_nothing_after_it() {
         assert!(!world.run_until(ms(10_000), |world| has_halted(world, ShardId::CATALOG)));
     });
 }
+
+/// The map shows a majority of the later history, which no disk has any more.
+#[test]
+fn replicas_from_before_a_recover_do_not_give_way_to_a_map() {
+    tell(twelve_nodes, |world| {
+        let (shard, nodes, _) = apart(world);
+        hide_from_workers(world, &world.running());
+        world.run_for(ms(1000));
+        let disks = save(world, &nodes);
+        world.recover_by_force(world.leader(shard).unwrap(), shard);
+        let has_regrown = |world: &World| {
+            let members = world.map().unwrap().placement(shard).unwrap().members.clone();
+            !members.history.replaced.is_empty() && members.voters.len() == 3
+        };
+        assert!(world.run_until(ms(30_000), has_regrown));
+        world.expect_refusal_of(shard);
+        reboot_onto(world, disks);
+        world.run_for(ms(3000));
+        assert!(nodes.iter().all(|node| world.has_checkpoint(*node, shard)), "the last rows are deleted");
+        world.recover_without_loss();
+    });
+}

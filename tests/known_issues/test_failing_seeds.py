@@ -7,14 +7,12 @@ import pytest
 
 from cluster import PROGRAM
 
-DELETES = pytest.mark.open_bug("Old disks from before a `recover` can lose their replicas", always=False)
 PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
 
 
 @pytest.mark.parametrize(
     ("mode", "seed"),
     [
-        pytest.param("rollbacks", 8001940, marks=DELETES),
         pytest.param("lasting", 8001136, marks=PAIRS),
         pytest.param("splits", 8000123, marks=PAIRS),
         pytest.param("alterations", 8001869, marks=PAIRS),

@@ -8,7 +8,6 @@ from test_rollbacks import save
 
 
 @pytest.mark.parametrize("case", ["plain", "forced", "control", "every_disk", "others_stopped"])
-@pytest.mark.open_bug("Old disks from before a `recover` can lose their replicas", always=False)
 def test_recover_keeps_the_replica_that_its_plan_starts_from(start_cluster: StartCluster, case: str) -> None:
     cluster = start_cluster(6, shards=2)
     others = cluster.replicas(sound := shard_apart_from_the_catalog(cluster))

@@ -7,7 +7,6 @@ import pytest
 
 from cluster import PROGRAM
 
-DELETES = pytest.mark.open_bug("Old disks from before a `recover` can lose their replicas", always=False)
 PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
 CUT_LINK = pytest.mark.open_bug("A broken link between two nodes can cost a shard a voter", always=False)
 SLOW_SPLIT = pytest.mark.open_bug("A split can be very slow beside frequent snapshots", always=False)
@@ -17,7 +16,6 @@ LEFT_OUT = pytest.mark.open_bug("An old node that joins during `upgrade finalize
 @pytest.mark.parametrize(
     ("mode", "seed"),
     [
-        pytest.param("rollbacks", 8001940, marks=DELETES),
         pytest.param("lasting", 8001136, marks=PAIRS),
         pytest.param("splits", 8000123, marks=PAIRS),
         pytest.param("alterations", 8001869, marks=PAIRS),

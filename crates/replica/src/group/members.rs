@@ -219,13 +219,21 @@ impl Replica {
         matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
     }
 
+    /// The map shows a majority without it. Its disk may lack room for the last checkpoint, so its node asks whether that is needed.
+    pub(crate) fn is_overdue_to_retire(&self, cx: &Context) -> bool {
+        self.is_retiring()
+            && cx.placement(self.shard).is_some_and(|it| {
+                it.members.history.replaces(self.history().id) && cx.is_held_by_majority(&it.members)
+            })
+    }
+
     /// Such a one takes its whole log for committed, and no other may learn that from it.
     pub(super) fn leaves_history(&self) -> bool {
         self.is_retiring() || self.takeover.is_some()
     }
 
     /// The group goes on with these members, of which this replica is none.
-    fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
+    pub(crate) fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
         if cx.is_held_by_majority(members) {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
             self.end(cx, Fate::Removed);

@@ -48,11 +48,15 @@ impl Node {
 
     pub(super) fn tick_spares(&mut self) {
         // A new replica of the shard keeps the checkpoint until it has written its own.
-        self.spares
-            .retain(|shard, _| self.checkpoints.contains_key(shard) && !self.replicas.contains_key(shard));
+        self.spares.retain(|shard, _| match self.replicas.get(shard) {
+            Some(replica) => replica.is_overdue_to_retire(&self.cx),
+            None => self.checkpoints.contains_key(shard),
+        });
         let Some(map) = self.cx.map.clone().filter(|_| self.cx.ticks.is_multiple_of(ASKING_TICKS)) else {
             return;
         };
+        let overdue = self.replicas.iter().filter(|(_, it)| it.is_overdue_to_retire(&self.cx));
+        Vec::from_iter(overdue.map(|(shard, _)| *shard)).into_iter().for_each(|it| self.keep_as_spare(it));
         for (&shard, &from) in &self.spares {
             if let Some(placement) = map.placement(shard) {
                 ask_to_dismiss(
@@ -68,9 +72,18 @@ impl Node {
 
     /// A note has come for a replica that is not here.
     pub(super) fn hear_of_spare(&mut self, shard: ShardId, to: ReplicaId, body: &Body) {
-        let is_answer = matches!(body, Body::Dismissed { .. }) && self.spares.get(&shard) == Some(&to);
-        if is_answer && !self.replicas.contains_key(&shard) {
-            self.delete_checkpoint(shard);
+        let Body::Dismissed { members, .. } = body else { return };
+        let is_of_the_map =
+            self.cx.placement(shard).is_some_and(|it| members.history.includes(it.members.history.id));
+        if self.spares.get(&shard) != Some(&to) || !is_of_the_map || !self.cx.is_held_by_majority(members) {
+            return;
+        }
+        match self.replicas.get(&shard) {
+            None => self.delete_checkpoint(shard),
+            Some(replica) if replica.is_overdue_to_retire(&self.cx) => {
+                self.with(shard, |replica, cx| replica.give_way_to(cx, members));
+            }
+            Some(_) => {}
         }
     }
 }

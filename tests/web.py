@@ -41,9 +41,10 @@ def open_http(cluster: Cluster) -> list[str]:
     """Restarts the nodes with an HTTP port each, and returns their URLs."""
     urls = []
     for node in cluster.nodes:
-        with free_address() as address:
-            node.arguments += ["--http", address]
-            node.restart()
+        # Another test could be given the port while the node is down.
+        address = cluster.closing.enter_context(free_address())
+        node.arguments += ["--http", address]
+        node.restart()
         urls.append(f"http://{address}")
     return urls
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -17,6 +18,8 @@ from cluster import PATIENCE_S, PROGRAM, eventually, reserve_port
 
 ray = pytest.importorskip("ray")
 IDS = np.arange(1000)
+# Without one, Ray clusters that start together on a new machine race to write ~/.ray/auth_token.
+RAY_TOKEN = secrets.token_hex(32)
 DRIVER = """
 import os, sys, numpy as np, ray, embedps, embedps.ray
 address, data, port, way = sys.argv[1:]
@@ -59,6 +62,7 @@ def machines(monkeypatch: pytest.MonkeyPatch, marks: Path) -> Iterator[Any]:
     from ray.cluster_utils import Cluster
 
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
+    monkeypatch.setenv("RAY_AUTH_TOKEN", RAY_TOKEN)
     monkeypatch.setenv("EMBEDPS_TOKEN", "sesame")
     monkeypatch.setenv("EMBEDPS_MARK_DIR", str(marks))
     machines, small = Cluster(), {"object_store_memory": 80 << 20, "include_dashboard": False}
@@ -159,7 +163,7 @@ def test_a_start_goes_where_the_data_is(
                 assert (client.table("t").pull(IDS, timeout=PATIENCE_S) == 1).all()
 
         for address in first[1:]:
-            machines.remove_node(machine_of(machines, address))
+            retire(machines, machine_of(machines, address))
         with pytest.raises(embedps.Error, match="no majority"):
             start(str(tmp_path), **options)
         assert len(list(tmp_path.glob("127.*"))) == 3 and not pid_of(first[0], tmp_path)
@@ -220,3 +224,13 @@ def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path:
 
 def machine_of(machines: Any, address: str) -> Any:
     return next(at for at in machines.worker_nodes if address.startswith(f"{at.node_ip_address}:"))
+
+
+def retire(machines: Any, machine: Any) -> None:
+    """Returns once Ray knows. A raylet that takes over a second to say that it leaves is killed unheard."""
+    machines.remove_node(machine)
+    eventually(lambda: machine.node_id not in living(), "Ray to notice")
+
+
+def living() -> set[str]:
+    return {node["NodeID"] for node in ray.nodes() if node["Alive"]}

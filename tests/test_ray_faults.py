@@ -18,7 +18,7 @@ from cluster import PATIENCE_S, eventually, reserve_port
 ray = pytest.importorskip("ray")
 
 from embedps.ray import start  # noqa: E402
-from test_ray import IDS, machine_of, pid_of  # noqa: E402
+from test_ray import IDS, machine_of, pid_of, retire  # noqa: E402
 from test_ray import machines as machines  # noqa: E402
 
 SHAPE = ["--shards", "4", "--grace", "5s"]
@@ -62,7 +62,7 @@ def test_no_empty_cluster_is_formed_beside_the_data(
         fill(cluster.address)
     if change == "new IP addresses":
         for nth, machine in enumerate(list(machines.worker_nodes)):
-            machines.remove_node(machine)
+            retire(machines, machine)
             add_machine(machines, f"127.0.0.{13 + nth}")
     with reserve_port() as other:
         port = other.getsockname()[1] if change == "another port" else port
@@ -105,7 +105,7 @@ def test_machines_that_return_with_their_data_get_nodes(
 ) -> None:
     """Ray loses two of the three machines at once, and they come back with their disks.
     The shards must serve again, though spares were given empty nodes meanwhile."""
-    machines.remove_node(machine_of(machines, "127.0.0.6:"))
+    retire(machines, machine_of(machines, "127.0.0.6:"))
     with start(str(tmp_path), create=True, nodes=3, port=port, init_arguments=SHAPE) as cluster:
         fill(cluster.address)
         for nth in range(spares):
@@ -180,7 +180,7 @@ def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_it
 
     with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
         late = cluster.address.split(",")[0]
-    machines.remove_node(machine_of(machines, late))
+    retire(machines, machine_of(machines, late))
     with start(str(tmp_path), nodes=3, cpus=2, port=port):
         _running = [train.remote() for _ in range(10)]
         add_machine(machines, late.partition(":")[0])

@@ -12,7 +12,7 @@ from cluster import eventually
 pytest.importorskip("ray")
 
 from embedps.ray import _run, start
-from test_ray import machine_of, pid_of
+from test_ray import machine_of, pid_of, retire
 from test_ray import machines as machines
 from test_ray_faults import add_machine, fill, rows
 from test_ray_faults import port as port
@@ -48,7 +48,7 @@ def test_a_spare_that_has_another_jobs_node_is_given_to_no_worker(
 ) -> None:
     ours, theirs = tmp_path / "ours", tmp_path / "theirs"
     with start(str(ours), create=True, nodes=3, cpus=2, port=port) as first:
-        machines.remove_node(machine_of(machines, "127.0.0.6:"))
+        retire(machines, machine_of(machines, "127.0.0.6:"))
         machines.add_node(num_cpus=5, node_ip_address="127.0.0.7", object_store_memory=80 << 20)
         with start(str(theirs), create=True, cpus=3, port=port, init_arguments=["--replicas=1"]) as second:
             add_machine(machines, "127.0.0.8")

@@ -12,7 +12,7 @@ from cluster import PATIENCE_S, eventually
 ray = pytest.importorskip("ray")
 
 from embedps.ray import start  # noqa: E402
-from test_ray import machine_of  # noqa: E402
+from test_ray import living, machine_of, retire  # noqa: E402
 from test_ray import machines as machines  # noqa: E402
 from test_ray_faults import fill, rows  # noqa: E402
 from test_ray_faults import port as port  # noqa: E402
@@ -24,11 +24,6 @@ def slow_to_notice(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("RAY_health_check_failure_threshold", "10")
 
 
-def living() -> set[str]:
-    return {node["NodeID"] for node in ray.nodes() if node["Alive"]}
-
-
-@pytest.mark.heavy
 @pytest.mark.heavy
 def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
     machines: Any, tmp_path: Path, port: int
@@ -39,7 +34,7 @@ def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
     def train() -> None:
         time.sleep(3 * PATIENCE_S)
 
-    machines.remove_node(machine_of(machines, "127.0.0.6:"))
+    retire(machines, machine_of(machines, "127.0.0.6:"))
     with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
         fill(cluster.address)
         _running = [train.remote() for _ in range(20)]

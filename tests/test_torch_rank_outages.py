@@ -33,6 +33,12 @@ class Site:
     # By rank. Only the second is on that node.
     ids: list[int]
 
+    def pause(self) -> None:
+        """Returns once every thread has stopped."""
+        os.kill(self.process, signal.SIGSTOP)
+        tasks = Path(f"/proc/{self.process}/task")
+        eventually(lambda: all(") T " in it.read_text() for it in tasks.glob("*/stat")), "the pause")
+
 
 @pytest.fixture
 def site(start_cluster: StartCluster) -> Iterator[Site]:
@@ -87,7 +93,7 @@ def _fail_a_step(rank: int, site: Site) -> None:
                 assert model.dense.item() == -steps, "a step that has raised has moved the dense layers"
             if (rank, steps, failures) == (1, 1, 0):
                 client.flush(PATIENCE_S)
-                os.kill(site.process, signal.SIGSTOP)
+                site.pause()
         client.flush(PATIENCE_S)
         assert [it.table.pull([site.ids[rank]], PATIENCE_S).item() for it in model.towers] == [-2.5, -2.5]
         assert failures >= rank
@@ -122,7 +128,7 @@ def _fail_a_lookup(rank: int, site: Site) -> None:
         pipeline = TrainPipeline(parallel, SGD(model.parameters(), 1), "cpu", ids=model.ids)
         batches = (Batch(torch.tensor([site.ids[rank]])) for _ in range(3))
         if rank == 1:
-            os.kill(site.process, signal.SIGSTOP)
+            site.pause()
         with parallel.join(), suppress(StopIteration):
             while True:
                 try:
@@ -143,9 +149,7 @@ def _fail_an_unnamed_lookup(rank: int, site: Site) -> None:
         parallel = nn.parallel.DistributedDataParallel(model)
         pipeline = TrainPipeline(parallel, SGD(model.parameters(), 1), "cpu", ids=lambda _: {})
         batches = iter([Batch(torch.tensor([site.ids[1]]))])
-        os.kill(site.process, signal.SIGSTOP)
-        tasks = Path(f"/proc/{site.process}/task")
-        eventually(lambda: all(") T " in it.read_text() for it in tasks.glob("*/stat")), "the pause")
+        site.pause()
         with pytest.raises(RuntimeError, match="cannot be repeated"), parallel.join():
             with pytest.raises(embedps.ShardUnavailable):
                 pipeline.progress(batches)

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, eventually, reserve_port
+from cluster import ALL_HOSTS, PATIENCE_S, PROGRAM, eventually, reserve_port
 
 ray = pytest.importorskip("ray")
 IDS = np.arange(1000)
@@ -108,7 +108,7 @@ def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Pa
         assert all(node["zone"].startswith("zone-") for node in status.get("nodes", []))
         return sorted(status["shards"][0]["replicas"]) if status.get("healthy") else []
 
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
         with pytest.raises(embedps.Error, match="did not start"):
             start("/dev/null/no-folder", create=True, **options)
@@ -143,7 +143,7 @@ def test_a_start_goes_where_the_data_is(
     (tmp_path / "secret").write_text(secret)
     monkeypatch.delenv("EMBEDPS_TOKEN")
     monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secret"))
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
         with (
             start(str(tmp_path), create=True, **options) as cluster,
@@ -176,7 +176,7 @@ def test_a_busy_spare_is_passed_over(machines: Any, tmp_path: Path) -> None:
     class Worker:
         def run(self) -> None: ...
 
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         port, worker = reservation.getsockname()[1], Worker.remote()  # type: ignore[attr-defined]
         ray.get(worker.run.remote(), timeout=PATIENCE_S)
         with start(
@@ -191,7 +191,7 @@ def test_the_data_stays_when_the_driver_ends(machines: Any, tmp_path: Path, way:
     """With memory durability, where only a stop in good order writes it to the disks."""
     from embedps.ray import start
 
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         port = reservation.getsockname()[1]
         command = [sys.executable, "-c", DRIVER, machines.address, str(tmp_path), str(port), way]
         done = subprocess.run(command, timeout=2 * PATIENCE_S)
@@ -208,7 +208,7 @@ def test_the_data_stays_when_the_driver_ends(machines: Any, tmp_path: Path, way:
 def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path: Path) -> None:
     from embedps.ray import start
 
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         port = reservation.getsockname()[1]
         command = [sys.executable, "-c", HASTY_DRIVER, machines.address, str(tmp_path), str(port)]
         done = subprocess.run(

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, eventually, reserve_port
+from cluster import ALL_HOSTS, PATIENCE_S, eventually, reserve_port
 
 ray = pytest.importorskip("ray")
 
@@ -29,7 +29,7 @@ pytestmark = pytest.mark.heavy
 
 @pytest.fixture
 def port() -> Iterator[int]:
-    with reserve_port() as reservation:
+    with reserve_port(ALL_HOSTS) as reservation:
         yield reservation.getsockname()[1]
 
 
@@ -64,7 +64,7 @@ def test_no_empty_cluster_is_formed_beside_the_data(
         for nth, machine in enumerate(list(machines.worker_nodes)):
             retire(machines, machine)
             add_machine(machines, f"127.0.0.{13 + nth}")
-    with reserve_port() as other:
+    with reserve_port(ALL_HOSTS) as other:
         port = other.getsockname()[1] if change == "another port" else port
         try:
             cluster = start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE)
@@ -206,7 +206,7 @@ def test_machines_that_ray_knows_by_name_find_their_data_among_other_folders(
         (tmp_path / other / "log").mkdir(parents=True)
     with start(str(tmp_path), create=True, port=port, init_arguments=["--replicas", "1"]) as cluster:
         fill(cluster.address)
-    with reserve_port() as another, pytest.raises(embedps.Error, match="another port"):
+    with reserve_port(ALL_HOSTS) as another, pytest.raises(embedps.Error, match="another port"):
         start(
             str(tmp_path), create=True, port=another.getsockname()[1], init_arguments=["--replicas", "1"]
         ).stop()

@@ -93,3 +93,36 @@ def test_a_squared_gradient_can_be_kept(counter: Embedding) -> None:
     for kept in copy.deepcopy(square), torch.load(io.BytesIO(file.getvalue())):
         assert type(kept) is Tensor
         assert torch.equal(kept, square)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "p.grad = grad - grad.mean(-1, keepdim=True)",
+        "p.grad = grad.where(grad.abs() < 2, 0)",
+        "p.grad = None; p.grad = 0.5 * grad",
+        "copy = grad.clone(); p.grad = None; p.grad = copy - copy.mean()",
+        "p.grad = None; rows(ids).sum().backward(); p.grad.mul_(grad.norm())",
+    ],
+)
+def test_a_computed_gradient_that_comes_to_zero_is_refused(counter: Embedding, change: str) -> None:
+    optimizer, p, ids = SGD(counter.parameters(), 1.0), counter.stand_in, torch.arange(100)
+    counter(ids).sum().backward()
+    with pytest.raises(RuntimeError, match=r"were replaced|is gone"):
+        exec(change, {"p": p, "grad": p.grad, "rows": counter, "ids": ids})
+    step(optimizer, counter)
+    assert row(counter) == -1
+
+
+def test_zeros_clear_a_gradient_that_was_logged_or_clipped(counter: Embedding) -> None:
+    optimizer, p = SGD(counter.parameters(), 1.0), counter.stand_in
+    for is_skipped in False, True, False:
+        counter(IDS).backward()
+        torch.nn.utils.clip_grad_norm_([p], 10)
+        assert p.grad.isfinite().all()
+        if not is_skipped:
+            p.grad.abs().max()
+            optimizer.step()
+            p.grad.abs().max()
+        p.grad = torch.zeros_like(p.grad)
+    assert row(counter) == -2

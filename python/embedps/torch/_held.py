@@ -65,6 +65,8 @@ class Held:
         self.loads = self.resets = 0
         # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
         self.were_diverted = False
+        # Whether the program has computed with gradients that no step has pushed. Zeros may come of that.
+        self.were_operands = False
         # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.
         self.misread: str | None = None
         # Whether the stand-in's value was read since the last pass, so that a factor may depend on it.
@@ -117,7 +119,7 @@ class Held:
 
     def end_step(self) -> None:
         self.stepping, self.watch, self.misread, self.is_value_read = None, None, None, False
-        self.has_step_raised = False
+        self.has_step_raised = self.were_operands = False
 
     def keep(self) -> Callable[[], None]:
         """Returns a function that takes back any `clear` since."""

@@ -142,7 +142,8 @@ def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
         if isinstance(new, RowsGrad) and new.held is held and new.clearings == held.clearings:
             return
         if new is None or held.stepping is None:
-            if new is not None and (isinstance(new, RowsGrad) or held.were_diverted or new.any()):
+            may_be_computed = isinstance(new, RowsGrad) or held.were_diverted or held.were_operands
+            if new is not None and (may_be_computed or new.any()):
                 held.refuse(f"were replaced; {_WAY_OUT}")
             held.clear()
             held.clearings += 1
@@ -337,9 +338,15 @@ def _order_of_norm(name: str, given: dict[str, Any]) -> float | None:
 
 def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
     """A tensor for which the operation answers as for the rows, if there is one."""
-    if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
+    if name.endswith("_like") or name.startswith("new_"):
+        return grad.own
+    if not grad.is_current:
+        grad.held.were_operands = True
+        grad.held.misread = f"{name} had read a gradient from before zero_grad(), which is gone; {_WAY_OUT}"
+    if not grad.reaches_rows:
         return grad.own
     if norm is None:
+        grad.held.were_operands |= bool(grad.held.gradients) and not grad.held.is_pushed
         _norms.refuse_share(grad.held, is_norm=False)
         norm = grad.value()
         _note_misread(grad.held, name)

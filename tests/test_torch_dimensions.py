@@ -21,6 +21,7 @@ from torch.optim import SGD, Adafactor, Adam, AdamW
 from torch.optim.lr_scheduler import LambdaLR
 
 from embedps.torch import Embedding, load, save
+from test_torch_inner_steps import InTurn
 from torch_loops import IDS, row, step, sums
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
@@ -319,3 +320,48 @@ def test_a_loop_that_the_compiler_gives_up_sees_the_same_shapes(model: Any, is_r
     for _ in range(2):
         torch.compile(train, backend="eager")()
     assert seen == [{2}, {1}] * 2
+
+
+@pytest.mark.parametrize("place", ["compiled closure", "compiled step", "compiled hook", "inner hook"])
+def test_closures_and_hooks_clip_the_rows_with_the_matrices(model: Any, place: str) -> None:
+    def clip(*_: Any) -> None:
+        nn.utils.clip_grad_norm_([it for it in rows.parameters() if it.ndim >= 2], 1.0)
+
+    def compute() -> Any:
+        (100 * rows(IDS)).sum().backward()
+        clip()
+
+    torch.compiler.reset()
+    rows = model[0]
+    optimizer = SGD(rows.parameters(), 1.0)
+    if place == "compiled closure":
+        optimizer.step(torch.compile(compute, backend="eager"))
+    elif place == "compiled step":
+        torch.compile(optimizer.step, backend="eager")(compute)
+    elif place == "compiled hook":
+        (100 * rows(IDS)).sum().backward()
+        optimizer.register_step_pre_hook(clip)
+        torch.compile(optimizer.step, backend="eager")()
+    else:
+        (outer := InTurn([rows])).parts[0].register_step_pre_hook(clip)
+        step(outer, rows, 100)
+    assert row(rows) == pytest.approx(-1)
+
+
+def test_a_compiled_step_sees_a_vector_after_a_graph_break(model: Any) -> None:
+    seen, parameter = [], model[0].stand_in
+
+    def look() -> None:
+        seen.append(parameter.ndim)
+        torch._dynamo.graph_break()
+        seen.append(parameter.ndim)
+
+    class Subclass(SGD):
+        def step(self, closure: Any = None) -> None:
+            look()
+            seen.append(parameter.ndim)
+            look()
+
+    torch.compiler.reset()
+    torch.compile(Subclass([parameter], 1.0).step, backend="eager")()
+    assert seen == [1] * 5

@@ -4,7 +4,7 @@ To PyTorch and to optimizers it is a vector of one element, so their states and 
 """
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from traceback import walk_stack
 from types import FrameType
 from typing import Any, TypeVar
@@ -14,6 +14,7 @@ from torch import Tensor
 from torch._dynamo.eval_frame import skip_code
 
 _LIBRARIES = ("torch", "torchrec", "embedps")
+_STEPS = "torch.optim.optimizer"
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
@@ -76,7 +77,8 @@ def shape_for_caller() -> torch.Size:
     if torch.compiler.is_dynamo_compiling():
         is_matrix = _is_program_traced()
     else:
-        is_matrix = not torch.compiler.is_compiling() and _is_program(sys._getframe(2))
+        caller = sys._getframe(2)
+        is_matrix = not torch.compiler.is_compiling() and _is_program(caller, walk_stack(caller))
     return torch.Size([1, 1] if is_matrix else [1])
 
 
@@ -88,27 +90,42 @@ def _is_program_traced() -> bool:
     caller: Any = InstructionTranslator.current_tx().output.current_tx
     while caller.f_globals is globals() and getattr(caller, "parent", None):
         caller = caller.parent
-    modules = (it.f_globals.get("__name__") for it, _ in walk_stack(sys._getframe()))
-    return _package(caller) not in _LIBRARIES and "torch.optim.optimizer" not in modules
+    real = list(walk_stack(sys._getframe(1)))
+    if all(it.f_globals.get("__name__") != _STEPS for it, _ in real):
+        return _package(caller) not in _LIBRARIES
+    traced = [caller]
+    while parent := getattr(traced[-1], "parent", None):
+        traced.append(parent)
+    return _is_program(caller, [*((it, it.lineno) for it in traced), *real])
 
 
 @_never_compiled_alone
-def _is_program(caller: FrameType) -> bool:
+def _is_program(caller: FrameType, stack: Iterable[tuple[Any, int]]) -> bool:
     if _package(caller) in _LIBRARIES:
         # These go on to write to it, and then the error tells what to do.
         return bool(caller.f_globals["__name__"] == "torch.nn.init")
-    for frame, _ in walk_stack(caller):
-        # This calls the program's closure.
-        if frame.f_code.co_name == "compute_and_begin":
+    for frame, _ in stack:
+        name, module = frame.f_code.co_name, frame.f_globals.get("__name__")
+        # These call the program's closure, and its hooks.
+        if name == "compute_and_begin" or (name, module) == ("wrapper", _STEPS):
             return True
-        is_method = frame.f_code.co_varnames[:1] == ("self",)
-        if is_method and isinstance(frame.f_locals.get("self"), torch.optim.Optimizer):
+        if _is_of_optimizer(frame):
             # PyTorch's own steps leave PyTorch only for a closure.
-            if frame.f_code.co_name == "step":
+            if name == "step":
                 return _package(frame) == "torch"
             # A constructor may be running the program's generator of parameters.
             return _package(frame) != _package(caller)
     return True
+
+
+@_never_compiled_alone
+def _is_of_optimizer(frame: Any) -> bool:
+    if frame.f_code.co_varnames[:1] != ("self",):
+        return False
+    if isinstance(frame, FrameType):
+        return isinstance(frame.f_locals.get("self"), torch.optim.Optimizer)
+    # A traced frame has no real `self`.
+    return bool(frame.f_code.co_name == "step")
 
 
 @_never_compiled_alone

@@ -183,8 +183,25 @@ def test_old_groups_go_on_with_rates_set_by_hand(
     else:
         set_optimizer_state_dict(model, new, state["optimizer"])
     before, new.param_groups[0]["lr"] = row(model[0]), 0.0025
+    # Such a state is also that of an optimizer whose matrices had another full rate.
+    if rates[1] != 2 * rates[0]:
+        with pytest.raises(ValueError, match="could jump"):
+            step(new, model[0])
+        new.param_groups[0]["embedps_full_lr"] = 0.01
     step(new, model[0])
     assert row(model[0]) == pytest.approx(before - 0.25)
+
+
+@pytest.mark.parametrize("factor", [0.2, 2])
+def test_old_groups_do_not_make_the_rate_of_the_rows_jump(model: Any, factor: float) -> None:
+    state, changed = AdamW(groups(model, True)).state_dict(), groups(model, False)
+    changed[0]["lr"] *= factor
+    (new := AdamW(changed)).load_state_dict(state)
+    with pytest.raises(ValueError, match="could jump"):
+        step(new, model[0])
+    new.param_groups[0]["embedps_full_lr"] = 0.01
+    step(new, model[0])
+    assert row(model[0]) == -1
 
 
 def test_old_groups_tell_their_full_rate_to_an_optimizer_made_with_another(model: Any) -> None:

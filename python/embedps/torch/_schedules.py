@@ -83,8 +83,10 @@ def _follow_stand_ins(pairs: list[tuple[Group, Group]]) -> None:
         for ours, theirs in pairs:
             if FULL_RATE not in ours or theirs.get("lr") is None or _tells_full_rate(theirs):
                 continue
-            if is_made_as_before or _base(theirs) == _base(saved):
-                theirs[FULL_RATE] = (ours if is_made_as_before else saved)[FULL_RATE]
+            full = (ours if is_made_as_before else saved)[FULL_RATE]
+            # That is a guess. It holds only if both groups are then at the same share of their full rates.
+            if full and math.isclose(_base(theirs) * saved[FULL_RATE], _base(saved) * full, rel_tol=1e-6):
+                theirs[FULL_RATE] = full
                 theirs.pop(SAVED_RATE, None)
 
 

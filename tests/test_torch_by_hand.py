@@ -26,6 +26,9 @@ from torch_loops import counter as counter
         "grad[0].fill_(0)",
         "grad[5:].zero_()",
         "grad[:5] *= 0.1",
+        "for each in grad: each.div_(each.norm() + 1)",
+        "grad.narrow(0, 0, 1).zero_()",
+        "grad.chunk(2)[0].mul_(0.1)",
         "grad[:5].data.mul_(0.1)",
     ],
 )
@@ -126,3 +129,30 @@ def test_zeros_clear_a_gradient_that_was_logged_or_clipped(counter: Embedding) -
             p.grad.abs().max()
         p.grad = torch.zeros_like(p.grad)
     assert row(counter) == -2
+
+
+def test_a_mask_in_the_shape_of_the_parameter_is_refused(counter: Embedding) -> None:
+    optimizer, mask = SGD(counter.parameters(), 1.0), torch.ones_like(counter.stand_in)
+    mask[0] = 0
+    counter(IDS).backward()
+    for call in lambda: counter.stand_in.grad.mul_(mask), optimizer.step:
+        with pytest.raises(RuntimeError, match="such as a mask"):
+            call()
+
+
+def test_an_update_by_hand_of_many_tensors_at_once_is_refused(counter: Embedding) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    counter(IDS).backward()
+    with torch.no_grad():
+        torch._foreach_add_([counter.stand_in], [counter.stand_in.grad], alpha=-1)
+    with pytest.raises(RuntimeError, match="outside an optimizer's step"):
+        step(optimizer, counter)
+
+
+def test_a_pass_from_the_result_of_autograd_grad_is_refused(counter: Embedding) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    gradients = torch.autograd.grad(counter(IDS), [counter.stand_in])
+    with pytest.raises(RuntimeError, match="lacks the rows' gradients"):
+        torch.autograd.backward([counter.stand_in], gradients)
+    step(optimizer, counter)
+    assert row(counter) == -1

@@ -148,6 +148,11 @@ def _before_hooks(link: "weakref.ref[Link]", grad: Tensor | None) -> Tensor | No
             "output or use the table optimizer's weight_decay"
         )
     if arrival is None:
+        if own.held.were_diverted:
+            raise RuntimeError(
+                f"the stand_in of {own.held.names} was given a gradient after torch.autograd.grad, whose "
+                "result lacks the rows' gradients; call backward() on the loss"
+            )
         return None
     arrival.is_probe = len(arrival.stand_in._backward_hooks) > 1
     arrival.grad = new = torch.full_like(grad, _PROBE) if arrival.is_probe else grad

@@ -145,8 +145,13 @@ class Held:
                 "were scaled after the value of their stand_in was read, as in adaptive clipping, and that "
                 "is not the rows' value; leave out the parameters named stand_in"
             )
+        if isinstance(factor, Tensor) and factor.ndim:
+            self.refuse(
+                "were scaled by a tensor with dimensions, such as a mask, but the stand_in has no rows to "
+                "pick; give one factor for all as factor.squeeze(), or mask the module's output"
+            )
         # Its owner may change it.
-        own = factor.detach().to(torch.float32, copy=True).view(()) if isinstance(factor, Tensor) else factor
+        own = factor.detach().to(torch.float32, copy=True) if isinstance(factor, Tensor) else factor
         own = 1 / own if divides else own
         self.gradients = [gradient.times(own) for gradient in self.gradients]
         self.norms_of_all = {order: abs(it * own) for order, it in self.norms_of_all.items()}

@@ -34,6 +34,7 @@ _HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.i
 _METADATA = ("__get__", "size", "stride")
 _COUNTS = ("numel", "nelement")
 _POWERS = ("pow", "__pow__", "square", "float_power", "_foreach_pow")
+_PARTS = ("__iter__", "unbind", "select", "narrow", "chunk", "split", "split_with_sizes", "tensor_split")
 _RAW_MEMORY = ("data_ptr", "untyped_storage", "__dlpack__")
 
 # By the `id` of the stand-in.
@@ -199,7 +200,7 @@ class RowsGrad(Tensor):
                 return copy
             if func == Tensor.data.__set__:
                 return _replace_data(*args)
-            if func in (Tensor.__getitem__, Tensor.__setitem__) and _picks_rows(*args[:2]):
+            if args and isinstance(args[0], RowsGrad) and _picks_rows(func, args):
                 part = _like(args[0], args[0].own)
                 part.is_part, args = True, (part, *args[1:])
             return _note_call(func.__name__, (args, kwargs), func(*args, **kwargs or {}))
@@ -214,7 +215,7 @@ class RowsGrad(Tensor):
             return tree_map_only(Tensor, lambda it: _like(args[0], it), view)
         # A collective's schema does not say that it writes.
         writes = (it.name for it in func._schema.arguments if it.alias_info and it.alias_info.is_write)
-        written = _among([given.get(it) for it in writes] if func.namespace == "aten" else args)
+        written = _among(targets := [given.get(it) for it in writes] if func.namespace == "aten" else args)
         for grad in written:
             _change(grad, name, given)
 
@@ -232,6 +233,9 @@ class RowsGrad(Tensor):
         grads = _among((args, kwargs))
         args, kwargs = tree_map_only(RowsGrad, plain, (args, kwargs))
         result = func(*args, **kwargs)
+        # These count their writes in their kernels, which cannot do so from here.
+        if func._schema.name.startswith("aten::_foreach_"):
+            torch.autograd.graph.increment_version([it for it in tree_leaves(targets) if it is not None])
         if order is None and not name.endswith("_like") and not name.startswith("new_"):
             for held, times in Counter(it.held for it in grads).items():
                 is_changed = not name.startswith("_fused") and any(it.held is held for it in written)
@@ -313,9 +317,11 @@ def _like(grad: RowsGrad, view: Tensor) -> Tensor:
     return new
 
 
-def _picks_rows(tensor: Tensor, index: Any) -> bool:
-    is_all = index is ... or index is None or (isinstance(index, slice) and index == slice(None))
-    return isinstance(tensor, RowsGrad) and not is_all
+def _picks_rows(func: Any, args: Any) -> bool:
+    if func not in (Tensor.__getitem__, Tensor.__setitem__):
+        return func.__name__ in _PARTS
+    index = args[1]
+    return not (index is ... or index is None or (isinstance(index, slice) and index == slice(None)))
 
 
 def _among(arguments: Any) -> list[RowsGrad]:

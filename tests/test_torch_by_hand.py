@@ -113,6 +113,8 @@ def test_a_computed_gradient_that_comes_to_zero_is_refused(counter: Embedding, c
     counter(ids).sum().backward()
     with pytest.raises(RuntimeError, match=r"were replaced|is gone"):
         exec(change, {"p": p, "grad": p.grad, "rows": counter, "ids": ids})
+    with pytest.raises(RuntimeError, match="until zero_grad"):
+        optimizer.step()
     step(optimizer, counter)
     assert row(counter) == -1
 

@@ -145,6 +145,9 @@ def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
         if new is None or held.stepping is None:
             may_be_computed = isinstance(new, RowsGrad) or held.were_diverted or held.were_operands
             if new is not None and (may_be_computed or new.any()):
+                # Without a gradient, a step would forget the refusal, and `zero_grad()` would not end it.
+                if held.flag is None:
+                    set_own_grad(stand_in, torch.zeros_like(stand_in))
                 held.refuse(f"were replaced; {_WAY_OUT}")
             held.clear()
             held.clearings += 1

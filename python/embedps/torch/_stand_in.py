@@ -34,6 +34,7 @@ _HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.i
 _METADATA = ("__get__", "size", "stride")
 _COUNTS = ("numel", "nelement")
 _POWERS = ("pow", "__pow__", "square", "float_power", "_foreach_pow")
+_PARTS = ("__iter__", "unbind", "select", "narrow", "chunk", "split", "split_with_sizes", "tensor_split")
 _RAW_MEMORY = ("data_ptr", "untyped_storage", "__dlpack__")
 
 # By the `id` of the stand-in.
@@ -142,7 +143,11 @@ def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
         if isinstance(new, RowsGrad) and new.held is held and new.clearings == held.clearings:
             return
         if new is None or held.stepping is None:
-            if new is not None and (isinstance(new, RowsGrad) or held.were_diverted or new.any()):
+            may_be_computed = isinstance(new, RowsGrad) or held.were_diverted or held.were_operands
+            if new is not None and (may_be_computed or new.any()):
+                # Without a gradient, a step would forget the refusal, and `zero_grad()` would not end it.
+                if held.flag is None:
+                    set_own_grad(stand_in, torch.zeros_like(stand_in))
                 held.refuse(f"were replaced; {_WAY_OUT}")
             held.clear()
             held.clearings += 1
@@ -198,7 +203,7 @@ class RowsGrad(Tensor):
                 return copy
             if func == Tensor.data.__set__:
                 return _replace_data(*args)
-            if func in (Tensor.__getitem__, Tensor.__setitem__) and _picks_rows(*args[:2]):
+            if args and isinstance(args[0], RowsGrad) and _picks_rows(func, args):
                 part = _like(args[0], args[0].own)
                 part.is_part, args = True, (part, *args[1:])
             return _note_call(func.__name__, (args, kwargs), func(*args, **kwargs or {}))
@@ -213,7 +218,7 @@ class RowsGrad(Tensor):
             return tree_map_only(Tensor, lambda it: _like(args[0], it), view)
         # A collective's schema does not say that it writes.
         writes = (it.name for it in func._schema.arguments if it.alias_info and it.alias_info.is_write)
-        written = _among([given.get(it) for it in writes] if func.namespace == "aten" else args)
+        written = _among(targets := [given.get(it) for it in writes] if func.namespace == "aten" else args)
         for grad in written:
             _change(grad, name, given)
 
@@ -231,6 +236,9 @@ class RowsGrad(Tensor):
         grads = _among((args, kwargs))
         args, kwargs = tree_map_only(RowsGrad, plain, (args, kwargs))
         result = func(*args, **kwargs)
+        # These count their writes in their kernels, which cannot do so from here.
+        if func._schema.name.startswith("aten::_foreach_"):
+            torch.autograd.graph.increment_version([it for it in tree_leaves(targets) if it is not None])
         if order is None and not name.endswith("_like") and not name.startswith("new_"):
             for held, times in Counter(it.held for it in grads).items():
                 is_changed = not name.startswith("_fused") and any(it.held is held for it in written)
@@ -312,9 +320,11 @@ def _like(grad: RowsGrad, view: Tensor) -> Tensor:
     return new
 
 
-def _picks_rows(tensor: Tensor, index: Any) -> bool:
-    is_all = index is ... or index is None or (isinstance(index, slice) and index == slice(None))
-    return isinstance(tensor, RowsGrad) and not is_all
+def _picks_rows(func: Any, args: Any) -> bool:
+    if func not in (Tensor.__getitem__, Tensor.__setitem__):
+        return func.__name__ in _PARTS
+    index = args[1]
+    return not (index is ... or index is None or (isinstance(index, slice) and index == slice(None)))
 
 
 def _among(arguments: Any) -> list[RowsGrad]:
@@ -337,9 +347,15 @@ def _order_of_norm(name: str, given: dict[str, Any]) -> float | None:
 
 def _read(grad: RowsGrad, name: str, norm: Tensor | None) -> Tensor:
     """A tensor for which the operation answers as for the rows, if there is one."""
-    if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
+    if name.endswith("_like") or name.startswith("new_"):
+        return grad.own
+    if not grad.is_current:
+        grad.held.were_operands = True
+        grad.held.misread = f"{name} had read a gradient from before zero_grad(), which is gone; {_WAY_OUT}"
+    if not grad.reaches_rows:
         return grad.own
     if norm is None:
+        grad.held.were_operands |= bool(grad.held.gradients) and not grad.held.is_pushed
         _norms.refuse_share(grad.held, is_norm=False)
         norm = grad.value()
         _note_misread(grad.held, name)

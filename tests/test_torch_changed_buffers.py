@@ -64,3 +64,49 @@ def test_a_pass_is_refused_rather_than_half_undone(
     for _ in data:
         pipeline.progress(batches)
     assert saved(client, model.rows) == expected
+
+
+class Counter(nn.Module):
+    count: Tensor | None
+
+    def __init__(self, count: Tensor | None) -> None:
+        super().__init__()
+        self.register_buffer("count", count)
+
+    def forward(self, rows: Tensor) -> Tensor:
+        if self.count is None:
+            self.count = torch.zeros(())
+        self.count.data.add_(1)
+        return rows
+
+
+def assert_not_repeated(model: FailsOnce) -> None:
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    pipeline = TrainPipeline(model, optimizer, "cpu", ids=lambda batch: {model.rows: batch})
+    with pytest.raises(MemoryError):
+        pipeline.progress(batches := iter([torch.tensor([7, 8])]))
+    try:
+        pipeline.progress(batches)
+    except RuntimeError as error:
+        assert "cannot be repeated" in str(error)
+    torch.testing.assert_close(model.layer.state_dict(), model.state_at_error)
+
+
+def test_a_batch_counts_once_in_a_buffer_that_was_none(client: embedps.Client, name: str) -> None:
+    assert_not_repeated(FailsOnce(sums(client, name), Counter(None)))
+
+
+def test_a_pass_is_undone_if_its_backward_raises(client: embedps.Client, name: str) -> None:
+    def fail_once(_: Tensor) -> None:
+        hook.remove()
+        raise MemoryError
+
+    model = nn.Sequential(rows := Embedding(sums(client, name)), norm := nn.BatchNorm1d(1))
+    hook, optimizer = norm.weight.register_hook(fail_once), torch.optim.SGD(model.parameters(), 1.0)
+    pipeline = TrainPipeline(
+        model, optimizer, "cpu", ids=lambda it: {rows: it}, custom_model_fwd=lambda it: (model(it), None)
+    )
+    with pytest.raises(MemoryError):
+        pipeline.progress(batches := iter([torch.tensor([7, 8])]))
+    pipeline.progress(batches)
+    assert norm.num_batches_tracked.item() == 1

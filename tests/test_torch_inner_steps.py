@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from threading import Event
 from typing import Any
 
@@ -16,7 +17,7 @@ import torch
 from torch import nn
 from torch.optim import SGD
 
-from embedps.torch import Embedding
+from embedps.torch import Embedding, TrainPipeline, load, save
 from torch_loops import IDS, saved, sums
 
 
@@ -99,3 +100,54 @@ def test_a_bad_push_does_not_stop_the_one_queued_behind_it(cluster: Cluster, nam
         with pytest.raises(ValueError):
             client.flush(PATIENCE_S)
         assert [saved(client, it) for it in towers] == [0, -1]
+
+
+@pytest.mark.parametrize("are_rows_first", [True, False])
+def test_a_pipeline_repeats_no_inner_step(client: embedps.Client, name: str, are_rows_first: bool) -> None:
+    rows, dense = Embedding(sums(client, name)), plain()[0]
+    optimizer = InTurn([rows, dense] if are_rows_first else [dense, rows])
+    pipeline = TrainPipeline(
+        rows,
+        optimizer,
+        "cpu",
+        ids=lambda it: {rows: it},
+        custom_model_fwd=lambda it: (rows(it) + dense(it), 0),
+    )
+    with optimizer.parts[1].register_step_pre_hook(refuse), pytest.raises(FloatingPointError):
+        pipeline.progress(batches := iter([IDS]))
+    with pytest.raises(RuntimeError, match="cannot be repeated"):
+        pipeline.progress(batches)
+    pipeline.reset()
+    pipeline.progress(iter([IDS]))
+    assert (saved(client, rows), dense(IDS).item()) == ((-2, -1) if are_rows_first else (-1, -2))
+
+
+def half_a_step(writer: embedps.Client, name: str, path: Path) -> tuple[Any, Callable[[int], None]]:
+    """Saves after batch 0, and raises between two modules in batch 1. Returns them, and what trains."""
+    towers = [Embedding(sums(writer, name)) for _ in range(2)]
+    optimizer, model = InTurn(towers), nn.ModuleList(towers)
+
+    def train(batch: int) -> None:
+        optimizer.zero_grad()
+        (towers[0](IDS) + towers[1](IDS + 1)).sum().backward()
+        with writer.batch(batch):
+            optimizer.step()
+
+    train(0)
+    save({"model": model}, path, writer).result(PATIENCE_S)
+    with optimizer.parts[1].register_step_pre_hook(refuse), pytest.raises(FloatingPointError):
+        train(1)
+    return model, train
+
+
+@pytest.mark.parametrize("resumes", [True, False])
+def test_a_writer_can_roll_back_after_half_a_step(
+    cluster: Cluster, name: str, tmp_path: Path, resumes: bool
+) -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as writer:
+        model, train = half_a_step(writer, name, tmp_path)
+        load({"model": model}, tmp_path, writer)
+        assert not resumes or writer.resume(model[0].table, timeout=PATIENCE_S) == 1
+        train(1)
+        train(2)
+        assert [saved(writer, model[0], it) for it in (7, 8)] == [-3, -3]

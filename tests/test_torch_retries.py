@@ -425,3 +425,28 @@ def test_a_load_of_the_dense_layers_ends_the_gradients_of_a_failed_step(
     with pytest.raises(RuntimeError, match="reset") if pushes else nullcontext():
         pipeline.progress(batches)
     assert [*(saved(client, it) for it in towers), model.dense.item()] == ([-1, 0, 1] if pushes else [-1] * 3)
+
+
+@pytest.mark.parametrize("place", ["push", "step"])
+def test_an_interrupted_step_is_not_repeated(
+    client: embedps.Client, name: str, monkeypatch: pytest.MonkeyPatch, place: str
+) -> None:
+    def interrupted(*arguments: Any) -> None:
+        call(*arguments)
+        raise KeyboardInterrupt
+
+    rows = Embedding(sums(client, name))
+    optimizer = SGD(rows.parameters(), 1.0)
+    pipeline = TrainPipeline(
+        rows, optimizer, "cpu", ids=lambda it: {rows: it}, custom_model_fwd=lambda it: (rows(it), None)
+    )
+    owner, method = (
+        (optimizer, "step") if place == "step" else (type(client._connection), "push_in_background")
+    )
+    call = getattr(owner, method)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(owner, method, interrupted)
+        pipeline.progress(batches := iter([IDS]))
+    with pytest.raises(RuntimeError, match="cannot be repeated"):
+        pipeline.progress(batches)
+    assert saved(client, rows) == -1

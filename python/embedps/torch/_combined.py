@@ -19,6 +19,11 @@ def watch(helds_of: Callable[[Any], list[Held]]) -> None:
         _wrap(kind, helds_of)
 
 
+def finished_parts() -> list[Any]:
+    """Those that a repeated step will leave out."""
+    return [part for _, done, _ in _unfinished.values() for part in done]
+
+
 @cache
 def _wrap(kind: Any, helds_of: Callable[[Any], list[Held]]) -> None:
     plain = kind.step

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -19,6 +19,7 @@ from embedps.torch._devices import note_copy
 from embedps.torch._gradient import Gradient
 from embedps.torch._loop import Pulls, holding_back, wait_for_rows, with_pulls
 from embedps.torch._modules import RemoteModule
+from embedps.torch._optimizer import can_repeat_step
 from embedps.torch._pushing import push
 from embedps.torch._retries import ForwardPass, keep_gradients
 
@@ -35,6 +36,8 @@ class _Pass:
     # The modules' count of loads at the time.
     loads: int
     has_pushed: bool = False
+    # From the start of its step, unless that raises an error after which it can go on.
+    may_have_stepped: bool = False
     # The loop may clear the gradients after the step has raised. A second pass would need the other ranks.
     put_back: Callable[[], None] = lambda: None
 
@@ -42,7 +45,7 @@ class _Pass:
         """Whether its gradients are of weights that have since been replaced."""
         if any(table._native.replaces(old) for table, old in self.tables):
             return True
-        if loads != self.loads and self.has_pushed:
+        if loads != self.loads and (self.has_pushed or self.may_have_stepped):
             raise RuntimeError(
                 "the dense layers were loaded in the middle of a step that some rows have had already; call "
                 "reset() to drop the batches that were read"
@@ -97,7 +100,7 @@ class TrainPipeline:
         If it raises, the next call goes on with the same batch, and pushes nothing twice. `reset` drops it.
         An evaluation that has raised is given up if the next call trains. If the model raises half way, a
         BatchNorm's statistics are put back. If other buffers have changed, or in a `Join`, the next call
-        refuses.
+        refuses. So it does after an interrupt in the step, or an optimizer that has raised half way.
 
         Raises:
             StopIteration: Every batch has had its step. The pipeline can then take another iterator.
@@ -109,7 +112,7 @@ class TrainPipeline:
         try:
             if not self._has_begun:
                 self._begin()
-            output = self._train() if trains else self._call_model()[1]
+            output = self._train() if trains else self._evaluate()
         except BaseException:
             self._failed_mode = trains if self._unfinished else None
             raise
@@ -141,7 +144,13 @@ class TrainPipeline:
         self._has_begun, self._pass, self._failed_mode = False, None, None
         self._can_call_model = True
 
-    def _call_model(self) -> tuple[Any, Any]:
+    def _evaluate(self) -> Any:
+        with self._calling_model() as result:
+            return result[1]
+
+    @contextmanager
+    def _calling_model(self) -> Iterator[tuple[Any, Any]]:
+        """The pass is undone if the model raises, or the block."""
         if not self._can_call_model:
             raise RuntimeError(
                 "the model has raised half way, after it had changed its buffers or talked to other ranks, "
@@ -152,7 +161,7 @@ class TrainPipeline:
         wait_for_rows(self._pulls, partial(self._ids, self._unfinished[0]), self._depth)
         forward_pass = ForwardPass(self._model)
         try:
-            return self._forward(_move(self._unfinished[0], self._device))
+            yield self._forward(_move(self._unfinished[0], self._device))
         except BaseException as error:
             self._can_call_model = forward_pass.undo(error)
             raise
@@ -175,18 +184,27 @@ class TrainPipeline:
         loads = sum(it.held.loads for it in links)
         if self._pass is None or self._pass.is_rolled_back(loads):
             self._optimizer.zero_grad()
-            losses, output = self._call_model()
-            with holding_back([it for it in links if it.accumulated is None]) as unpushed:
-                torch.sum(losses, dim=0).backward()
-            tables = [(it, it._native) for link in links for it in link.tables]
+            with self._calling_model() as (losses, output):
+                with holding_back([it for it in links if it.accumulated is None]) as unpushed:
+                    torch.sum(losses, dim=0).backward()
+                tables = [(it, it._native) for link in links for it in link.tables]
             self._pass = _Pass(output, unpushed, tables, loads)
+        if self._pass.may_have_stepped:
+            raise RuntimeError(
+                "the optimizer's step was cut short, and a part of the model may have had it, so it cannot "
+                "be repeated. Load a checkpoint or, with one rank, call reset()"
+            )
         self._pass.put_back()
+        steps = {it.held: it.held.steps for it in links}
+        self._pass.may_have_stepped = True
         try:
             push(self._pass.unpushed, self._pass.note_push)
             self._optimizer.step()
-        except BaseException:
+        # An interrupt may come anywhere, as between a push and the note of it.
+        except Exception:
             self._pass.has_pushed |= any(it.held.is_pushed and it.held.gradients for it in links)
             self._pass.put_back = keep_gradients(self._optimizer, (it.held for it in links))
+            self._pass.may_have_stepped = not can_repeat_step(steps)
             raise
         return self._pass.output
 

@@ -162,9 +162,14 @@ class _Push:
         self._names, self._resumes = names, connection.batches.resumes
 
     def is_replayed(self) -> bool:
-        """Whether the loop has resumed since, and will push the whole of this batch under its number."""
+        """Whether the loop has resumed or restored since, and will push the whole of this batch again."""
+        if self._batch is None:
+            return False
+        tables = (it for each in self._gradients for it in each.tables.by_origin.items())
+        if all(table._native.replaces(self._natives[origin]) for origin, table in tables):
+            return True
         resumed_at = self._connection.batches.resumed_at
-        return self._batch is not None and any(resumed_at.get(it, 0) > self._resumes for it in self._names)
+        return any(resumed_at.get(it, 0) > self._resumes for it in self._names)
 
     def is_of_present_batch(self) -> bool:
         if self._batch is None or self.is_replayed():

@@ -62,14 +62,14 @@ class _Buffer:
     """One of a module's, as it is now."""
 
     def __init__(self, module: nn.Module, name: str, tensor: Tensor) -> None:
-        self.module, self._name, self._tensor = module, name, tensor
+        self.module, self.name, self._tensor = module, name, tensor
         self._version = self._version_now()
         is_plain = not nn.parameter.is_lazy(tensor) and tensor.layout == torch.strided and not tensor.is_meta
         is_copied = is_plain and tensor.numel() <= _MAX_COPIED_ELEMENTS
         self.copy: Tensor | None = tensor.detach().clone() if is_copied else None
 
     def has_changed(self) -> bool:
-        if not hasattr(self.module, self._name) or getattr(self.module, self._name) is not self._tensor:
+        if not hasattr(self.module, self.name) or getattr(self.module, self.name) is not self._tensor:
             return True
         if self.copy is None:
             return self._version != self._version_now()
@@ -82,7 +82,7 @@ class _Buffer:
 
     def put_back(self) -> None:
         self._tensor.detach().copy_(self.copy)
-        setattr(self.module, self._name, self._tensor)
+        setattr(self.module, self.name, self._tensor)
 
     def _version_now(self) -> int:
         if nn.parameter.is_lazy(self._tensor):
@@ -94,15 +94,22 @@ class ForwardPass:
     """One that is about to begin. It may raise half way, as in a lookup whose IDs were not prefetched."""
 
     def __init__(self, model: nn.Module) -> None:
-        self._buffers = [
-            _Buffer(module, name, it)
-            for module in model.modules()
+        self._model = model
+        self._buffers = [_Buffer(*it) for it in self._named_buffers()]
+
+    def _named_buffers(self) -> list[tuple[nn.Module, str, Tensor]]:
+        return [
+            (module, name, it)
+            for module in self._model.modules()
             for name, it in module.named_buffers(recurse=False)
         ]
 
     def undo(self, error: BaseException) -> bool:
         """Returns whether the pass can now be repeated."""
         buffers = self._buffers
+        # One that was None, or not yet registered, has been filled.
+        if {it[:2] for it in self._named_buffers()} - {(it.module, it.name) for it in buffers}:
+            return False
         for frame, _ in traceback.walk_tb(error.__traceback__):
             if frame.f_code is nn.parallel.DistributedDataParallel._run_ddp_forward.__code__:
                 # The other ranks have gone on. They send no buffers again, and a Join has counted this pass.

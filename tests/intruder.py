@@ -9,6 +9,9 @@ import shutil
 import socket
 import struct
 import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -80,6 +83,24 @@ def answer(caller: socket.socket, hello: bytes, secret: str) -> None:
     caller.sendall(greeting)
     receive(caller, 33)
     caller.sendall(sign(secret, b"node", hello, greeting))
+
+
+@contextmanager
+def pulsing(peer: socket.socket) -> Iterator[None]:
+    """Sends signs of life, without which a node drops a peer's connection after ten seconds."""
+    is_over = threading.Event()
+
+    def pulse() -> None:
+        with suppress(OSError):
+            while not is_over.wait(1):
+                peer.sendall(bytes(4))
+
+    (thread := threading.Thread(target=pulse)).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
 
 
 def is_closed(connection: socket.socket) -> bool:

@@ -16,7 +16,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
-from intruder import AS_OWNER, AS_PEERS, AS_READER, AS_TRAINER, Authority, is_closed, prove, token
+from intruder import AS_OWNER, AS_PEERS, AS_READER, AS_TRAINER, Authority, is_closed, prove, pulsing, token
 from load import StartLoad
 from web import get, open_http
 
@@ -216,6 +216,7 @@ def test_a_secret_is_replaced_under_load_and_never_shown(
         claims = [(old, AS_OWNER), (old, AS_PEERS[0]), (old_token, AS_TRAINER)]
         thieves = [closing.enter_context(cluster.nodes[0].dial()) for _ in claims]
         assert all(prove(thief, *claim) for thief, claim in zip(thieves, claims, strict=True))
+        closing.enter_context(pulsing(thieves[1]))
         for nth, file in enumerate(files):
             write(file, new, old)
             eventually(lambda nth=nth: accepted(new)[nth], "the new secret")  # type: ignore[misc]

@@ -119,7 +119,7 @@ impl Client {
                 )
             });
             let earlier = renaming.in_doubt.take();
-            let sent = renaming.in_doubt.insert(repeated.unwrap_or(Sent { holders, keyed }));
+            let sent = renaming.in_doubt.insert(repeated.unwrap_or(Sent { holders, keyed, is_old: false }));
             let call = TableCall::EditVersion(table.clone(), edit(new_name.clone()));
             let (result, after) = (self.send_rename(sent, call, left()).await, self.map());
             match result.map(|mut tables| tables.pop()) {

@@ -25,6 +25,8 @@ pub(super) struct Sent {
     pub holders: Holders,
     /// Of a swap, unless the cluster was at level 1.
     pub keyed: Option<TableCall>,
+    /// A call has come too late to be its repeat. Nor is the repeat of that call one.
+    pub is_old: bool,
 }
 
 /// With each, when its call ended.
@@ -36,7 +38,6 @@ pub(super) struct Renaming<'a> {
     all: &'a Renames,
     pub names: Names,
     pub in_doubt: Option<Sent>,
-    is_prompt: bool,
 }
 
 impl Renames {
@@ -45,8 +46,10 @@ impl Renames {
     }
 
     pub(super) fn begin(&self, names: Names, now: Instant) -> Renaming<'_> {
-        let (in_doubt, ended) = self.lock().remove(&names).unzip();
-        Renaming { all: self, names, in_doubt, is_prompt: ended.is_none_or(|at| now - at < REPEAT_TIME) }
+        let earlier = self.lock().remove(&names);
+        let in_doubt =
+            earlier.map(|(it, ended)| Sent { is_old: it.is_old || now - ended >= REPEAT_TIME, ..it });
+        Renaming { all: self, names, in_doubt }
     }
 
     /// The program has gone on to do something else with this name.
@@ -59,7 +62,7 @@ impl Renaming<'_> {
     /// The keyed swap that this call repeats, given who has the names now. Only the catalog knows whose swaps left them so.
     pub(super) fn take_repeated(&mut self, [old, new]: Holders, swaps: bool) -> Option<Sent> {
         let is_same = |it: &Sent| it.keyed.is_some() && [[old, new], [new, old]].contains(&it.holders);
-        self.in_doubt.take_if(|it| swaps && self.is_prompt && is_same(it))
+        self.in_doubt.take_if(|it| swaps && !it.is_old && is_same(it))
     }
 
     /// Whether the same request without a key may still arrive. A repeat with one would not know it, and would swap back.
@@ -69,9 +72,11 @@ impl Renaming<'_> {
 
     /// Whether any other earlier call has done its work.
     pub(super) fn is_done(&self, [old, new]: Holders, swaps: bool) -> Result<bool, Error> {
-        match self.in_doubt.as_ref().map(|it| it.holders) {
-            Some(before) if before == [new, old] && (self.is_prompt || !swaps) => Ok(true),
-            Some([renamed, _]) if swaps && renamed == new => Err(Error::SwappedEarlier(self.names.clone())),
+        match self.in_doubt.as_ref().map(|it| (it.holders, it.is_old)) {
+            Some((before, is_old)) if before == [new, old] && (!is_old || !swaps) => Ok(true),
+            Some(([renamed, displaced], _)) if swaps && (renamed == new || displaced == old) => {
+                Err(Error::SwappedEarlier(self.names.clone()))
+            }
             _ => Ok(false),
         }
     }
@@ -92,7 +97,7 @@ mod tests {
         let (all, holders) = (Renames::default(), |ids: [u64; 2]| ids.map(|id| Some(TableId(id))));
         let mut renaming = all.begin(["next", "live"].map(String::from), Instant::now());
         assert!(!renaming.repeats_plain(holders([1, 2])));
-        renaming.in_doubt = Some(Sent { holders: holders([1, 2]), keyed: None });
+        renaming.in_doubt = Some(Sent { holders: holders([1, 2]), keyed: None, is_old: false });
         assert_eq!([[1, 2], [3, 2]].map(|it| renaming.repeats_plain(holders(it))), [true, false]);
     }
 
@@ -102,11 +107,21 @@ mod tests {
             let (all, names) = (Renames::default(), ["next", "live"].map(String::from));
             let now = Instant::now();
             all.begin(names.clone(), now).in_doubt =
-                Some(Sent { holders: [1, 2].map(|id| Some(TableId(id))), keyed: None });
+                Some(Sent { holders: [1, 2].map(|id| Some(TableId(id))), keyed: None, is_old: false });
             all.begin(names, now + pause).is_done(holders.map(|id| Some(TableId(id))), true).ok()
         };
-        let holders = [[1, 2], [2, 1], [3, 1]];
-        assert_eq!(holders.map(|it| is_done(it, Duration::ZERO)), [Some(false), Some(true), None]);
-        assert_eq!(holders.map(|it| is_done(it, 100 * REPEAT_TIME)), [Some(false), None, None]);
+        let holders = [[1, 2], [2, 1], [3, 1], [2, 3]];
+        assert_eq!(holders.map(|it| is_done(it, Duration::ZERO)), [Some(false), Some(true), None, None]);
+        assert_eq!(holders.map(|it| is_done(it, 100 * REPEAT_TIME)), [Some(false), None, None, None]);
+    }
+
+    #[test]
+    fn a_late_call_that_fails_does_not_make_an_old_swap_recent() {
+        let (all, names) = (Renames::default(), ["next", "live"].map(String::from));
+        let [one, two] = [1, 2].map(|id| Some(TableId(id)));
+        all.begin(names.clone(), Instant::now()).in_doubt =
+            Some(Sent { holders: [one, two], keyed: None, is_old: false });
+        drop(all.begin(names.clone(), Instant::now() + REPEAT_TIME));
+        assert!(all.begin(names, Instant::now()).is_done([two, one], true).is_err());
     }
 }

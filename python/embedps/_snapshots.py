@@ -11,7 +11,7 @@ from typing import Any
 
 from embedps import _ending, _exit_code, _native
 from embedps._connection import Connection
-from embedps._errors import Error, TableNotFound
+from embedps._errors import Error, SnapshotError, TableNotFound
 from embedps._handles import Handle
 from embedps._table import Table, follow_renames, renew
 
@@ -21,6 +21,8 @@ PATIENCE_S = 120.0
 Location = str | os.PathLike[str]
 # The names of the tables, the metadata as JSON, and the subfolder of dense parameters.
 Contents = tuple[list[str] | None, str, str | None]
+# Names, each with the origin of the table that the caller means by it.
+Origins = set[tuple[str, int]]
 
 
 def names_of(tables: Iterable[Table | str], timeout: float = PATIENCE_S) -> list[str]:
@@ -41,17 +43,45 @@ def names_of(tables: Iterable[Table | str], timeout: float = PATIENCE_S) -> list
     return [it.name if isinstance(it, Table) else it for it in given]
 
 
+def origins_of(connection: Connection, tables: Iterable[Table | str] | None) -> Origins:
+    """Of the objects among them that are open in this cluster, by the names that `names_of` has left."""
+    objects = (it for it in tables or () if isinstance(it, Table) and not it._connection._closed)
+    return {(it.name, it._native.origin) for it in objects if it._connection.cluster == connection.cluster}
+
+
 def cut(
     connection: Connection,
     metadata: Any,
     tables: Iterable[Table | str] | None,
     timeout: float,
     dense: str | None = None,
+    meant: Iterable[tuple[str, int]] = (),
 ) -> str:
-    contents = _contents(metadata, tables, dense, timeout)
+    contents, origins = _contents(connection, metadata, tables, dense, timeout)
     connection.flush(timeout)
+    return _cut(connection, contents, origins.union(meant), timeout)
+
+
+def _cut(connection: Connection, contents: Contents, meant: Origins, timeout: float) -> str:
+    """A cut goes by names, which another client may have given to other tables by then."""
     with _interruptible(connection.native.cut(contents, timeout)) as transfer:
-        return transfer.ticket()
+        text = transfer.ticket()
+    if not meant:
+        return text
+    ticket = json.loads(text)
+    ids = {described["table"]: table_id for table_id, described in ticket["tables"]}
+    if "catalog" in ticket:
+        origins = dict(zip(ids, ticket["catalog"]["origins"], strict=True))
+    else:
+        # Level 1 gives only IDs, and that of a restored table is not its origin.
+        listed = {it.name: it.origin for it in connection.native.tables(timeout)}
+        known = {*listed.values(), *(origin for _, origin in meant)}
+        origins = {name: it if it in known else listed.get(name) for name, it in ids.items()}
+    if lost := [name for name, origin in meant if origins.get(name, origin) != origin]:
+        raise SnapshotError(
+            f"nothing was saved, since another table has got the name {min(lost)!r} meanwhile; try again"
+        )
+    return text
 
 
 def snapshot(
@@ -61,24 +91,29 @@ def snapshot(
     tables: Iterable[Table | str] | None,
     timeout: float,
 ) -> Handle[None]:
-    contents = _contents(metadata, tables, None, timeout)
+    contents, origins = _contents(connection, metadata, tables, None, timeout)
     connection.flush(timeout)
-    return write_part(connection, path, contents, (0, 1), timeout)
+    of = _cut(connection, contents, origins, timeout) if origins else contents
+    return write_part(connection, path, of, (0, 1), timeout)
 
 
 def _contents(
-    metadata: Any, tables: Iterable[Table | str] | None, dense: str | None, timeout: float
-) -> Contents:
+    connection: Connection,
+    metadata: Any,
+    tables: Iterable[Table | str] | None,
+    dense: str | None,
+    timeout: float,
+) -> tuple[Contents, Origins]:
     text = json.dumps({} if metadata is None else metadata, allow_nan=False)
     if tables is None:
-        return None, text, dense
+        return (None, text, dense), set()
     given = tables if isinstance(tables, str) else list(tables)
     names = names_of(given, timeout)
     for table in given:
         if isinstance(table, Table) and not table._connection._closed:
             # The name of a dropped table may be another's.
             table._known()
-    return names, text, dense
+    return (names, text, dense), origins_of(connection, given)
 
 
 @contextmanager

@@ -60,7 +60,9 @@ def save(
     ranks.together(lambda: client.flush(timeout))
     state = ranks.together(lambda: unwrap(state_dict))
     model = ModelTables(state, client, ranks, timeout)
-    names = sorted(model.trained) if tables is None else _snapshots.names_of(tables, timeout)
+    given = tables if tables is None or isinstance(tables, str) else list(tables)
+    names = sorted(model.trained) if given is None else _snapshots.names_of(given, timeout)
+    origins = model.origins | _snapshots.origins_of(client._connection, given)
     if not names:
         raise ValueError("the state_dict has no module that trains a table; name what to save with `tables=`")
 
@@ -74,11 +76,14 @@ def save(
 
     plan = ranks.together(prepare), f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata
     folder, name, metadata = ranks.gather(plan)[0]
+    origins = origins.union(*ranks.gather(origins))
     frozen = ranks.together(lambda: model.frozen_clusters(names, timeout) if ranks.own == 0 else {})
     dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
 
     def cut() -> str:
-        return _snapshots.cut(client._connection, metadata, names, timeout, name) if ranks.own == 0 else ""
+        if ranks.own != 0:
+            return ""
+        return _snapshots.cut(client._connection, metadata, names, timeout, name, origins)
 
     def write() -> Handle[None]:
         try:

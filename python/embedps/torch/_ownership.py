@@ -16,7 +16,7 @@ from torch import Tensor
 from embedps import _native
 from embedps._client import Client
 from embedps._errors import SnapshotError
-from embedps._snapshots import names_of
+from embedps._snapshots import names_of, origins_of
 from embedps._table import Table, renew
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
@@ -50,6 +50,7 @@ class ModelTables:
 
         # After another client's rename, a name may be another table's.
         ranks.together(lambda: names_of(self._tables(), timeout))
+        self.origins = origins_of(client._connection, self._tables())
 
         def on_any_rank(tables: Iterable[Table]) -> set[str]:
             return set().union(*ranks.gather({it.name for it in tables if self._is_here(it)}))

@@ -181,7 +181,14 @@ impl Staged<'_> {
 
     /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit,
     /// if they are the cluster's own or no other table would suffer. With `after_drop` it goes by how things will then be.
-    pub async fn check_room(&self, bytes: u64, is_own: bool, after_drop: bool) -> Result<(), Error> {
+    /// Returns whether the `optional_bytes` fit as well.
+    pub async fn check_room(
+        &self,
+        bytes: u64,
+        optional_bytes: u64,
+        is_own: bool,
+        after_drop: bool,
+    ) -> Result<bool, Error> {
         let gone = BTreeSet::from_iter(self.replaced().filter(|_| after_drop).map(|table| table.id));
         // A token with a prefix cannot see who would suffer.
         let may_fill = self.admin.prefix().is_none()
@@ -190,21 +197,21 @@ impl Staged<'_> {
         let gives_way =
             (self.map.tables.is_replaced_by(self.key) && !after_drop) || self.purpose == Purpose::Clone;
         let limit = if may_fill && !gives_way { load_limit_bytes } else { identity };
-        let each_bytes = |replica: &ReplicaReport| {
+        let each_bytes = |replica: &ReplicaReport, with_optional| {
+            let bytes = if with_optional { bytes.saturating_add(optional_bytes) } else { bytes };
             let freed = replica.tables.iter().filter(|(id, _)| gone.contains(id));
             (
                 self.map.portion(replica.shard).of(bytes),
                 freed.map(|(_, it)| it.bytes + it.reserved_bytes).sum(),
             )
         };
-        match self.admin.find_shortage(&self.map, limit, each_bytes).await {
-            None => Ok(()),
-            Some(shortage) => Err(Error::Invalid(format!(
+        self.admin.find_room(&self.map, limit, each_bytes).await.map_err(|shortage| {
+            Error::Invalid(format!(
                 "{}; {}, add nodes or raise --memory-limit",
                 shortage.describe(self.purpose.source()),
                 if after_drop { "restore fewer tables, drop others" } else { self.purpose.make_room() }
-            ))),
-        }
+            ))
+        })
     }
 
     /// Gives each shard its writers' positions in the tables, as far as it has room, and tells it where some are

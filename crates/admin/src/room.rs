@@ -8,7 +8,7 @@ use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, e
 use embedps_table::{Table, TableId, TableSpec};
 use tokio::time::sleep;
 
-use crate::{Admin, Error, Purpose};
+use crate::{Admin, Error, Purpose, Reports};
 
 /// Within this, the rows of a dropped table are usually freed.
 const DROP_TIME: Duration = Duration::from_secs(3);
@@ -87,7 +87,7 @@ impl Admin {
             (after.saturating_sub(before), 0)
         };
         let limit = if import.is_export { export_limit_bytes } else { identity };
-        self.find_shortage_now(&whole, limit, &needed_bytes).await
+        shortage_in(&self.survey_from(whole.clone()).await.reports, limit, &needed_bytes)
     }
 
     /// Creates an exported table, as a restore of no rows would, if its capacity fits only into the room that is kept for backups.
@@ -123,25 +123,72 @@ impl Admin {
         limit: fn(u64) -> u64,
         bytes: impl Fn(&ReplicaReport) -> (u64, u64),
     ) -> Option<Shortage> {
-        self.find_shortage_now(map, limit, &bytes).await?;
-        // The nodes may have yet to hear that tables were dropped, or those of another restore.
-        sleep(DROP_TIME).await;
-        self.find_shortage_now(map, limit, &bytes).await
+        self.find_room(map, limit, |replica, _| bytes(replica)).await.err()
     }
 
-    async fn find_shortage_now(
+    /// As [`Self::find_shortage`], for `bytes` with or without some that are optional. Returns whether those fit too.
+    pub(crate) async fn find_room(
         &self,
         map: &Arc<ClusterMap>,
         limit: fn(u64) -> u64,
-        bytes: &impl Fn(&ReplicaReport) -> (u64, u64),
-    ) -> Option<Shortage> {
-        self.survey_from(map.clone()).await.reports.iter().find_map(|(node, report)| {
-            let replicas = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG);
-            let (needed_bytes, freed_bytes) =
-                replicas.map(bytes).reduce(|sum, it| (sum.0.saturating_add(it.0), sum.1 + it.1))?;
-            let free_bytes =
-                limit(report.memory_limit_bytes).saturating_sub(report.row_bytes.saturating_sub(freed_bytes));
-            (needed_bytes >= free_bytes).then(|| Shortage { node: node.clone(), needed_bytes, free_bytes })
-        })
+        bytes: impl Fn(&ReplicaReport, bool) -> (u64, u64),
+    ) -> Result<bool, Shortage> {
+        let survey = || self.survey_from(map.clone());
+        judge(survey, |it, with_optional| shortage_in(&it.reports, limit, &|it| bytes(it, with_optional)))
+            .await
+    }
+}
+
+/// Both needs are judged on one survey. Room that is made between two would seem to be enough only for the lesser.
+async fn judge<F: Future>(
+    survey: impl Fn() -> F,
+    shortage: impl Fn(&F::Output, bool) -> Option<Shortage>,
+) -> Result<bool, Shortage> {
+    if shortage(&survey().await, true).is_none() {
+        return Ok(true);
+    }
+    // The nodes may have yet to hear that tables were dropped, or those of another restore.
+    sleep(DROP_TIME).await;
+    let last = survey().await;
+    shortage(&last, false).map_or_else(|| Ok(shortage(&last, true).is_none()), Err)
+}
+
+fn shortage_in(
+    reports: &Reports,
+    limit: fn(u64) -> u64,
+    bytes: &impl Fn(&ReplicaReport) -> (u64, u64),
+) -> Option<Shortage> {
+    reports.iter().find_map(|(node, report)| {
+        let replicas = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG);
+        let (needed_bytes, freed_bytes) =
+            replicas.map(bytes).reduce(|sum, it| (sum.0.saturating_add(it.0), sum.1 + it.1))?;
+        let free_bytes =
+            limit(report.memory_limit_bytes).saturating_sub(report.row_bytes.saturating_sub(freed_bytes));
+        (needed_bytes >= free_bytes).then(|| Shortage { node: node.clone(), needed_bytes, free_bytes })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    /// For 10 bytes of rows and 5 of positions, on a node that is full at first.
+    async fn verdict(later_free_bytes: u64) -> Option<bool> {
+        let free = Cell::new(0);
+        let shortage = |&free_bytes: &u64, with_positions| {
+            let needed_bytes = if with_positions { 15 } else { 10 };
+            (needed_bytes >= free_bytes).then(|| Shortage { node: "a:1".into(), needed_bytes, free_bytes })
+        };
+        judge(|| ready(free.replace(later_free_bytes)), shortage).await.ok()
+    }
+
+    #[tokio::test]
+    async fn room_that_is_made_meanwhile_counts_for_the_positions_too() {
+        assert_eq!(join_all([0, 12, 100].map(verdict)).await, [None, Some(false), Some(true)]);
     }
 }

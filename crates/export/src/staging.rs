@@ -113,11 +113,11 @@ impl Staging<'_> {
         let owners = Owner::all(&self.job.client.map());
         let writer_bytes =
             (WriterState::room_bytes_of(&self.positions.deal(owners[0].range, tables)) * owners.len()) as u64;
-        let check = async |row_bytes: fn(&TableSpec) -> u64, more_bytes: u64, after_drop| {
+        let check = async |row_bytes: fn(&TableSpec) -> u64, more_bytes: u64, optional_bytes, after_drop| {
             let bytes = tables.iter().map(|table| (self.rows)(table).saturating_mul(row_bytes(&table.spec)));
             let bytes =
                 bytes.fold(self.reserved_bytes(staged, tables, after_drop) + more_bytes, u64::saturating_add);
-            check_room(staged, self.is_own, bytes, after_drop).await
+            check_room(staged, self.is_own, bytes, optional_bytes, after_drop).await
         };
         let is_lack = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(AdminError::Invalid(_)));
         let row_bytes =
@@ -125,17 +125,18 @@ impl Staging<'_> {
         let row_bytes = row_bytes.fold(0, u64::saturating_add);
         // Beside the old tables, one that only just fits would give way to the next push.
         let needs_drop = may_drop
-            && match check(|spec| spec.row_memory_bytes() * 5 / 4, writer_bytes, false).await {
+            && match check(|spec| spec.row_memory_bytes() * 5 / 4, writer_bytes, 0, false).await {
                 Err(error) if is_lack(&error) => true,
                 Err(error) => return Err(error),
-                Ok(()) => staged.lacks_disks_for_both(row_bytes).await,
+                Ok(_) => staged.lacks_disks_for_both(row_bytes).await,
             };
+        // The positions are left out only if they still do not fit after a second wait.
         let has_room_for_writers =
-            match check(TableSpec::least_row_memory_bytes, writer_bytes, needs_drop).await {
+            match check(TableSpec::least_row_memory_bytes, writer_bytes, 0, needs_drop).await {
                 Err(error) if writer_bytes > 0 && is_lack(&error) => {
-                    check(TableSpec::least_row_memory_bytes, 0, needs_drop).await.map(|()| false)?
+                    check(TableSpec::least_row_memory_bytes, 0, writer_bytes, needs_drop).await?
                 }
-                other => other.map(|()| true)?,
+                other => other?,
             };
         let count_bytes = tables.iter().map(|it| it.spec.count_bytes()).sum::<u64>() * owners.len() as u64;
         let full_bytes = row_bytes.saturating_add(self.reserved_bytes(staged, tables, true) + count_bytes);
@@ -147,12 +148,12 @@ impl Staging<'_> {
             staged.check_disks_for_drop(bytes).await?;
             // How full an index gets is not known before. A load may try its luck, but no rows are dropped for one that may not fit.
             let bytes = bytes.saturating_add(self.reserved_bytes(staged, tables, true));
-            match check_room(staged, self.is_own, bytes, true).await {
+            match check_room(staged, self.is_own, bytes, 0, true).await {
                 Err(error) if is_lack(&error) => bail!(
                     "the snapshot's rows may not fit even without the old tables; add nodes or raise --memory-limit, or \
                      drop those tables yourself to try it all the same"
                 ),
-                other => other?,
+                other => _ = other?,
             }
         }
         Ok(Fit { needs_drop, has_room_for_writers })
@@ -256,7 +257,8 @@ impl Staging<'_> {
         // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
         sleep(MEASURING_TIME).await;
         let after_drop = self.has_dropped.get();
-        check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), after_drop).await?;
+        check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), 0, after_drop)
+            .await?;
         staged.check_histories().await?;
         Ok(warnings)
     }
@@ -333,8 +335,14 @@ fn given_up(purpose: Purpose) -> String {
 }
 
 /// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.
-async fn check_room(staged: &Staged<'_>, is_own: bool, bytes: u64, after_drop: bool) -> Result<()> {
-    let mut room = pin!(staged.check_room(bytes, is_own, after_drop));
+async fn check_room(
+    staged: &Staged<'_>,
+    is_own: bool,
+    bytes: u64,
+    optional_bytes: u64,
+    after_drop: bool,
+) -> Result<bool> {
+    let mut room = pin!(staged.check_room(bytes, optional_bytes, is_own, after_drop));
     loop {
         match select(room, pin!(sleep(SHARD_WATCH_PERIOD))).await {
             Either::Left((result, _)) => return Ok(result?),

@@ -5,14 +5,13 @@
 //! the table's ID must match too, unless the operator vouches for that table.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Backup;
 use embedps_protocol::{ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
-use embedps_table::{Aspects, Table, TableSet, TableSpec, name_hash};
+use embedps_table::{Aspects, Conversion, Table, TableId, TableSet, TableSpec, name_hash};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -35,6 +34,13 @@ pub struct SnapshotBackup {
     may_lack_tables: bool,
     /// The names of the tables that the operator says have gone on from the snapshot's.
     same_tables: Vec<String>,
+}
+
+/// A table that takes the rows of one of the snapshot's.
+struct Heir<'a> {
+    table: &'a Table,
+    held: &'a Described,
+    spares_rows: bool,
 }
 
 impl SnapshotBackup {
@@ -70,13 +76,14 @@ impl SnapshotBackup {
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
                 ),
                 Some(_) if self.same_tables.contains(name) => {}
-                Some(held) if !has_optimizer_of(spec, &held.definition) => bail!(
-                    "the optimizer of table {name:?} was altered since the snapshot, so a replay would not give the lost \
-                     rows again. Name a later snapshot, or add --same-table {name} to accept that"
+                Some(held) if !trains_like(spec, &held.definition) => bail!(
+                    "the optimizer, admit_after or wire of table {name:?} was altered since the snapshot, so a replay would \
+                     not give the lost rows again. Name a later snapshot, or add --same-table {name} to accept that"
                 ),
                 Some(_) if ids.contains(id) => {}
                 Some(_) => unproven.push(name),
                 None if self.may_lack_tables => lacking.push(&**name),
+                None if self.restored_as(map, *id).is_some() => unproven.push(name),
                 None => bail!(
                     "the snapshot has no table {name:?}. Name another snapshot, drop that table, or add --empty to put \
                      initial values in the place of its lost rows"
@@ -100,7 +107,8 @@ impl SnapshotBackup {
     }
 
     /// Each table, with the snapshot's that has its ID, or else the name under which it was restored, or else its present name.
-    /// After a rename, that may be another table's. None is given out twice.
+    /// After a rename, that may be another table's. One is given out again only to a table that was restored under its name,
+    /// and that the operator vouches for.
     fn pair<'a>(
         &self,
         map: &ClusterMap,
@@ -120,14 +128,31 @@ impl SnapshotBackup {
                 pairs.extend(unclaimed.remove(&name).map(|it| (id, it)));
             }
         }
+        for table in tables.visible().filter(|it| self.same_tables.contains(&it.name)) {
+            if let Some(held) = self.restored_as(map, table.id) {
+                pairs.entry(table.id).or_insert(held);
+            }
+        }
         tables.visible().map(move |table| (table, pairs.get(&table.id).copied()))
     }
 
-    /// The table that takes the rows of each of the snapshot's, if any does.
-    fn heirs<'a>(&self, map: &ClusterMap, tables: &'a TableSet) -> Vec<Option<&'a Table>> {
-        let by_name =
-            BTreeMap::from_iter(self.pair(map, tables).filter_map(|(it, held)| Some((&held?.table, it))));
-        self.snapshot.tables().iter().map(|held| by_name.get(&held.table).copied()).collect()
+    /// The snapshot's table with the name under which this one was restored.
+    fn restored_as(&self, map: &ClusterMap, id: TableId) -> Option<&Described> {
+        let name = map.loads.get(&id)?.restored_as?;
+        self.snapshot.tables().iter().find(|it| name_hash(&it.table) == name)
+    }
+
+    /// Those of each of the snapshot's tables.
+    fn heirs<'a>(&'a self, map: &ClusterMap, tables: &'a TableSet) -> Vec<Vec<Heir<'a>>> {
+        let (counts, mut by_name) = (self.snapshot.count_rows(), BTreeMap::<_, Vec<_>>::new());
+        for (table, held) in self.pair(map, tables).filter_map(|(it, held)| Some((it, held?))) {
+            // A split, a restore or an `alter` may have left some pools above their share. Only a lowered capacity evicts.
+            let rows = counts.get(&*held.table).map_or(0, |rows| held.definition.max_rows().min(*rows));
+            let spares_rows =
+                map.level >= Level::SECOND && table.spec.capacity.is_some_and(|it| rows <= it.max_rows);
+            by_name.entry(&held.table).or_default().push(Heir { table, held, spares_rows });
+        }
+        self.snapshot.tables().iter().map(|held| by_name.remove(&held.table).unwrap_or_default()).collect()
     }
 
     /// The file's rows, with the positions of their tables.
@@ -189,31 +214,34 @@ impl Backup for SnapshotBackup {
             );
             let may_have_rows =
                 |file: &Listed| !is_ours || file.place().is_none_or(|(shard, _)| near.contains(&shard.0));
-            let sources = self.snapshot.sources(|nth| heirs[nth].is_some(), may_have_rows);
+            let sources = self.snapshot.sources(|nth| !heirs[nth].is_empty(), may_have_rows);
             let chunks = stream::iter(sources.concat()).then(|source| self.chunks(source)).try_flatten();
-            anyhow::Ok(chunks.try_filter_map(move |(nth, mut chunk)| {
+            let parcels = chunks.map_ok(move |(nth, mut chunk)| {
                 chunk.retain(0, |id| range.contains(map.hash_of(id)));
-                ready(Ok(heirs[nth]
-                    .filter(|_| !chunk.ids.is_empty())
-                    .map(|table| assignment(table, &chunk, map.level))))
-            }))
+                let heirs = if chunk.ids.is_empty() { &[] } else { &heirs[nth][..] };
+                let uses = Vec::from_iter(chunk.uses.iter().map(|it| it.to_le_bytes()));
+                stream::iter(Vec::from_iter(heirs.iter().map(|heir| {
+                    chunk.uses = Conversion { from: &heir.held.definition, to: &heir.table.spec }.uses(&uses);
+                    anyhow::Ok(assignment(heir, &chunk))
+                })))
+            });
+            anyhow::Ok(parcels.try_flatten())
         };
         contents.try_flatten_stream().map_err(|error| format!("{error:#}")).boxed_local()
     }
 }
 
-/// The learning rate aside.
-fn has_optimizer_of(spec: &TableSpec, other: &TableSpec) -> bool {
-    spec.with(Aspects { optimizer: true, ..Aspects::NONE }, other).with_lr(0.0) == spec.with_lr(0.0)
+/// Whether the same pushes give the same rows, the learning rate aside.
+fn trains_like(spec: &TableSpec, other: &TableSpec) -> bool {
+    let taken = spec.with(Aspects { optimizer: true, wire: true, lifetime: false }, other);
+    taken.with_lr(0.0) == spec.with_lr(0.0) && spec.admission == other.admission
 }
 
-fn assignment(table: &Table, chunk: &Columns, level: Level) -> FillContent {
+fn assignment(&Heir { table, spares_rows, .. }: &Heir, chunk: &Columns) -> FillContent {
     let mut buffer = Vec::new();
     let (action, width, values) = chunk.edit(&mut buffer).section(&table.spec);
     let count = chunk.ids.len() as u32;
-    // A split, a restore or an `alter` may have left some pools above their share.
-    let spares_rows = level >= Level::SECOND && action == Action::Assign && table.spec.capacity.is_some();
-    let mut batch = Vec::from(if spares_rows {
+    let mut batch = Vec::from(if spares_rows && action == Action::Assign {
         sparing_header(table.id, width, count)
     } else {
         action.header(table.id, width, count)

@@ -27,7 +27,7 @@ At 09833fd6, two of 15,000 failed. Both are outages, and no row was lost or wron
 
 At 166b3a5e, five of the first 27,000 failed. `tests/known_issues/test_failing_seeds.py` replays them.
 
-- **`--rollbacks --seed 8001940` loses rows.** A shard was recovered, and then its three nodes, which also held the catalog, went back to disks from before that. The next `recover` went on from the other nodes' map. That shows a majority of the later history, so the halted replicas deleted themselves (`give_way_to`). A tester repeated it on real processes, in five runs of five. If the other nodes are up, the replicas are deleted as their nodes start. It was found too late, and no fix was tried. A replica of another history should give way only to a group that answers, and never to a map.
+- **`--rollbacks --seed 8001940` loses rows.** A shard was recovered, and then its three nodes, which also held the catalog, went back to disks from before that. The next `recover` went on from the other nodes' map. That shows a majority of the later history, so the halted replicas deleted themselves (`give_way_to`). A tester repeated it on real processes, in five runs of five. If the other nodes are up, the replicas are deleted as their nodes start. [4010](bugs/4010-replicas-gave-way-to-a-map.md) has the fix.
 - Two are the lost zone that keeps a vote. In the other two, a lasting fault began within 0.1 s before a third voter was promoted.
 
 ## Found in the last fixes

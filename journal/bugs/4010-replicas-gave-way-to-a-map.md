@@ -6,7 +6,7 @@
 
 **Cause.** The map showed a majority of the later history, and that sufficed to delete a replica or a checkpoint of the replaced one. But no disk had the later history any more.
 
-**Fix.** Such a replica retires if only a map tells of its successors. Its checkpoint becomes a spare, which goes when a listed voter answers, or a whole copy takes its place. That costs one more checkpoint, and its disk until then. No format changes.
+**Fix.** Such a replica retires if only a map tells of its successors. Its checkpoint becomes a spare, which goes when a listed voter answers, or a whole copy takes its place. A replica that has no room for that checkpoint asks the voters too, so that it does not hold the node's log for good. That costs one more checkpoint, and its disk until then. No format changes.
 
 **Left.** The map alone still ends the catalog's replicas, the log of a replica that was given up (`go_on_without`), former members within one history, and the children of abandoned splits.
 

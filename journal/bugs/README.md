@@ -80,6 +80,11 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3980: A forgotten writer came back on a shard that went back with the catalog](3980-a-forgotten-writer-went-back-with-the-catalog.md)
 - [3985: A clone made `recover --from` take sound shards back to the snapshot](3985-a-clone-makes-recover-take-sound-shards-back.md)
 - [3986: A failed `recover --from` hid the last whole replica](3986-a-failed-load-hides-the-last-replica.md)
+- [4020: `recover --from` refused a replica that died during a restore](4020-a-half-restored-replica-kept-the-snapshot-out.md)
+- [4021: After 16,384 forgotten names, `recover` blocked all writers](4021-a-full-list-of-tombstones-blocked-all-writers.md)
+- [4090: `recover --from` evicted the hottest rows, and passed a lowered `max_rows`](4090-recover-ignored-a-newer-max-rows.md)
+- [4091: `recover --from` took an altered admission or wire in silence](4091-recover-took-an-altered-admission-or-wire.md)
+- [4093: `recover --from` denied that the snapshot had a table which was restored from it](4093-recover-denied-a-restored-table.md)
 
 ## Old disks and former members
 
@@ -121,6 +126,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3604: A split passed an unnoticed rollback on](3604-a-split-passed-a-rollback-on.md)
 - [3605: Former members with a longer log halted an idle shard](3605-former-members-halted-an-idle-shard.md)
 - [3608: The second try of `recover --force` gave up pushes](3608-a-second-try-gave-up-pushes.md)
+- [4010: Replicas from before a `recover` gave way to a map](4010-replicas-gave-way-to-a-map.md)
 
 ## Damaged, full and unreadable disks
 
@@ -470,6 +476,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3864: A drop that had happened was called refused](3864-a-drop-that-happened-was-refused.md)
 - [3950: Two identical swaps counted as one](3950-two-identical-swaps-counted-as-one.md)
 - [3951: At level 1, the second repeat of a swap swapped back](3951-a-second-repeat-swapped-back-at-level-1.md)
+- [4081: A repeat swapped the retired table back in](4081-a-repeat-swapped-the-retired-table-back-in.md)
+- [4082: A failed call made an old swap recent](4082-a-failed-call-made-an-old-swap-recent.md)
 
 ## PyTorch
 
@@ -592,6 +600,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3976: Programs met both shapes of the stand-in](3976-programs-met-both-shapes.md)
 - [3990: `load` missed the full rate of old groups](3990-load-missed-the-full-rate-of-old-groups.md)
 - [3991: A compiled loop saw a vector](3991-a-compiled-loop-saw-a-vector.md)
+- [4060: A computed zero was taken for a clear](4060-a-computed-zero-was-taken-for-a-clear.md)
+- [4061: Hooks and compiled closures saw a vector](4061-hooks-and-compiled-closures-saw-a-vector.md)
+- [4062: A state with old groups multiplied the rows' rate](4062-old-groups-multiplied-the-rate.md)
+- [4063: Changes by hand that no guard saw](4063-changes-by-hand-that-no-guard-saw.md)
+- [4070: A pipeline pushed a batch twice](4070-a-pipeline-pushed-a-batch-twice.md)
+- [4071: A repeated batch counted twice in buffers](4071-a-repeated-batch-counted-twice-in-buffers.md)
+- [4072: A writer could not go on after half a step](4072-a-writer-could-not-go-on-after-half-a-step.md)
 
 ## Snapshots, restores and imports
 
@@ -650,6 +665,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3912: A restore still replaced a table that was renamed into its way](3912-a-restore-still-replaced-a-renamed-table.md)
 - [3913: A clone brought back a forgotten writer](3913-a-clone-brought-back-a-forgotten-writer.md)
 - [3914: Writers lacked room after a restore](3914-writers-lacked-room-after-a-restore.md)
+- [4080: A snapshot of a table object held another table](4080-a-snapshot-of-an-object-held-another-table.md)
+- [4092: A clone or restore that got its room while it waited lost all positions](4092-room-made-meanwhile-cost-the-positions.md)
 
 ## Following
 
@@ -676,6 +693,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3333: After a rollback had undone a swap, a snapshot or a follower took the other table](3333-an-undone-swap.md)
 - [3334: One table that could not be copied stopped a restarted follower](3334-one-table-stopped-a-restarted-follower.md)
 - [3335: Two teams' followers fenced each other](3335-two-teams-followers-fenced-each-other.md)
+- [4073: A follower refuses its own restored copy](4073-a-follower-refuses-its-own-restored-copy.md)
 
 ## Ray, containers and alerts
 
@@ -731,3 +749,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3942: Three scenarios of the judge could not pass](3942-scenarios-that-could-not-pass.md)
 - [3943: The simulator left a node on the old release, and then demanded a split](3943-the-simulator-left-a-node-on-the-old-release.md)
 - [3918: Two fixes met in one test](3918-two-fixes-met-in-one-test.md)
+- [4030: Ray was given a test's port](4030-ray-was-given-a-tests-port.md)
+- [4031: A test's HTTP port was free while its node was down](4031-an-http-port-was-free-while-its-node-was-down.md)
+- [4032: Ray tests counted on a raylet's leaving within a second](4032-ray-tests-counted-on-a-raylets-goodbye.md)
+- [4033: The tests' Ray clusters raced to write one token](4033-ray-clusters-raced-to-write-one-token.md)
+- [4045: Two tests did not wait for their pause](4045-a-test-did-not-wait-for-its-pause.md)
+- [4046: A test's stolen connection ended by its silence](4046-a-stolen-connection-ended-by-its-silence.md)
+- [4047: A push of millions of empty sections unseats its leader (open)](4047-a-push-of-empty-sections-unseats-its-leader.md)

@@ -31,6 +31,8 @@ pub struct Remains {
     pub lacked_tables: Vec<String>,
     /// Whether it is from before any of the present tables was created, or put in place by its restore or clone.
     pub predates_all_tables: bool,
+    /// Whether an earlier `recover` has replaced its history with one that grew to a majority.
+    pub is_replaced: bool,
 }
 
 impl Remains {
@@ -143,6 +145,7 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
         is_partial: it.is_partial,
         lacked_tables: lacked_tables(it),
         predates_all_tables: it.tables_version.is_some_and(predates_all_tables),
+        is_replaced: group.members.history.replaces(it.history.id) && !group.is_a_minority(),
     };
     ranked.into_iter().rev().map(describe).collect()
 }
@@ -156,7 +159,8 @@ pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
 /// Whether a snapshot may take the place of these. It replaces every table, so one that they lack does not justify it.
 pub(crate) fn may_refill(shard: ShardId, remains: &[Remains]) -> bool {
     let has_a_table = |best: &Remains| best.has_rows() && !best.predates_all_tables;
-    lacks_rows(shard, remains) && !remains.first().is_some_and(has_a_table)
+    let is_replaced = shard != ShardId::CATALOG && remains.iter().all(|it| it.is_replaced);
+    is_replaced || (lacks_rows(shard, remains) && !remains.first().is_some_and(has_a_table))
 }
 
 fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {

@@ -77,7 +77,9 @@ impl Restart {
         let history = History::after(id, self.above, self.replaces.iter().chain(&self.claimed).copied());
         let (shard, source, force) = (self.shard, self.source, self.forced);
         let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
-        let others = self.remains.iter().filter(|it| it.node != self.node);
+        let goes_back =
+            self.remains.first().is_some_and(|best| best.is_replaced) && source != Source::Snapshot;
+        let others = self.remains.iter().filter(|it| it.node != self.node && (goes_back || !it.is_replaced));
         let survivors = others.filter_map(|it| it.source.whole_through()).collect();
         let (range, found) = (self.range, self.found.clone());
         Op::Recover(

@@ -280,6 +280,11 @@ impl Node {
                 self.touched.insert(*shard);
             }
         }
+        self.unlisted_checkpoints(&map).into_iter().for_each(|shard| self.give_up_unlisted_checkpoint(shard));
+    }
+
+    /// The shards of which only a checkpoint is here, and that the map shows to be safe elsewhere.
+    pub(super) fn unlisted_checkpoints(&self, map: &ClusterMap) -> Vec<ShardId> {
         let moved_away = |shard: &ShardId, index| {
             map.placement(*shard).is_some_and(|Placement { members, target }| {
                 let mut nodes = members.members().map(|member| &member.node).chain(target);
@@ -303,9 +308,7 @@ impl Node {
                 && map.placement(shard).is_some_and(|it| doubts(&it.members))
         };
         let relics = relics.filter(|(shard, head)| !is_in_doubt(**shard, head));
-        let useless: Vec<_> =
-            relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
-        useless.into_iter().for_each(|shard| self.give_up_unlisted_checkpoint(shard));
+        relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect()
     }
 }
 

@@ -32,14 +32,17 @@ impl Node {
 
     /// As [`Node::give_up_checkpoint`], if only the map says so.
     pub(super) fn give_up_unlisted_checkpoint(&mut self, shard: ShardId) {
-        let relic_and_group = self.relic(shard).zip(self.cx.placement(shard));
-        let is_replaced =
-            relic_and_group.is_some_and(|(relic, it)| relic.history.id != it.members.history.id);
-        if is_replaced && shard != ShardId::CATALOG {
+        if self.has_replaced_relic(shard) {
             self.keep_as_spare(shard);
         } else {
             self.give_up_checkpoint(shard);
         }
+    }
+
+    fn has_replaced_relic(&self, shard: ShardId) -> bool {
+        let relic_and_group = self.relic(shard).zip(self.cx.placement(shard));
+        shard != ShardId::CATALOG
+            && relic_and_group.is_some_and(|(relic, it)| relic.history.id != it.members.history.id)
     }
 
     fn keep_as_spare(&mut self, shard: ShardId) {
@@ -56,7 +59,10 @@ impl Node {
             return;
         };
         let overdue = self.replicas.iter().filter(|(_, it)| it.is_overdue_to_retire(&self.cx));
-        Vec::from_iter(overdue.map(|(shard, _)| *shard)).into_iter().for_each(|it| self.keep_as_spare(it));
+        let retired = self.unlisted_checkpoints(&map).into_iter().filter(|it| self.has_replaced_relic(*it));
+        for shard in Vec::from_iter(overdue.map(|(shard, _)| *shard).chain(retired)) {
+            self.keep_as_spare(shard);
+        }
         for (&shard, &from) in &self.spares {
             if let Some(placement) = map.placement(shard) {
                 ask_to_dismiss(

@@ -450,3 +450,18 @@ def test_an_interrupted_step_is_not_repeated(
     with pytest.raises(RuntimeError, match="cannot be repeated"):
         pipeline.progress(batches)
     assert saved(client, rows) == -1
+
+
+@pytest.mark.parametrize("trains", [True, False])
+def test_a_model_can_end_the_loop(client: embedps.Client, name: str, trains: bool) -> None:
+    rows, weights = Embedding(sums(client, name)).train(trains), iter([1.0])
+    pipeline = TrainPipeline(
+        rows,
+        SGD(rows.parameters(), 1.0),
+        "cpu",
+        ids=lambda it: {rows: it},
+        custom_model_fwd=lambda it: (rows(it) * next(weights), None),
+    )
+    pipeline.progress(batches := iter([IDS, IDS.clone()]))
+    with pytest.raises(StopIteration):
+        pipeline.progress(batches)

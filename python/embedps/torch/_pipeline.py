@@ -145,12 +145,12 @@ class TrainPipeline:
         self._can_call_model = True
 
     def _evaluate(self) -> Any:
-        with self._calling_model() as result:
-            return result[1]
+        with self._in_pass() as batch:
+            return self._forward(batch)[1]
 
     @contextmanager
-    def _calling_model(self) -> Iterator[tuple[Any, Any]]:
-        """The pass is undone if the model raises, or the block."""
+    def _in_pass(self) -> Iterator[Any]:
+        """Gives the batch for the model. The pass is undone if the block raises."""
         if not self._can_call_model:
             raise RuntimeError(
                 "the model has raised half way, after it had changed its buffers or talked to other ranks, "
@@ -161,7 +161,7 @@ class TrainPipeline:
         wait_for_rows(self._pulls, partial(self._ids, self._unfinished[0]), self._depth)
         forward_pass = ForwardPass(self._model)
         try:
-            yield self._forward(_move(self._unfinished[0], self._device))
+            yield _move(self._unfinished[0], self._device)
         except BaseException as error:
             self._can_call_model = forward_pass.undo(error)
             raise
@@ -184,7 +184,8 @@ class TrainPipeline:
         loads = sum(it.held.loads for it in links)
         if self._pass is None or self._pass.is_rolled_back(loads):
             self._optimizer.zero_grad()
-            with self._calling_model() as (losses, output):
+            with self._in_pass() as batch:
+                losses, output = self._forward(batch)
                 with holding_back([it for it in links if it.accumulated is None]) as unpushed:
                     torch.sum(losses, dim=0).backward()
                 tables = [(it, it._native) for link in links for it in link.tables]

@@ -6,6 +6,8 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 
 - `--drop-first` at level 1 may fail after the drop, with a full `max_rows` table.
 - Two identical swaps at once count as one at level 1.
+- For 200 ms after it hands over a range, a parent answers pulls, which `await_shards` may take for its child's word. `Whole::take_in` drops a chunk that fails its check, and the child still becomes ready.
+- `restore` of a table object and `embedps.torch.load` fix their names before they wait for pushes, as snapshots did (bugs/4080).
 - Until a rolled-back catalog is recovered, nothing blocks a forgotten name on a shard that serves from old disks (bugs/3980).
 - A shard that is rolled back with the catalog can hear of a restore before `recover` runs, and then serve that table as initial values (bugs/3918).
 - The map's `loads` are not merged between rival maps, and an old `restored_as` may claim a newer table's rows.
@@ -21,6 +23,9 @@ Testers and fixers left these. The leads come from reading, and have no test. De
 - Memory has no single account yet: placement and loads have their own checks. A repair compares its partners' memory, and not their disks.
 - Chunks of odd widths take up to a quarter more than they reserve, and many equal tables can cross a huge page together.
 - Under repeated elections, rows of 4 s outlived 25 s of pushes.
+- With nodes stalled for 1.3 s at a load of 200, two tests of `test_reservations.py` each failed once. `reserve` waits by the clock for fresh figures, and a shrink may have taken over 90 s.
+- `needs_drop` and `create_in_full_cluster` decide from surveys of different times (bugs/4092).
+- At a load of 180, a cluster of 1,024 shards once did not form in two minutes, since its disk did not finish writes.
 - Each child of a split inherits all sessions and writers, which the check of its room seems not to count. Ray's relative `data` may land in the cache of its `working_dir`.
 - `recover` can plan from an invitation that then lapses, and wait for a dead node. After a rollback of the catalog, its first run once left out shards that then halted.
 - With the catalog's leader cut off from the operator, a drain among four nodes was once refused. Raising `candidates` to 2^26 wrote 530 MiB.

@@ -34,7 +34,7 @@ At 166b3a5e, five of the first 27,000 failed. `tests/known_issues/test_failing_s
 
 The tester's 26 scenarios ran again at 166b3a5e, and no read was wrong. In one, two shards halted after a node got its old disk and mark back beside a hung disk. That probably equals a machine that is restored with its memory, but 18 staged runs did not repeat it, and those shards' rows were not checked.
 
-Two fixes each caused an outage, which is milder than the loss that it ended. Both are open, with their cases.
+Two fixes each caused an outage, which is milder than the loss that it ended. Bugs 4020 and 4021 have their fixes.
 
 - After [3985](bugs/README.md#recover), a table that was being restored counts as present, so `--from` is refused. `predates_all_tables` should also accept the tables of `loaded_after`.
 - After [3980](bugs/README.md#recover), a full list of tombstones has `unlisted_through` postdated too, which blocks every name. That is needed only if it is above the rolled-back map's newest tombstone.

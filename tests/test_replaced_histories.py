@@ -1,7 +1,5 @@
 """A node was away during a `recover`, and returns with a replica of the replaced history."""
 
-import pytest
-
 from cluster import Cluster, Node, StartCluster, eventually
 from test_recover_plans import add, values
 

@@ -127,6 +127,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3605: Former members with a longer log halted an idle shard](3605-former-members-halted-an-idle-shard.md)
 - [3608: The second try of `recover --force` gave up pushes](3608-a-second-try-gave-up-pushes.md)
 - [4010: Replicas from before a `recover` gave way to a map](4010-replicas-gave-way-to-a-map.md)
+- [4011: The checkpoints of replaced histories misled `recover` (open in part)](4011-kept-checkpoints-misled-recover.md)
 
 ## Damaged, full and unreadable disks
 
@@ -607,6 +608,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4070: A pipeline pushed a batch twice](4070-a-pipeline-pushed-a-batch-twice.md)
 - [4071: A repeated batch counted twice in buffers](4071-a-repeated-batch-counted-twice-in-buffers.md)
 - [4072: A writer could not go on after half a step](4072-a-writer-could-not-go-on-after-half-a-step.md)
+- [4100: A model's `StopIteration` became an error](4100-a-models-stop-iteration-became-an-error.md)
+- [4101: Three loops that still pass the guards (open)](4101-three-loops-that-pass-the-guards.md)
 
 ## Snapshots, restores and imports
 

@@ -73,7 +73,9 @@ def test_old_groups_that_were_saved_at_a_rate_of_zero_keep_the_rows_rate(model: 
 @pytest.mark.open_bug("Some changes to a gradient by hand leave the rows untrained")
 def test_a_centred_square_is_not_taken_for_a_cleared_gradient(client: embedps.Client, name: str) -> None:
     rows = Embedding(sums(client, name, 2))
+    optimizer = SGD(rows.parameters(), 1)
     (rows(IDS) * torch.tensor([1.0, 3.0])).sum().backward()
     square = rows.stand_in.grad**2
     with pytest.raises(RuntimeError):
         rows.stand_in.grad = square - square.mean(-1, keepdim=True)
+    optimizer.zero_grad()

@@ -11,7 +11,7 @@
 
 **Cause.** `recover` compared the remains only with each other, and not with the map's history. In the last case, a group that has not regrown lets every replaced history compete by its count of pushes, and `--from` starts that count anew.
 
-**Fix.** Remains whose successor grew to a majority give way to a snapshot, and are no survivors beside later remains. Nodes look for such checkpoints at their ticks. As before 4010, `--from` thus takes the snapshot even if it is the older.
+**Fix.** Remains whose successor grew to a majority give way to a snapshot, and are no survivors beside later remains. Nodes look for such checkpoints at their ticks. As before 4010, `--from` thus takes the snapshot even if it is the older. That loses pushes too, and is open.
 
 **Left.** The last case loses pushes. It is older than 4010, which adds one order of events that leads to it. We kept 4010, whose loss needs fewer faults and deletes all rows. To let only the preceding history compete would lose pushes elsewhere, so that was not built. The count must go on across a `--from`.
 

@@ -479,6 +479,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3951: At level 1, the second repeat of a swap swapped back](3951-a-second-repeat-swapped-back-at-level-1.md)
 - [4081: A repeat swapped the retired table back in](4081-a-repeat-swapped-the-retired-table-back-in.md)
 - [4082: A failed call made an old swap recent](4082-a-failed-call-made-an-old-swap-recent.md)
+- [4083: A cut comes before the check of its folder (open)](4083-a-cut-before-the-check-of-its-folder.md)
 
 ## PyTorch
 

@@ -7,6 +7,11 @@ from test_recover_plans import add, counts, reboot_onto, shard_apart_from_the_ca
 from test_rollbacks import save
 
 
+@pytest.mark.open_bug(
+    "After a rollback past a `recover`, the next one can fail",
+    always=False,
+    but=["every_disk", "others_stopped"],
+)
 @pytest.mark.parametrize("case", ["plain", "forced", "control", "every_disk", "others_stopped"])
 def test_recover_keeps_the_replica_that_its_plan_starts_from(start_cluster: StartCluster, case: str) -> None:
     cluster = start_cluster(6, shards=2)

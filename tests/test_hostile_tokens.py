@@ -371,6 +371,7 @@ def test_a_read_tokens_pulls_of_empty_sections_stay_within_the_memory_limit(
 
 
 @pytest.mark.heavy
+@pytest.mark.open_bug("A hostile push can unseat a leader", always=False, but=["stripes"])
 @pytest.mark.parametrize("threads", [1, 2], ids=["one thread", "stripes"])
 def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int

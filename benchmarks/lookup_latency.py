@@ -1,6 +1,6 @@
 """Times lookups of 500 IDs beside training: by the Python client, and from Go through the gateway, in turns.
 
-After `make build`, with Go and pytest: PYTHONPATH=tests python benchmarks/lookup_latency.py [SECONDS]
+After `make build`, with Go and pytest: PYTHONPATH=tests/harness python benchmarks/lookup_latency.py [SECONDS]
 """
 
 import subprocess

@@ -1,6 +1,6 @@
 """Stores what one release writes, for test_old_releases.py to open. Run it once for each release, as root:
 
-    EMBEDPS_PROGRAM=RELEASE/target/release/embedps PYTHONPATH=RELEASE/python:tests unshare --net \\
+    EMBEDPS_PROGRAM=RELEASE/target/release/embedps PYTHONPATH=RELEASE/python:tests/harness unshare --net \\
         sh -c 'ip link set lo up && .venv/bin/python tests/old/make_sample.py tests/old/NAME'
 
 RELEASE is a built checkout of it. Never make a sample again with a later release.

@@ -57,7 +57,7 @@ BUGS = [
         "The IDs of a push that is too large are dropped with its values.",
         [Edit("crates/node/src/quota.rs", "keeper.feed(bytes)", "keeper.feed(&bytes[..0])")],
         PythonTest(
-            "tests/test_lifetimes.py",
+            "tests/tables/test_lifetimes.py",
             "test_a_push_that_is_refused_as_too_large_keeps_its_rows_alive",
             EXPIRED,
         ),
@@ -114,7 +114,7 @@ BUGS = [
         "factor-ignored",
         "A push's factor for the learning rate does not reach the optimizer.",
         [Edit("crates/table/src/store/update.rs", "section.rate_factor.unwrap_or(1.0)", "1.0")],
-        PythonTest("tests/test_torch_schedules.py", "test_a_table_takes_one_factor_in_a_step", "assert"),
+        PythonTest("tests/pytorch/test_torch_schedules.py", "test_a_table_takes_one_factor_in_a_step", "assert"),
     ),
     Bug(
         "shard-trusts-old-rate",

@@ -3,8 +3,8 @@
 from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 MAPS = f"{REPLICA}/node/maps.rs"
-TESTS = "tests/test_deleting.py"
-UNREADABLE = "tests/test_unreadable.py"
+TESTS = "tests/old_disks/test_deleting.py"
+UNREADABLE = "tests/old_disks/test_unreadable.py"
 
 BUGS = [
     Bug(
@@ -86,7 +86,7 @@ BUGS = [
         "`recover` starts the catalog anew before a shard that serves out of sight has refused.",
         [Edit("crates/admin/src/orders.rs", "!given_up.is_empty() && !forced", "@ && false")],
         PythonTest(
-            "tests/test_recover.py",
+            "tests/recovery/test_recover.py",
             "test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know",
             "starting the catalog anew",
         ),

@@ -16,11 +16,11 @@ def scripted(name: str, says: str) -> RustTest:
 
 
 def real(name: str, says: str) -> PythonTest:
-    return PythonTest("tests/test_follow.py", name, says)
+    return PythonTest("tests/serving/test_follow.py", name, says)
 
 
 def setback(name: str, says: str) -> PythonTest:
-    return PythonTest("tests/test_follow_setbacks.py", name, says)
+    return PythonTest("tests/serving/test_follow_setbacks.py", name, says)
 
 
 BUGS = [
@@ -121,7 +121,7 @@ BUGS = [
         "A follower takes a table that has rows of its own for its copy.",
         [OVERWRITES],
         PythonTest(
-            "tests/test_follow_mistakes.py",
+            "tests/serving/test_follow_mistakes.py",
             "test_a_table_that_appears_later_takes_no_rows_of_its_namesake",
             "the complaint",
         ),

@@ -3,8 +3,8 @@
 from planted.bug import Bug, Edit, PythonTest
 
 TORCH = "python/embedps/torch"
-GRADIENTS = "tests/test_torch_gradients.py"
-THREADS = "tests/test_torch_threads.py"
+GRADIENTS = "tests/pytorch/test_torch_gradients.py"
+THREADS = "tests/pytorch/test_torch_threads.py"
 
 BUGS = [
     Bug(
@@ -12,7 +12,7 @@ BUGS = [
         "A step pushes gradients after a change to them was refused.",
         [Edit(f"{TORCH}/_held.py", "if self._refusal is not None", "@ and False")],
         PythonTest(
-            "tests/test_torch_clipping.py",
+            "tests/pytorch/test_torch_clipping.py",
             "test_a_change_that_the_rows_cannot_follow_is_refused_until_it_is_cleared",
             "DID NOT RAISE",
         ),
@@ -22,7 +22,7 @@ BUGS = [
         "The step of a wrapper pushes before it has clipped.",
         [Edit(f"{TORCH}/_optimizer.py", " if _is_pytorchs(optimizer)", "@ or True")],
         PythonTest(
-            "tests/test_torch_optimizers.py", "test_a_step_around_another_clips_the_rows", "-15.0 == -3"
+            "tests/pytorch/test_torch_optimizers.py", "test_a_step_around_another_clips_the_rows", "-15.0 == -3"
         ),
     ),
     Bug(
@@ -36,7 +36,7 @@ BUGS = [
             )
         ],
         PythonTest(
-            "tests/test_torch_optimizers.py", "test_a_hook_that_clips_before_the_step_clips_the_rows", "-35"
+            "tests/pytorch/test_torch_optimizers.py", "test_a_hook_that_clips_before_the_step_clips_the_rows", "-35"
         ),
     ),
     Bug(
@@ -50,7 +50,7 @@ BUGS = [
         "A schedule's factor comes on top of a rate that may hold an older schedule.",
         [Edit(f"{TORCH}/_schedules.py", "if not table._native.has_old_rate", "@ or True")],
         PythonTest(
-            "tests/test_torch_schedules.py",
+            "tests/pytorch/test_torch_schedules.py",
             "test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users",
             "DID NOT RAISE",
         ),
@@ -60,7 +60,7 @@ BUGS = [
         "A pass is pushed though a GradScaler has scaled it.",
         [Edit(f"{TORCH}/_scalers.py", "gc.collect()", "return")],
         PythonTest(
-            "tests/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "moved by -196608"
+            "tests/pytorch/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "moved by -196608"
         ),
     ),
     Bug(

@@ -129,6 +129,6 @@ BUGS = [
         "two-clusters-pass",
         "Of addresses that lead to two clusters, a client takes the one that answers first.",
         [Edit("crates/net/src/identity.rs", "if *theirs != ours", "@ && false")],
-        PythonTest("tests/test_names.py", "test_addresses_of_two_clusters_are_an_error", "0 != 0"),
+        PythonTest("tests/operations/test_names.py", "test_addresses_of_two_clusters_are_an_error", "0 != 0"),
     ),
 ]

@@ -4,7 +4,7 @@ from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 REMAINS = "crates/admin/src/remains.rs"
 JUDGEMENTS = "crates/admin/tests/judgements.rs"
-PLANS = "tests/test_recover_plans.py"
+PLANS = "tests/recovery/test_recover_plans.py"
 
 BUGS = [
     Bug(
@@ -181,7 +181,7 @@ BUGS = [
         "`recover --from` brings back the rows, and not the writers' positions.",
         [Edit("crates/admin/src/refill.rs", "rewound.stop(&mut writers);", "@ writers.clear();")],
         PythonTest(
-            "tests/test_recover_from_snapshot.py",
+            "tests/recovery/test_recover_from_snapshot.py",
             "test_a_writer_that_replays_makes_the_loaded_shard_exact",
             "assert 0 == 3",
         ),

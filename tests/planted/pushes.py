@@ -9,7 +9,7 @@ SESSIONS = "crates/replica/src/push/sessions.rs"
 RELAY = "crates/replica/src/node/relay.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
-MEMORY = "tests/test_memory_limit.py"
+MEMORY = "tests/capacity/test_memory_limit.py"
 FAILURES = "crates/client/src/socket/failures.rs"
 
 BUGS = [
@@ -174,7 +174,7 @@ BUGS = [
                 "self._adopt((lambda _: self._latest)(",
             )
         ],
-        PythonTest("tests/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),
+        PythonTest("tests/api/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),
     ),
     Bug(
         "flush-hides-failure",
@@ -191,7 +191,7 @@ BUGS = [
         "A push in the background counts as that of the thread which sends it.",
         [Edit("python/embedps/_connection.py", "on_behalf_of(makers)", "on_behalf_of([])")],
         PythonTest(
-            "tests/test_torch_flushes.py",
+            "tests/pytorch/test_torch_flushes.py",
             "test_a_refused_push_is_of_the_thread_that_called_backward",
             "DID NOT RAISE",
         ),
@@ -200,7 +200,7 @@ BUGS = [
         "worker-forgets-client",
         "A worker does not flush a client that was made before it began.",
         [Edit("python/embedps/_ending.py", "util.register_after_fork(OwnThread, _arm)", "")],
-        PythonTest("tests/test_flushes.py", "test_a_worker_says_what_it_could_not_save", "refused on shards"),
+        PythonTest("tests/api/test_flushes.py", "test_a_worker_says_what_it_could_not_save", "refused on shards"),
     ),
     Bug(
         "follower-confirms-unsynced",

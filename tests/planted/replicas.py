@@ -297,7 +297,7 @@ BUGS = [
         "`recover` takes a node that refuses its secret for dead.",
         [Edit("crates/admin/src/recover.rs", "|(_, silence)| silence.turned_away", "@ && false")],
         PythonTest(
-            "tests/test_recover.py",
+            "tests/recovery/test_recover.py",
             "test_a_withdrawn_secret_is_named_and_erases_nothing",
             "nothing was changed",
         ),

@@ -59,7 +59,7 @@ BUGS = [
         "`snapshot` returns before the shards are cut.",
         [Edit("python/embedps/_snapshots.py", "transfer.wait_for_cut()", "pass")],
         PythonTest(
-            "tests/test_snapshots.py",
+            "tests/backups/test_snapshots.py",
             "test_a_snapshot_holds_no_push_that_is_made_after_its_call_has_returned",
             "a later push",
         ),
@@ -105,7 +105,7 @@ BUGS = [
             )
         ],
         PythonTest(
-            "tests/test_backups.py",
+            "tests/backups/test_backups.py",
             "test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows",
             "rows are missing",
         ),
@@ -127,7 +127,7 @@ BUGS = [
         "Rows expire while a restore is still loading their table.",
         [Edit(f"{REPLICA}/machine/expiry.rs", "it.staged.is_some()", "@ && false")],
         PythonTest(
-            "tests/test_restore.py",
+            "tests/backups/test_restore.py",
             "test_no_row_expires_while_its_table_is_being_restored",
             "rows have expired",
         ),
@@ -139,7 +139,7 @@ BUGS = [
             Edit(STAGING, "staged.check_histories().await?;\n        Ok(warnings)", "Ok(warnings)"),
             Edit(STAGING, "pin!(staged.check_histories())", "pin!(async { Ok::<(), AdminError>(()) })"),
         ],
-        PythonTest("tests/test_restore_faults.py", RECOVERED, "was put in place"),
+        PythonTest("tests/backups/test_restore_faults.py", RECOVERED, "was put in place"),
     ),
     Bug(
         "recover-in-last-step",
@@ -151,7 +151,7 @@ BUGS = [
                 ".or(Ok::<(), AdminError>(()))@",
             )
         ],
-        PythonTest("tests/test_restore_faults.py", RECOVERED, "passes for restored"),
+        PythonTest("tests/backups/test_restore_faults.py", RECOVERED, "passes for restored"),
     ),
     Bug(
         "late-restore-step",
@@ -179,14 +179,14 @@ BUGS = [
         "damaged-file-loaded",
         "A file of rows is loaded though it does not match its checksum.",
         [Edit("crates/export/src/load.rs", "actual == *expected", "@ || true")],
-        PythonTest("tests/test_export.py", DAMAGED, "Imported|assert 'damaged' in"),
+        PythonTest("tests/backups/test_export.py", DAMAGED, "Imported|assert 'damaged' in"),
     ),
     Bug(
         "restore-drops-positions",
         "A restore brings back the rows, and not the writers' positions.",
         [Edit(STAGING, "self.positions.deal(range, tables)", "self.positions.deal(range, &tables[..0])")],
         PythonTest(
-            "tests/test_restore.py",
+            "tests/backups/test_restore.py",
             "test_a_writer_goes_back_with_its_table_into_any_shards",
             "assert 0 == 10",
             native=True,
@@ -197,7 +197,7 @@ BUGS = [
         "What a restore has loaded makes a node full, so everybody's pushes are refused.",
         [Edit(f"{REPLICA}/node/upkeep.rs", "memory_bytes.saturating_sub(staged_bytes)", "memory_bytes")],
         PythonTest(
-            "tests/test_snapshot_room.py",
+            "tests/backups/test_snapshot_room.py",
             "test_a_restore_that_outgrows_its_estimate_fails_and_others_go_on_adding_rows",
             "at (the|its) memory limit",
         ),

@@ -18,7 +18,7 @@ def needs(op: str, role: str) -> Edit:
     return Edit(ROLE, "Kind {\n        match self {", f"@ Self::{op} => Kind::Work(Role::{role}),")
 
 
-HOSTILE = "tests/test_hostile_tokens.py"
+HOSTILE = "tests/security/test_hostile_tokens.py"
 
 BUGS = [
     Bug(
@@ -44,7 +44,7 @@ BUGS = [
         "The catalog creates a table whatever it takes on the nodes.",
         [Edit(f"{REPLICA}/catalog/table_room.rs", "needed_bytes > allowed_bytes", "@ && false")],
         PythonTest(
-            "tests/test_table_room.py",
+            "tests/capacity/test_table_room.py",
             "test_of_creations_that_arrive_together_only_those_that_fit_are_made",
             "tables are made that do not fit",
         ),
@@ -54,7 +54,7 @@ BUGS = [
         "A node carries out whatever an admitted client asks.",
         [Edit(ACCESS, "if self.role < needed", "@ && false")],
         PythonTest(
-            "tests/test_security.py", "test_each_token_does_what_its_role_allows_and_no_more", "DID NOT RAISE"
+            "tests/security/test_security.py", "test_each_token_does_what_its_role_allows_and_no_more", "DID NOT RAISE"
         ),
     ),
     Bug(
@@ -112,7 +112,7 @@ BUGS = [
         "A node does not keep its name, and so takes any certificate.",
         [Edit("crates/net/src/credentials.rs", "self.0.name.get_or_init(|| name.clone())", "name")],
         PythonTest(
-            "tests/test_operating.py",
+            "tests/operations/test_operating.py",
             "test_a_bad_renewal_changes_nothing_and_is_reported",
             "Expired|has expired",
         ),
@@ -131,7 +131,7 @@ BUGS = [
         "reads-outside-its-prefix",
         "A team's token may read another's table by its ID.",
         [Edit(PREFIX, "if self.prefix.has(id, self.tables)", "@ || true")],
-        PythonTest("tests/test_teams.py", "test_a_table_outside_cannot_be_reached_by_its_id", "raw.REFUSED"),
+        PythonTest("tests/security/test_teams.py", "test_a_table_outside_cannot_be_reached_by_its_id", "raw.REFUSED"),
     ),
     Bug(
         "map-shows-all-names",

@@ -9,7 +9,7 @@ RISING = "numbers_rise_from_anywhere_and_pass_no_batch_that_only_some_shards_hav
 STORIES = "crates/client/src/core/tests/writers.rs"
 TAKEN_AGAIN = "a_name_that_a_rival_has_on_one_shard_is_taken_again_with_a_new_key"
 PUSHING = "python/embedps/torch/_pushing.py"
-FLUSHES = "tests/test_torch_flushes.py"
+FLUSHES = "tests/pytorch/test_torch_flushes.py"
 MODE = "--writers"
 
 BUGS = [
@@ -61,7 +61,7 @@ BUGS = [
             )
         ],
         PythonTest(
-            "tests/test_torch_writers.py",
+            "tests/pytorch/test_torch_writers.py",
             "test_batches_count_once_from_backward",
             "must rise|without a number|lost their numbers|does not count once",
         ),

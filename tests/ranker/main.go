@@ -1,5 +1,5 @@
 // A ranker in Go for the tests and the benchmark of the gateway. Each line of its input is one call, as JSON, and each
-// line of its output is that call's outcome. tests/gateway.py generates the package that it calls through.
+// line of its output is that call's outcome. tests/harness/gateway.py generates the package that it calls through.
 package main
 
 import (

@@ -1,4 +1,4 @@
-//! What a token with a prefix, or a program of another level, may ask and is told. `tests/test_teams.py` has the usual cases.
+//! What a token with a prefix, or a program of another level, may ask and is told. `tests/security/test_teams.py` has the usual cases.
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 
 import embedps
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("EMBEDPS_PROGRAM", str(ROOT / "target/release/embedps"))
 # For whatever must happen in the end. It is long enough for a loaded machine, and says nothing about speed.
 PATIENCE_S = 90.0

@@ -151,7 +151,7 @@ if __name__ == "__main__":
 
 
 def run(cluster: Cluster, folder: Path, *lines: str) -> subprocess.CompletedProcess[str]:
-    here = f"import sys; sys.path.append({str(Path(__file__).parent)!r})"
+    here = f"import sys; sys.path += {sys.path!r}"
     (folder / "job.py").write_text(here + PRELUDE + "".join(f"    {line}\n" for line in lines))
     command = [sys.executable, "job.py"]
     return subprocess.run(

@@ -7,14 +7,14 @@ from pathlib import Path
 
 
 def test_the_oracle_of_the_promises_refuses_each_doctored_record() -> None:
-    check = Path(__file__).parent / "promises" / "check.py"
+    check = Path(__file__).parents[1] / "promises" / "check.py"
     done = subprocess.run([sys.executable, check, "self-test"], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "an acknowledged push is lost: breaks P1" in done.stdout
 
 
 def test_only_the_documented_limits_are_excused() -> None:
-    root = Path(__file__).parents[1]
+    root = Path(__file__).parents[2]
     limits = (root / "README.md").read_text() + (root / "docs/limits.md").read_text()
     known = runpy.run_path(f"{root}/tests/promises/known.py")
     assert [title for title, *_ in known["BUGS"] if f"**{title}.**" not in limits] == []

@@ -155,7 +155,7 @@ def test_a_folder_whose_tables_killed_the_last_release_starts_and_they_can_be_dr
 
     def unpack(node: Node) -> None:
         node.address = "127.0.0.1:7400"
-        shutil.unpack_archive(Path(__file__).parent / "old/too-many-counts.zip", node.data)
+        shutil.unpack_archive(Path(__file__).parents[1] / "old/too-many-counts.zip", node.data)
 
     cluster = start_cluster(
         1, serve_arguments=["--memory-limit", "900MiB"], init_arguments=None, prepare=unpack

@@ -19,7 +19,7 @@ import pytest
 from cluster import Cluster
 from web import needs
 
-_PROTOCOL = (Path(__file__).parent.parent / "crates/protocol/src/lib.rs").read_text()
+_PROTOCOL = (Path(__file__).parents[2] / "crates/protocol/src/lib.rs").read_text()
 WIRE_VERSION = int(re.findall(r"pub const WIRE_VERSION: u32 = (\d+);", _PROTOCOL)[0])
 # The claims of crates/net/src/handshake.rs.
 AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5

@@ -211,8 +211,9 @@ def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path:
     with reserve_port(ALL_HOSTS) as reservation:
         port = reservation.getsockname()[1]
         command = [sys.executable, "-c", HASTY_DRIVER, machines.address, str(tmp_path), str(port)]
+        environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
         done = subprocess.run(
-            command, cwd=Path(__file__).parent, timeout=2 * PATIENCE_S, stderr=subprocess.PIPE, text=True
+            command, env=environment, timeout=2 * PATIENCE_S, stderr=subprocess.PIPE, text=True
         )
         assert done.returncode == 0 and "pushes may be lost" not in done.stderr, done.stderr
         with (

@@ -49,7 +49,7 @@ def test_a_broken_link_fails_the_build(tmp_path: Path) -> None:
 
 
 def test_pages_that_messages_and_comments_name_exist() -> None:
-    for pattern in "crates/**/*.rs", "python/**/*.py", "tests/*.py", "deploy/**/*.y*ml", "deploy/*.service":
+    for pattern in "crates/**/*.rs", "python/**/*.py", "tests/**/*.py", "deploy/**/*.y*ml", "deploy/*.service":
         for source in set(ROOT.glob(pattern)) - {Path(__file__)}:
             for page in re.findall(r"\bdocs/[\w/-]+\.md", source.read_text()):
                 assert (ROOT / page).is_file(), f"{source} names {page}"
@@ -82,7 +82,7 @@ def test_the_files_and_functions_that_the_architecture_names_exist() -> None:
 
 def test_the_tests_that_are_said_to_hold_the_promises_exist() -> None:
     page = (ROOT / "tests/README.md").read_text()
-    code = "".join(file.read_text() for file in [*ROOT.glob("tests/*.py"), *ROOT.glob("crates/**/*.rs")])
+    code = "".join(file.read_text() for file in [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")])
     assert [name for name in re.findall(r"`(\w+_\w+_\w+_\w+)`", page) if f" {name}(" not in code] == []
 
 

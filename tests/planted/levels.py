@@ -67,7 +67,7 @@ BUGS = [
     Bug(
         "answer-of-a-later-level",
         "A worker of level 1 is sent a definition that it cannot read.",
-        [Edit("crates/protocol/src/level_2.rs", "table.spec.state = StateStorage::Float32", "_ = table")],
+        [Edit("crates/protocol/src/level_gates.rs", "table.spec.state = StateStorage::Float32", "_ = table")],
         RustTest(
             "crates/protocol/tests/access.rs",
             "a_worker_of_level_1_is_told_of_a_table_with_bfloat16_state_as_if_that_were_float32",

@@ -75,7 +75,7 @@ def test_during_an_upgrade_only_one_beyond_the_largest_push_is_refused(
         assert "split the call" in str(delete_huge())
         assert table.stats(PATIENCE_S)["rows"] == 7
 
-        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         eventually(lambda: not delete_huge(), "every leader to know the level")
         assert table.stats(PATIENCE_S)["rows"] == 0
 

@@ -78,7 +78,7 @@ def test_the_folders_can_be_split(start_cluster: StartCluster, sample: Path) -> 
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
     split = ["split", "--shards", str(2 * len(cluster.status()["shards"]))]
     assert "embedps upgrade finalize" in cluster.run(*split, check=False).stderr
-    eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     cluster.run(*split)
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
@@ -100,7 +100,7 @@ def test_the_folders_take_bfloat16_state_once_the_upgrade_is_finalized(
         for way in ways:
             with pytest.raises((ValueError, embedps.Error), match=r"is at level 1.*embedps upgrade finalize"):
                 way()
-        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         for way in ways:
             way()
         other.drop_table("bfloat16")
@@ -126,7 +126,7 @@ def test_a_name_that_was_reused_before_the_upgrade_is_blocked_after_recover_from
     with cluster.connect() as client:
         client.forget_writer("reused", PATIENCE_S)
     count_up(20)
-    eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     # Some shard must outlast the loss.
     cluster.prepare = lambda _: None
     cluster.environment["EMBEDPS_ADDRESS"] += f",{cluster.add_node().address}"
@@ -194,6 +194,6 @@ def test_names_are_swapped_before_and_after_the_upgrade_is_finalized(
         names = [client.table(f"swapped-{dim}", dim).name for dim in (1, 2)]
         client.rename_table(*names, swap=True)
         assert [client.table(name).dim for name in names] == [2, 1]
-        eventually(lambda: "level 2" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         client.rename_table(*names, swap=True)
         assert [client.table(name).dim for name in names] == [1, 2]

@@ -32,14 +32,14 @@ fn attack<M: Message + Clone + Debug>(input: &[u8]) {
 
 fn check_round_trip<M: Message + Clone + Debug>(message: M) {
     let sent: M = decode(encode(message.clone()).to_bytes()).expect("what was encoded decodes");
-    // Only these have their layout from the cluster's level, and so leave out fields at level 1. Births of 0 are implied.
+    // Only these have their layout from the cluster's level, and so leave out the fields of later ones. Births of 0 are implied.
     let text = format!("{message:?}");
-    if message.layout() == Layout::Full
+    if message.layout() == Layout::Third
         || !["Frame {", "Report(", "Recover(", "births: [0"].iter().any(|it| text.contains(it))
     {
         assert_eq!(format!("{sent:?}"), text);
     }
-    let back: M = decode(encode_in(Layout::Full, message.clone()).to_bytes()).expect("also with all fields");
+    let back: M = decode(encode_in(Layout::Third, message.clone()).to_bytes()).expect("also with all fields");
     // As text, because a NaN does not equal itself.
     assert_eq!(format!("{back:?}"), format!("{message:?}"));
 }

@@ -6,7 +6,7 @@
 //!
 //! The head is the message and the lengths of its payloads, in postcard's encoding. The payloads are the
 //! bulk fields, which serde skips: they are sent from the buffers they lie in, and decoded as slices of the
-//! buffer they arrived in. The highest bit of the head's length names its [layout](crate::layout).
+//! buffer they arrived in. The two highest bits of the head's length name its [layout](crate::layout).
 //!
 //! Whoever needs a size asks here, and the answer comes from the encoding itself. So a field that is added to a
 //! message counts without anybody having to remember it.
@@ -31,8 +31,10 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_HEAD_BYTES;
 /// The most bytes in a request from the holder of a read token: four million IDs.
 pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 
-/// Added to the length of a head in [`Layout::Full`].
-const FULL_LAYOUT: u32 = 1 << 31;
+/// Added to the length of a head in [`Layout::Second`].
+const SECOND_LAYOUT: u32 = 0b10 << 30;
+/// Likewise in [`Layout::Third`]. To a program of level 2, such a head is too long.
+const THIRD_LAYOUT: u32 = 0b11 << 30;
 
 /// Opens what stands for a payload that was left out. A batch is made of whole words, so this can be none.
 const LEFT_OUT: &[u8; 7] = b"omitted";
@@ -129,21 +131,29 @@ fn encode_head_in(layout: Layout, message: impl Message, lengths: &[usize]) -> B
     let mut head = layout
         .during(|| postcard::to_extend(&(message, lengths), head))
         .expect("a Vec accepts every message");
-    let head_bytes = (head.len() - 4) as u32 | if layout == Layout::Full { FULL_LAYOUT } else { 0 };
+    let layout_bits = match layout {
+        Layout::First => 0,
+        Layout::Second => SECOND_LAYOUT,
+        Layout::Third => THIRD_LAYOUT,
+    };
+    let head_bytes = (head.len() - 4) as u32 | layout_bits;
     head[..4].copy_from_slice(&head_bytes.to_le_bytes());
     head.into()
 }
 
 /// How long an encoded message says that its head is.
 pub fn head_bytes(encoded: &[u8]) -> usize {
-    encoded.first_chunk().map_or(0, |length| (u32::from_le_bytes(*length) & !FULL_LAYOUT) as usize)
+    let layout_bits = if layout_of(encoded) == Layout::First { 0 } else { THIRD_LAYOUT };
+    encoded.first_chunk().map_or(0, |length| (u32::from_le_bytes(*length) & !layout_bits) as usize)
 }
 
 /// The layout that an encoded message says that its head has.
 pub fn layout_of(encoded: &[u8]) -> Layout {
-    Layout::full_if(
-        encoded.first_chunk().is_some_and(|length| u32::from_le_bytes(*length) & FULL_LAYOUT != 0),
-    )
+    match encoded.first_chunk().map(|length| u32::from_le_bytes(*length) & THIRD_LAYOUT) {
+        Some(THIRD_LAYOUT) => Layout::Third,
+        Some(SECOND_LAYOUT) => Layout::Second,
+        _ => Layout::First,
+    }
 }
 
 /// Decodes exactly one message. Safe on hostile bytes.

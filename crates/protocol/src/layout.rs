@@ -1,7 +1,7 @@
-//! The two layouts of a message's head: that of level 1, which release 0.3.0 reads, and the full one.
+//! The layouts of a message's head, one for each level.
 //!
-//! Level 2 has added fields to messages, and postcard cannot pass over a field. So each head says which layout it has, and
-//! [`Message::layout`](crate::codec::Message::layout) chooses it. In the first layout the added fields are left out, and arrive as their
+//! Later levels have added fields to messages, and postcard cannot pass over a field. So each head says which layout it has, and
+//! [`Message::layout`](crate::codec::Message::layout) chooses it. A layout leaves out the fields of later levels, which arrive as their
 //! defaults. Nothing that is stored has such a field.
 //!
 //! Serde hands no context down to a field, so the layout is the thread's for as long as the codec works on one head.
@@ -13,15 +13,17 @@ use serde::{Deserialize, Deserializer};
 use crate::Level;
 
 /// Which fields a head has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Layout {
     /// Those of level 1.
     First,
+    /// And those of level 2.
+    Second,
     /// All.
-    Full,
+    Third,
 }
 
-thread_local!(static CURRENT: Cell<Layout> = const { Cell::new(Layout::Full) });
+thread_local!(static CURRENT: Cell<Layout> = const { Cell::new(Layout::Third) });
 
 impl Layout {
     /// Serializes and deserializes in this layout during `work`.
@@ -38,11 +40,11 @@ impl Layout {
 
     /// The fullest that every node of a cluster at this level reads.
     pub fn of(level: Level) -> Self {
-        Self::full_if(level > Level::FIRST)
+        if level >= Level::THIRD { Self::Third } else { Self::second_if(level == Level::SECOND) }
     }
 
-    pub(crate) fn full_if(is_needed: bool) -> Self {
-        if is_needed { Self::Full } else { Self::First }
+    pub(crate) fn second_if(is_needed: bool) -> Self {
+        if is_needed { Self::Second } else { Self::First }
     }
 }
 
@@ -50,7 +52,7 @@ pub(crate) fn is_first() -> bool {
     CURRENT.get() == Layout::First
 }
 
-/// The `skip_serializing_if` of an added field.
+/// The `skip_serializing_if` of a field that level 2 has added.
 pub(crate) fn omits<T>(_: &T) -> bool {
     is_first()
 }
@@ -60,6 +62,16 @@ pub(crate) fn added<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
     if is_first() { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// The `skip_serializing_if` of a field that level 3 has added.
+pub fn omits_before_3<T>(_: &T) -> bool {
+    CURRENT.get() < Layout::Third
+}
+
+/// Its `deserialize_with`.
+pub fn added_in_3<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    if CURRENT.get() < Layout::Third { Ok(T::default()) } else { T::deserialize(from) }
 }
 
 /// For a list that is never empty, and of which the first layout has only the first item.

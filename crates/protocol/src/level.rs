@@ -1,6 +1,6 @@
 //! Levels, by which a cluster is upgraded while it runs.
 //!
-//! A level fixes the messages between nodes, the records and checkpoints, and what each entry does. A program speaks two
+//! A level fixes the messages between nodes, the records and checkpoints, and what each entry does. A program speaks several
 //! adjacent ones, and sends and writes only the one that is *active* in its cluster. So until `embedps upgrade finalize` raises
 //! that, the release before can take any node's place. A program also reads what all earlier levels have stored.
 //!
@@ -43,6 +43,10 @@ pub struct FolderLevels {
 impl Level {
     /// That of release 0.3.0, and of all data that names none.
     pub const FIRST: Self = Self(1);
+    /// That of release 0.4.0.
+    pub const SECOND: Self = Self(2);
+    /// That of release 0.5.0.
+    pub const THIRD: Self = Self(3);
 }
 
 impl Default for Level {
@@ -53,7 +57,7 @@ impl Default for Level {
 
 impl Levels {
     /// The levels of this program.
-    pub const OURS: Self = Self::new(1, 2);
+    pub const OURS: Self = Self::new(1, 3);
     /// Its versions of the workers' protocol: the [`crate::WorkerMap`], and the requests that do not [follow the level](crate::Op::follows_level).
     pub const OF_WORKERS: Self = Self::new(1, 1);
 

@@ -12,7 +12,7 @@ mod former_nodes;
 mod history;
 pub mod layout;
 mod level;
-mod level_2;
+mod level_gates;
 mod loads;
 mod map;
 mod map_encoding;

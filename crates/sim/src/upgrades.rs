@@ -13,12 +13,12 @@ use crate::{Plan, Weather, World, ms};
 /// How often each request of `finalize` is tried.
 const TRIES: usize = 20;
 const NEW: Levels = Levels::OURS;
-const OLD: Levels = Levels::new(NEW.oldest.0, NEW.oldest.0);
 
 impl Plan {
-    /// The release before founds the cluster, and the workers want a table that only this one has.
+    /// A release of level 1 or 2 founds the cluster, and the workers want a table that needs level 2.
     pub fn upgrading(mut self) -> Self {
-        (self.limits.levels, self.workload.scratch, self.workload.scratch_has_state) = (OLD, true, true);
+        let old = Levels::new(1, 1 + (self.seed % 2) as u16);
+        (self.limits.levels, self.workload.scratch, self.workload.scratch_has_state) = (old, true, true);
         self
     }
 }
@@ -39,7 +39,8 @@ impl World {
     /// Before each start. Until the operator finalizes, a node may come back with the old release.
     pub(crate) fn draw_release(&mut self, node: usize) {
         if let Some(from) = self.finalize_from {
-            self.machines[node].levels = if self.now < from && self.dice.chance(0.3) { OLD } else { NEW };
+            let goes_back = self.now < from && self.dice.chance(0.3);
+            self.machines[node].levels = if goes_back { self.plan.limits.levels } else { NEW };
         }
     }
 
@@ -60,7 +61,8 @@ impl World {
     /// A node may have come back with the old release, and no later fault may have restarted it.
     pub(crate) fn complete_upgrade(&mut self) {
         let Some(Upgrade { level, nodes, .. }) = self.upgrade_status() else { return };
-        for node in nodes.iter().filter(|node| node.levels == Some(OLD) && level < NEW.newest) {
+        for node in nodes.iter().filter(|node| node.levels.is_some_and(|it| it != NEW) && level < NEW.newest)
+        {
             assert!(self.restart_as(self.numbers[&node.address], NEW), "the next release refuses a folder");
             self.settle();
         }

@@ -17,6 +17,8 @@ use super::frozen;
 use crate::dice::Dice;
 use crate::forge::forge;
 
+/// A later level is not released yet, so it may still gain variants.
+const NEWEST_FROZEN: Level = Level::SECOND;
 const TRIES_TO_CHECK: u64 = 5_000;
 const TRIES_TO_FREEZE: u64 = 200_000;
 
@@ -74,7 +76,7 @@ impl Search {
             count += 1;
             *payload = Bytes::from(vec![count as u8; count]);
         });
-        let bytes = codec::encode_in(Layout::Full, message).to_bytes();
+        let bytes = codec::encode_in(Layout::of(NEWEST_FROZEN), message).to_bytes();
         let Ok(mut message) = codec::decode::<M>(bytes.clone()) else { return };
         let text = meaning(&mut message);
         let lines = format!("{}\n{text}", hex::encode(bytes));
@@ -121,7 +123,7 @@ fn check<M: Message>(name: &str, shown: &mut BTreeSet<String>) {
 
 /// Adds to `shown` the variants and shapes that the type's samples have.
 fn check_with<M: Message>(name: &str, given: &str, shown: &mut BTreeSet<String>) {
-    for level in (1..=Levels::OURS.newest.0).map(Level) {
+    for level in (1..=NEWEST_FROZEN.0).map(Level) {
         let given = if level == Level::FIRST { given } else { "" };
         let file = frozen(level, name, || Search::run::<M>(TRIES_TO_FREEZE).file(shown) + given);
         let lines = Vec::from_iter(file.lines());
@@ -138,6 +140,9 @@ fn check_with<M: Message>(name: &str, given: &str, shown: &mut BTreeSet<String>)
             assert_eq!(hex::encode(codec::encode_in(layout, message).to_bytes()), *bytes, "{place}");
             shown.extend(title.split(' ').map(String::from).chain(shapes(text)));
         }
+    }
+    if Levels::OURS.newest > NEWEST_FROZEN {
+        return;
     }
     let enums = Search::run::<M>(TRIES_TO_CHECK).enums;
     let variants =

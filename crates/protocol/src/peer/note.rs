@@ -146,7 +146,7 @@ impl Note {
 impl Message for Note {
     /// Outside a frame, as when it is forwarded or sent in fragments.
     fn layout(&self) -> Layout {
-        Layout::full_if(matches!(
+        Layout::second_if(matches!(
             self,
             Self::Announce(_)
                 | Self::Relay(_)

@@ -3,6 +3,7 @@
 //! It knows nothing of Raft, leaders or peers. It takes committed entries from a log ([`apply`]), puts jobs for the rows into
 //! the outbox, and tells its replica what came of each entry. Others may read the state, but only this changes it.
 
+mod additions;
 mod ancestors;
 mod apply;
 mod cuts;

@@ -93,8 +93,8 @@ fn take_tenancy(bytes: &[u8]) -> Option<(Option<Tenancy>, &[u8])> {
     take_marked(bytes)
 }
 
-/// Where earlier releases wrote an `Option<Claim>`, whose variants have the same bytes as the first two. A level that adds
-/// fields to the state encodes them behind a new variant.
+/// Where earlier releases wrote an `Option<Claim>`, whose variants have the same bytes as the first two. The fields of
+/// level 3 are [additions](super::additions).
 #[derive(Serialize, Deserialize)]
 enum Extension {
     None,
@@ -153,7 +153,7 @@ impl State {
             (level, claim, _) => Extension::AtLevel(level, claim),
         };
         let all = (marked(self.tenancy), self, marked(self.sessions.teams()), extension, self.kept_until_s);
-        postcard::to_stdvec(&all).expect("a Vec accepts every state")
+        postcard::to_stdvec(&(all, self.encode_additions())).expect("a Vec accepts every state")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -193,6 +193,7 @@ impl State {
                 }
             };
         }
+        rest = state.take_additions(rest)?;
         if !rest.is_empty() {
             (state.former_nodes, rest) = postcard::take_from_bytes(rest).ok()?;
         }

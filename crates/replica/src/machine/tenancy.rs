@@ -27,6 +27,7 @@ impl State {
             &self.holds,
             self.writers.additions(),
             self.ancestors.with(parent, &self.members.history, &self.lineage),
+            self.encode_additions(),
         );
         postcard::to_stdvec(&heritage).expect("a Vec accepts every state").into()
     }
@@ -43,7 +44,8 @@ impl State {
         }
         if !rest.is_empty() {
             let additions: Option<_>;
-            (additions, self.ancestors) = postcard::from_bytes(rest).ok()?;
+            ((additions, self.ancestors), rest) = postcard::take_from_bytes(rest).ok()?;
+            self.take_additions(rest)?;
             additions.into_iter().for_each(|it| self.writers.set_additions(it));
         }
         self.level = self.level.max(level);

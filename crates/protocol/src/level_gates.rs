@@ -1,7 +1,11 @@
-//! What level 2 adds: splits, the [full layout](Layout::Full), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`], [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`].
+//! The level that each request and change belongs to, and the form in which a program of an earlier level gets each answer.
 //!
-//! A program of level 1 can decode none of them. So a request for a split or such a table is neither sent to such a node nor taken in before the level is
-//! active. Such a worker is told that every table's state is float32, which is the form in which it gets and gives state anyway.
+//! A program cannot decode what a later level has added. So such a request is neither sent to an earlier node, nor taken in before
+//! its level is active.
+//!
+//! Level 2 adds splits, the [second layout](Layout::Second), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`],
+//! [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`]. A worker of level 1 is told that every table's
+//! state is float32, which is the form in which it gets and gives state anyway.
 
 use std::sync::Arc;
 
@@ -13,9 +17,6 @@ use crate::{
 };
 
 impl Level {
-    /// That of release 0.4.0.
-    pub const SECOND: Self = Self(2);
-
     /// The least that has tables with all these definitions.
     pub fn of_specs<'a>(specs: impl IntoIterator<Item = &'a TableSpec>) -> Self {
         let is_plain = specs.into_iter().all(|spec| spec.state == StateStorage::Float32);
@@ -29,8 +30,10 @@ impl Level {
 
     /// The answer to a request of this level that comes too early. `fact` says how that shows.
     pub fn refuse(self, fact: &str) -> Answer {
+        let (what, release) =
+            if self == Self::SECOND { ("a split or bfloat16 state", "0.4.0") } else { ("this", "0.5.0") };
         Answer::Refused(Refusal::Invalid(format!(
-            "a split or bfloat16 state needs level {self}, and {fact}; restart all nodes with release 0.4.0 or later, and run \
+            "{what} needs level {self}, and {fact}; restart all nodes with release {release} or later, and run \
              `embedps upgrade finalize`"
         )))
     }
@@ -123,8 +126,8 @@ impl Op {
 
     pub(crate) fn layout(&self) -> Layout {
         match self {
-            Self::Scan { then, .. } => Layout::full_if(!then.is_empty()),
-            Self::Changes { queries, .. } => Layout::full_if(queries.len() != 1),
+            Self::Scan { then, .. } => Layout::second_if(!then.is_empty()),
+            Self::Changes { queries, .. } => Layout::second_if(queries.len() != 1),
             Self::Recover(order) => Layout::of(order.level()),
             _ => Layout::First,
         }
@@ -158,7 +161,7 @@ impl Decline {
     }
 
     pub(crate) fn layout(&self) -> Layout {
-        Layout::full_if(matches!(self, Self::WrongEpoch(said) if said.heir.is_some()))
+        Layout::second_if(matches!(self, Self::WrongEpoch(said) if said.heir.is_some()))
     }
 }
 
@@ -166,9 +169,9 @@ impl Answer {
     /// No program of level 1 gets a report once level 2 is active, or asks for the changes of several tables.
     pub(crate) fn layout(&self) -> Layout {
         match self {
-            Self::Changes { pages, .. } => Layout::full_if(pages.len() != 1),
+            Self::Changes { pages, .. } => Layout::second_if(pages.len() != 1),
             Self::Writers(page) | Self::CutWriters(page) => {
-                Layout::full_if(page.births.iter().any(|born| *born > 0))
+                Layout::second_if(page.births.iter().any(|born| *born > 0))
             }
             Self::Report(report) => Layout::of(report.folder_levels.active),
             _ => Layout::First,

@@ -3,8 +3,8 @@
 PYTHON ?= python3
 # Seeds that `make test` runs in the simulator.
 SEEDS ?= 4000
-# Python tests that run at once. Each starts a cluster, and spends most of its time waiting for timeouts.
-JOBS ?= $(shell echo $$(( (3 * $$(nproc) + 1) / 4 )))
+# Python tests that run at once. With root, each has a sandbox with its own share of the cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 # Stages of `make test` that run at once.
 STAGES ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 # PyTorch takes 6 GB. With TORCH=no, `make test` does not install it, and skips the tests that need it.
@@ -16,12 +16,13 @@ CHECKED := $(CURDIR)/target/checked
 # Two runs of pip at once would spoil the environment. Bytecode for modules that nobody imports would waste space.
 PIP := PIP_COMPILE=0 flock .venv $(BIN)/python -m pip --quiet --disable-pip-version-check
 PYTEST = EMBEDPS_PROGRAM=$(CHECKED)/embedps PYTHONPATH=$(CHECKED)/python OMP_NUM_THREADS=1 \
-	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
+	$(BIN)/pytest
+SANDBOXES = --sandbox --numprocesses $(JOBS) --dist worksteal
 # What they need.
-PYTHON_TESTS := test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test
+PYTHON_TESTS := test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test target/.downloads
 TOGETHER = $(MAKE) --no-print-directory --jobs=$(STAGES) --keep-going --output-sync
 
-.PHONY: benchmarks build demo docs wheel movielens torch test test-build test-rust test-sim test-python test-known-issues planted promises lint fmt clean
+.PHONY: benchmarks build demo docs wheel movielens torch test quick test-build test-rust test-sim test-python test-online test-known-issues planted promises lint fmt clean
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
 build: .venv/.run
@@ -51,10 +52,15 @@ torch: .venv/.torch
 # Tests on real processes have deadlines, so they share the cores with no compiler and no other stage but the simulator.
 # Each stage prints its output when it ends.
 test:
-	@$(TOGETHER) test-rust lint $(PYTHON_TESTS)
-	@$(TOGETHER) test-python test-sim TESTS="-m 'not heavy'"
+	@$(TOGETHER) test-rust lint test-online
+	@$(TOGETHER) test-python test-sim TESTS="-m 'not heavy and not online'"
 	@$(TOGETHER) test-python TESTS="-m heavy -k 'not control' -o norecursedirs=" JOBS=$$(( ($(JOBS) + 2) / 3 ))
 	@$(TOGETHER) test-known-issues
+
+# For each merge: the linters, the Rust tests, a few seeds, and the Python tests of tests/quick.txt.
+quick:
+	@$(TOGETHER) test-rust lint $(PYTHON_TESTS)
+	@$(TOGETHER) test-python test-sim TESTS="@tests/quick.txt -m 'not heavy and not online'" SEEDS=128
 
 # The tests import a linked copy of the package, so that they leave `make build`'s native module in place.
 test-build:
@@ -81,12 +87,15 @@ test-sim: test-build
 
 # TESTS names some of them, as for pytest.
 test-python: $(PYTHON_TESTS)
-	$(PYTEST) $(TESTS)
+	$(PYTEST) $(SANDBOXES) $(TESTS)
+
+test-online: $(PYTHON_TESTS)
+	$(PYTEST) tests/project -m online
 
 # The open bugs' cases, which are expected to fail. `make test` runs the heavy ones with the other heavy tests.
 # `make test-python TESTS=tests/known_issues` also runs their controls.
 test-known-issues: $(PYTHON_TESTS)
-	$(PYTEST) tests/known_issues -m 'xfail and not heavy'
+	$(PYTEST) $(SANDBOXES) tests/known_issues -m 'xfail and not heavy'
 
 # Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
 planted: build torch .venv/.test
@@ -110,6 +119,12 @@ fmt: .venv/.test
 
 clean:
 	rm -rf target dist .venv $(NATIVE) .mypy_cache .pytest_cache .ruff_cache
+
+# A sandbox has no network, so its tests get these beforehand.
+target/.downloads: tests/ranker/go.sum .venv/.test $(if $(filter yes,$(TORCH)),.venv/.torch)
+	! command -v go >/dev/null || go -C tests/ranker mod download
+	[ ! -e .venv/.torch ] || PYTHONPATH=examples/movielens $(BIN)/python -c 'import data; data.download()'
+	@mkdir -p target && touch $@
 
 # The environment imports the package from where it lies, and its `embedps` is the stand-alone program.
 .venv/.run: pyproject.toml

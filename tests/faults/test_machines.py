@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import time
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -189,7 +190,7 @@ def limit_memory(node: Node, groups: list[Path]) -> None:
     """Has the kernel enforce the limit, in a group inside this process's own, where it allows that."""
     for line in Path("/proc/self/cgroup").read_text().splitlines():
         _, controller, own = line.split(":", 2)
-        group = Path(f"/sys/fs/cgroup/{controller}{own}/embedps-test-{os.getpid()}-{len(groups)}")
+        group = Path(f"/sys/fs/cgroup/{controller}{own}/embedps-test-{uuid.uuid4().hex}")
         if controller not in ("memory", ""):
             continue
         with suppress(OSError):

@@ -70,6 +70,7 @@ def run_examples(python: Path, address: str, folder: Path, subtests: pytest.Subt
 
 # It compiles everything once more, perhaps on two cores.
 @pytest.mark.timeout(1800)
+@pytest.mark.online
 def test_a_clean_environment_gets_a_working_package_and_command(
     tmp_path: Path, subtests: pytest.Subtests, monkeypatch: pytest.MonkeyPatch
 ) -> None:

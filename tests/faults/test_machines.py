@@ -3,7 +3,6 @@
 The faults are real ones, made with the kernel's own filesystems, loop devices and control groups.
 """
 
-import os
 import shutil
 import subprocess
 import time

@@ -1,7 +1,8 @@
 """Trains bounded tables on endless new IDs while nodes fail, and prints each node's memory every minute.
 
-`python tests/harness/endless_ids.py [MINUTES]` is not part of `make test`. The first node is never restarted, so a
-leak shows there. It fails if a push is refused, a table passes its size, or a hot row loses a push.
+`python tests/harness/endless_ids.py [MINUTES]` is not part of `make test`. The first node is never
+restarted, so a leak shows there. It fails if a push is refused, a table passes its size, or a hot row loses
+a push.
 """
 
 import itertools

@@ -1,7 +1,7 @@
 """A plugin for pytest. With `--sandbox`, its workers share nothing that could decide a test.
 
-Each gets its own cores, ports, process IDs, home folder, /dev/shm, and a /tmp of a fixed size whose syncs wait
-for no disk. It cannot reach the network outside. All that takes root; without it the workers run as they are.
+Each gets its own cores, ports, process IDs, home folder, /dev/shm, and a /tmp of a fixed size whose syncs
+wait for no disk. It cannot reach the network outside. That takes root; without it the workers run unchanged.
 """
 
 import os

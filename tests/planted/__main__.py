@@ -119,7 +119,7 @@ def main() -> int:
 
     def is_caught(bug: Bug) -> bool:
         try:
-            bug.plant()
+            bug.check_fit()
         except (ValueError, FileNotFoundError) as error:
             print(f"UNFIT {bug.name}: {error}", flush=True)
             return False

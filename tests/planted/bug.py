@@ -70,3 +70,11 @@ class Bug:
         for edit in self.edits:
             files[edit.path] = edit.apply(files.get(edit.path) or (ROOT / edit.path).read_text())
         return files
+
+    def check_fit(self) -> None:
+        """Raises unless its edits apply, and the test that must catch it exists."""
+        self.plant()
+        if not isinstance(test := self.caught_by, Seeds):
+            name = test.name.partition("[")[0]
+            if f" {name}(" not in (ROOT / test.file).read_text():
+                raise ValueError(f"{test.file} has no {name}, which must catch {self.name}")

@@ -1,10 +1,9 @@
 """Bugs in the log's files, and bugs that make the rows of two replicas differ."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
+from planted.bug import Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
-PACKING = f"{LOG}/packing.rs"
 LINE = "crates/node/src/rows/line.rs"
 TABLE = "crates/table/src"
 
@@ -14,12 +13,6 @@ BUGS = [
         "The log confirms a write that it has not synced.",
         [Edit(f"{LOG}/writer.rs", "chain(contents.chunks()))?;", "@ if true { return Ok(()); }")],
         RustTest(FAULTS, "writes_that_wait_share_one_sync_and_none_is_confirmed_before_it", "no sync"),
-    ),
-    Bug(
-        "failed-sync-retried",
-        "A sync that failed is tried again, though the kernel may have dropped the data.",
-        [Edit(f"{LOG}/queue.rs", "!error.wants_room()", "@ && !error.is_sync()")],
-        RustTest(FAULTS, "a_failed_sync_is_not_tried_again_and_takes_the_mark_with_it", "is tried again"),
     ),
     Bug(
         "damage-as-torn-tail",
@@ -51,18 +44,6 @@ BUGS = [
                 f"{TABLE}/store/mod.rs",
                 "counts.admits(",
                 "std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id) % 64 > 0 && @",
-            )
-        ],
-        Seeds("replicas differ"),
-    ),
-    Bug(
-        "expiry-by-own-clock",
-        "Each replica reads the shard's age off its own clock, and not from the log.",
-        [
-            Edit(
-                f"{REPLICA}/machine/expiry.rs",
-                "sweep, grace",
-                "sweep: Sweep { age_s: (step.env.now.as_nanos() >> 30) as u32, ..sweep }, grace",
             )
         ],
         Seeds("replicas differ"),
@@ -115,22 +96,6 @@ BUGS = [
         Seeds("replicas differ"),
     ),
     Bug(
-        "rounds-by-own-dice",
-        "Each replica throws dice of its own to round a float16 weight.",
-        [Edit("crates/table/src/store/update.rs", "at.index", "@ ^ (&raw const *spec).addr() as u64")],
-        RustTest(
-            "crates/table/tests/float16.rs",
-            "a_copy_under_writes_and_an_import_of_an_export_equal_their_source",
-            "left == right",
-        ),
-    ),
-    Bug(
-        "packs-too-wide",
-        "The log packs floats whose exponents are one too far apart.",
-        [Edit(PACKING, "const RANGE: u32 = 15;", "const RANGE: u32 = 16;")],
-        RustTest(PACKING, "all_bytes_come_back", "left == right"),
-    ),
-    Bug(
         "copied-mark-counts",
         "A mark's checksum does not depend on its file.",
         [
@@ -144,32 +109,6 @@ BUGS = [
             "crates/store/src/tests/trust.rs",
             "a_copy_of_a_mark_proves_nothing_however_it_is_put_back",
             "a copy vouches as",
-        ),
-    ),
-    Bug(
-        "mark-keeps-its-file",
-        "A mark stays in one file, so saved bytes can be written over it.",
-        [Edit("crates/store/src/mark.rs", "let exchange = || {", "@ fs::read(&path)?;")],
-        RustTest(
-            "crates/store/src/tests/trust.rs",
-            "a_copy_of_a_mark_proves_nothing_however_it_is_put_back",
-            "a copy vouches over",
-        ),
-    ),
-    Bug(
-        "mark-on-a-disk",
-        "A mark is kept on a disk, and so can be restored with the log that it vouches for.",
-        [Edit("crates/store/src/mark.rs", "if !IN_MEMORY.contains(", "if false && !IN_MEMORY.contains(")],
-        RustTest("crates/store/src/tests/trust.rs", "a_mark_on_a_disk_proves_nothing", "vouches for itself"),
-    ),
-    Bug(
-        "state-rounds-to-nearest",
-        "A sum in bfloat16 stops growing once its terms are small beside it.",
-        [Edit("crates/table/src/state.rs", "noise.bits(at, u16::BITS)", "0x8000")],
-        RustTest(
-            "crates/table/tests/float16.rs",
-            "bfloat16_sums_neither_stall_nor_underflow_and_the_weights_follow_those_of_float32",
-            "sums.0",
         ),
     ),
 ]

@@ -49,7 +49,13 @@ def test_a_broken_link_fails_the_build(tmp_path: Path) -> None:
 
 
 def test_pages_that_messages_and_comments_name_exist() -> None:
-    for pattern in "crates/**/*.rs", "python/**/*.py", "tests/**/*.py", "deploy/**/*.y*ml", "deploy/*.service":
+    for pattern in (
+        "crates/**/*.rs",
+        "python/**/*.py",
+        "tests/**/*.py",
+        "deploy/**/*.y*ml",
+        "deploy/*.service",
+    ):
         for source in set(ROOT.glob(pattern)) - {Path(__file__)}:
             for page in re.findall(r"\bdocs/[\w/-]+\.md", source.read_text()):
                 assert (ROOT / page).is_file(), f"{source} names {page}"

@@ -225,6 +225,7 @@ impl fmt::Display for RecoveryPlan {
                 )?;
             }
         }
+        self.old_disks.iter().try_for_each(|it| writeln!(f, "{it}"))?;
         if let Some(closed) = self.closed_text() {
             writeln!(f, "LEFT CLOSED: {closed}.")?;
         }

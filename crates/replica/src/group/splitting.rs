@@ -67,7 +67,7 @@ impl Replica {
             tracing::info!(shard = %self.shard, "the shard {what}");
         }
         self.leader.iter_mut().filter(|_| old.is_none()).for_each(|leader| leader.begin_aging(cx.now));
-        self.reads.begin_grace(old);
+        self.reads.begin_grace(old, self.machine.state().tables.version);
         self.restart_transfers(cx);
     }
 

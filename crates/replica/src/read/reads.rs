@@ -29,9 +29,25 @@ pub(crate) struct Reads {
     barriers: Barriers,
     change_readers: ChangeReaders,
     pulled_rows: u64,
-    /// The epoch before the shard ceded, and the end of the lease that it had then. No majority knew of that entry when the
-    /// lease began, so the child had acknowledged nothing. Until then the rows here are fresh for that epoch too.
-    grace: Option<(Epoch, Time)>,
+    grace: Option<Grace>,
+}
+
+/// Lets a shard that has just ceded serve pulls for its old range. No majority knew of that entry when its lease began, so the
+/// child had acknowledged nothing, and the rows here are fresh for that range too.
+#[derive(Clone, Copy)]
+struct Grace {
+    epoch: Epoch,
+    lease_end: Time,
+    /// That which the child has inherited. A pull for a later one asks whether the owner of its IDs has that.
+    tables_version: u64,
+}
+
+impl Grace {
+    fn covers(self, pull: &Pull) -> bool {
+        pull.asker.epoch == self.epoch
+            && pull.arrived <= self.lease_end
+            && pull.tables_version <= self.tables_version
+    }
 }
 
 impl Reads {
@@ -72,8 +88,9 @@ impl Reads {
     }
 
     /// Call it as the entry is applied that ends this range.
-    pub(crate) fn begin_grace(&mut self, range: Option<HashRange>) {
-        self.grace = range.map(|_| Epoch::of(range)).zip(self.proofs.lease_end());
+    pub(crate) fn begin_grace(&mut self, range: Option<HashRange>, tables_version: u64) {
+        let lease_end = range.and(self.proofs.lease_end());
+        self.grace = lease_end.map(|lease_end| Grace { epoch: Epoch::of(range), lease_end, tables_version });
     }
 
     /// Before any ceded row is freed.
@@ -82,10 +99,8 @@ impl Reads {
     }
 
     fn check_epoch(&self, view: &View, pull: &Pull) -> Result<(), Decline> {
-        let has_grace =
-            self.grace.is_some_and(|(epoch, end)| pull.asker.epoch == epoch && pull.arrived <= end);
         match pull.wanted {
-            Wanted::Keys(_) if has_grace => Ok(()),
+            Wanted::Keys(_) if self.grace.is_some_and(|it| it.covers(pull)) => Ok(()),
             // A cut keeps the range with which it was taken.
             Wanted::Pages { cut: Some(_), .. } => Ok(()),
             _ => view.check_epoch(pull.asker),

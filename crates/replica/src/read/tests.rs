@@ -154,7 +154,7 @@ fn a_barrier_needs_a_proof_from_after_its_arrival() {
 fn the_old_range_is_served_under_the_lease_from_before_the_split_and_no_later_one() {
     let (mut scene, mut reads) = fresh();
     let (range, declined) = (scene.view().range(), Decline::WrongEpoch(scene.halve_range()));
-    reads.begin_grace(range);
+    reads.begin_grace(range, u64::MAX);
     assert_eq!(pull(&mut scene, &mut reads, 1), None);
     scene.wait(MAX_STALENESS);
     let (view, _, links) = scene.parts();

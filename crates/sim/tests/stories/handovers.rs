@@ -6,7 +6,7 @@ use embedps_protocol::{
     Answer, CutStep, Durability, Op, PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, Tenancy,
     Tenure,
 };
-use embedps_sim::{Plan, Trace, World, ms};
+use embedps_sim::{Host, Plan, Trace, World, ms};
 use embedps_table::batch::{self, Page};
 use embedps_table::{
     Alteration, Aspects, Capacity, Cursor, Eviction, Init, Optimizer, Rate, TableEdit, TableId, TableSpec,
@@ -356,4 +356,49 @@ fn the_parent_does_not_cede_during_a_restore() {
             assert_eq!(it.owners(), [SHARD, CHILD]);
         },
     );
+}
+
+/// An `alter` returns once a pull of each range has been served for its version. The child has only what it inherited.
+#[test]
+fn a_parent_that_has_ceded_serves_its_old_range_only_with_the_tables_that_the_child_has() {
+    for asks_for_the_change in [false, true] {
+        tell(
+            |plan| (plan.nodes, plan.settings.replicas) = (6, 1),
+            |it| {
+                it.split_until("split: the parent seals");
+                let (parent, child) = (it.world.leader(SHARD).unwrap(), it.world.leader(CHILD).unwrap());
+                // The child opens, and only its parent hears of that.
+                let others =
+                    Vec::from_iter((0..6).filter(|it| ![parent, child].contains(it)).map(Host::Node));
+                it.world.cut(&[Host::Node(child)], &others, true, None);
+                let is_open = |world: &World| {
+                    world.replica(child, CHILD).unwrap().tenancy.is_some_and(|it| it.range().is_some())
+                };
+                assert!(it.world.run_until(ms(5000), is_open));
+                it.world.run_for(ms(20));
+                it.world.isolate(&[child]);
+                let before = it.world.map().unwrap().tables.get(it.table).unwrap().version;
+                let model = TableSpec { max_gradient: Some(9.0), ..SPEC };
+                let aspects = Aspects { optimizer: true, ..Aspects::NONE };
+                let edit = TableEdit::Alter(Alteration { aspects, model }.into());
+                let alter = Op::EditTable { id: it.table, version: before, edit };
+                ask_leader(&mut it.world, ShardId::CATALOG, &alter);
+                it.world.run_for(ms(40));
+
+                let after = it.world.map().unwrap().tables.get(it.table).unwrap().version;
+                let pull = Op::Pull {
+                    shard: SHARD,
+                    claims: [].into(),
+                    tables_version: if asks_for_the_change { after } else { before },
+                    hedge: false,
+                    keys: [&batch::header(it.table, 0, 1)[..], &0u64.to_le_bytes()].concat().into(),
+                };
+                assert!(it.world.replica(child, CHILD).unwrap().tables_version < Some(after));
+                assert!(it.world.replica(parent, SHARD).unwrap().tables_version >= Some(after));
+                assert_eq!(it.owners(), [SHARD], "the pull would be made for the new range");
+                let answer = it.world.ask(parent, pull).unwrap();
+                assert_eq!(matches!(answer, Ok(Answer::Rows(_))), !asks_for_the_change, "{answer:?}");
+            },
+        );
+    }
 }

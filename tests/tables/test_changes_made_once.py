@@ -199,3 +199,24 @@ def test_a_rename_that_a_swap_overtakes_still_happens(start_cluster: StartCluste
         with suppress(embedps.ShardUnavailable):
             client.rename_table("next", "archive")
             assert "archive" in client.tables()
+
+
+@pytest.mark.parametrize("replaced", ["neither", "live", "both"])
+def test_the_repeat_of_a_swap_leaves_other_tables_alone(start_cluster: StartCluster, replaced: str) -> None:
+    """Table 2 goes live, though the call raises. Another client then releases table 3."""
+    cluster = start_cluster(2, replicas=1)
+    with cluster.connect() as client, cluster.connect() as builder:
+        swap_and_time_out(cluster, client)
+        if replaced == "neither":
+            swap(client)
+            assert live(builder) == 2
+            return
+        builder.drop_table("next-table")
+        filled(builder, "next-table", 3)
+        swap(builder)
+        if replaced == "both":
+            builder.drop_table("next-table")
+            filled(builder, "next-table", 4)
+        with pytest.raises(embedps.Error, match="has changed nothing"):
+            swap(client)
+        assert live(builder) == 3

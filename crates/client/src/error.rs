@@ -37,7 +37,7 @@ pub enum Error {
     #[error("table {old:?} has been renamed to {new:?}; open that, or drop {old:?} to free the name")]
     TableRenamed { old: String, new: String },
     #[error(
-        "this call has changed nothing, since an earlier swap of {0:?} that timed out has happened; to swap them anew, call again"
+        "this call has changed nothing, since an earlier swap of {0:?} that timed out may have happened; to swap them anew, call again"
     )]
     SwappedEarlier([String; 2]),
     #[error("there already is a table {0:?}; choose another name, or first drop or rename that table")]

@@ -74,7 +74,7 @@ impl Renaming<'_> {
     pub(super) fn is_done(&self, [old, new]: Holders, swaps: bool) -> Result<bool, Error> {
         match self.in_doubt.as_ref().map(|it| (it.holders, it.is_old)) {
             Some((before, is_old)) if before == [new, old] && (!is_old || !swaps) => Ok(true),
-            Some(([renamed, displaced], _)) if swaps && (renamed == new || displaced == old) => {
+            Some((before, _)) if swaps && before != [old, new] => {
                 Err(Error::SwappedEarlier(self.names.clone()))
             }
             _ => Ok(false),

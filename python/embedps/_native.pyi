@@ -171,8 +171,7 @@ class Client:
         self,
         location: str,
         part: str,
-        tables: list[str] | None,
-        objects: dict[str, bool],
+        choice: tuple[list[str] | None, dict[str, bool], list[tuple[str, int]]],
         drop_first: bool,
         timeout: float,
     ) -> Transfer: ...

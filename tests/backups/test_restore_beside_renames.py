@@ -10,6 +10,7 @@ import pytest
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster
+from embedps._connection import Connection
 from snapshots import count, counts, remote, s3
 from test_table_races import filled
 
@@ -117,3 +118,42 @@ def test_a_restore_that_a_rename_has_ended_does_not_begin_again(
         said = restoring.result().stderr
         assert client.table("small").pull([0]).item() == 2
         assert "renamed meanwhile" in said
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "swap", "rename", "namesake"])
+def test_a_restore_of_an_object_replaces_only_its_table(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, meanwhile: str
+) -> None:
+    """The names change while the call waits for its client's pushes. The snapshot is another cluster's."""
+    with start_cluster(1, replicas=1).connect() as elsewhere:
+        filled(elsewhere, "trial", 2)
+        elsewhere.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as client, cluster.connect() as operator:
+        trial, _ = filled(client, "trial", 3), filled(operator, "live", 7)
+
+        def values() -> dict[str, float]:
+            return {name: it.pull([0], PATIENCE_S).item() for name, it in operator.tables().items()}
+
+        def change_names(connection: Connection, timeout: float) -> Any:
+            monkeypatch.undo()
+            if meanwhile == "namesake":
+                operator.drop_table("trial")
+                filled(operator, "trial", 5)
+            elif meanwhile != "nothing":
+                operator.rename_table("trial", "live" if (swap := meanwhile == "swap") else "kept", swap=swap)
+            return connection.in_order(timeout)
+
+        monkeypatch.setattr(Connection, "in_order", change_names)
+        if meanwhile == "nothing":
+            client.restore(tmp_path / "snapshot", tables=[trial])
+        else:
+            with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*meanwhile"):
+                client.restore(tmp_path / "snapshot", tables=[trial])
+        expected = {
+            "nothing": {"trial": 2, "live": 7},
+            "swap": {"trial": 7, "live": 3},
+            "rename": {"kept": 3, "live": 7},
+            "namesake": {"trial": 5, "live": 7},
+        }
+        assert values() == expected[meanwhile]

@@ -1,6 +1,7 @@
 """A PyTorch job trains on, and saves its own rows, while an operator alters and renames its tables."""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ pytest.importorskip("torch")
 import torch
 
 from embedps.torch import Embedding, load, save
+from embedps.torch._ownership import ModelTables
 from test_torch_checkpoints import Trainer
 
 
@@ -60,3 +62,21 @@ def test_a_load_after_a_swap_gives_no_module_the_others_rows(
     with pytest.raises(embedps.SnapshotError, match="another table"):
         load({"model": model.state_dict()}, tmp_path, client)
     assert [it.pull([0]).item() for it in tables] == [0, 1]
+
+
+def test_a_swap_during_a_load_costs_no_other_table_its_rows(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ours, theirs = (client.table(f"{name}.{it}", 1, seed=0) for it in ("trial", "live"))
+    theirs.load(np.full((1, 1), 7))
+    model, refuse_misfits = Embedding(ours), ModelTables.refuse_misfits
+    save({"model": model.state_dict()}, tmp_path, client).result(PATIENCE_S)
+
+    def swap_first(*arguments: Any) -> None:
+        cluster.run("tables", "rename", f"{name}.trial", f"{name}.live", "--swap")
+        refuse_misfits(*arguments)
+
+    monkeypatch.setattr(ModelTables, "refuse_misfits", swap_first)
+    with pytest.raises(embedps.SnapshotError, match="another table has got the name"):
+        load({"model": model.state_dict()}, tmp_path, client)
+    assert theirs.pull([0]).item() == 7

@@ -186,7 +186,7 @@ async fn keep_series(job: &Job<'_>, contents: &Contents, schedule: &Schedule) ->
 }
 
 pub(crate) async fn restore(Restore { share, drop_first, transfer, tables }: Restore) -> Outcome {
-    let options = RestoreOptions { tables, objects: Default::default(), drop_first };
+    let options = RestoreOptions { tables, drop_first, ..RestoreOptions::default() };
     let report = |Restored { metadata, tables, rows, warnings }| {
         warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));

@@ -40,15 +40,34 @@ pub struct Restored {
 }
 
 /// What a restore may be told.
+#[derive(Default)]
 pub struct RestoreOptions {
     /// Those to replace, if not all that the snapshot holds.
     pub tables: Option<Vec<String>>,
     /// Those of them that stand for the tables which have these names now, and so must get no other table's rows.
     /// With each comes whether it is known to have had another name.
     pub objects: BTreeMap<String, bool>,
+    /// Names, each with the [origin](Table::origin) of the only table that the restore may replace under it.
+    pub origins: Vec<(String, TableId)>,
     /// If there is no room for both, the old tables are dropped once every file has been read and found sound. It is off by default
     /// because their pulls and pushes fail until the restore ends, and a failure then leaves neither. See journal 2162.
     pub drop_first: bool,
+}
+
+impl RestoreOptions {
+    /// A table that has been dropped is still put back, unless another has taken its name.
+    fn check_origins(&self, tables: &TableSet) -> Result<()> {
+        let names = BTreeMap::from_iter(tables.visible().map(|table| (table.origin, &table.name)));
+        let holders = BTreeMap::from_iter(tables.visible().map(|table| (&table.name, table.origin)));
+        for (name, origin) in &self.origins {
+            match holders.get(name) {
+                Some(holder) if holder == origin => {}
+                Some(_) => bail!("another table has got the name {name:?} meanwhile"),
+                None => ensure!(!names.contains_key(origin), "table {name:?} has been renamed meanwhile"),
+            }
+        }
+        Ok(())
+    }
 }
 
 struct Restoring<'a> {
@@ -63,6 +82,7 @@ struct Restoring<'a> {
 pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored> {
     job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
     let before = job.client.map();
+    options.check_origins(&before.tables).context(NOTHING_RESTORED)?;
     let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
     let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
     let objects =
@@ -115,7 +135,7 @@ impl Restoring<'_> {
             replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
         match older.map(|old| &old.name).chain(newer).next() {
             Some(name) => bail!("table {name:?} has been renamed meanwhile"),
-            None => Ok(()),
+            None => self.options.check_origins(now),
         }
     }
 

@@ -9,7 +9,7 @@ use embedps_client::{
     CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
-use embedps_table::{Alteration, Aspects, Rate, TableSpec};
+use embedps_table::{Alteration, Aspects, Rate, TableId, TableSpec};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -22,7 +22,7 @@ use crate::losses;
 use crate::matrices::{self, Layout, Pushed, Values, Wanted};
 use crate::process::{Local, block_on, detach, runtime, seconds};
 use crate::pulling::Pulling;
-use crate::snapshots::{Contents, SnapshotOf, Transfer};
+use crate::snapshots::{Choice, Contents, SnapshotOf, Transfer};
 use crate::table::{Definition, Table};
 use crate::table_stats::{TableStats, table_stats};
 use crate::waits::{Wait, is_background};
@@ -481,16 +481,17 @@ impl Client {
         &self,
         location: String,
         part: &str,
-        tables: Option<Vec<String>>,
-        objects: BTreeMap<String, bool>,
+        choice: Choice,
         drop_first: bool,
         timeout: f64,
     ) -> PyResult<Transfer> {
         let source = (location, part.parse().map_err(PyValueError::new_err)?);
+        let (tables, objects, origins) = choice;
+        let origins = origins.into_iter().map(|(name, origin)| (name, TableId(origin))).collect();
         Transfer::restore(
             self.home.config(),
             source,
-            embedps_export::RestoreOptions { tables, objects, drop_first },
+            embedps_export::RestoreOptions { tables, objects, origins, drop_first },
             seconds(timeout),
         )
     }

@@ -27,6 +27,8 @@ pub(crate) struct Transfer(Local<Arc<Progress>>);
 type Report = (String, Vec<Table>, Vec<String>);
 /// The names of the tables, the metadata, and the subfolder of dense parameters.
 pub(crate) type Contents = (Option<Vec<String>>, String, Option<String>);
+/// The `tables`, `objects` and `origins` of [`RestoreOptions`].
+pub(crate) type Choice = (Option<Vec<String>>, BTreeMap<String, bool>, Vec<(String, u64)>);
 
 #[derive(FromPyObject)]
 pub(crate) enum SnapshotOf {

@@ -165,7 +165,8 @@ def load(
         if ranks.own == 0 and restored:
             # A model that was built on a name means whichever table the checkpoint has under that.
             objects = {it.name: it for it in [*model.renamed(), *(given or ())] if isinstance(it, Table)}
-            client.restore(folder, timeout, tables=[objects.get(it, it) for it in sorted(restored)])
+            chosen = [objects.get(it, it) for it in sorted(restored)]
+            _snapshots.restore(client._connection, folder, timeout, chosen, (0, 1), False, model.origins)
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]

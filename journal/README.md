@@ -198,6 +198,8 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3493: The stand-in stays a vector](3493-the-stand-in-stays-a-vector.md)
 - [3825: The stand-in reads as a matrix](3825-the-stand-in-reads-as-a-matrix.md)
 - [3826: Exits that run no code](3826-exits-that-run-no-code.md)
+- [4380: A restart goes on from the rows, and a long replay raises](4380-restarts-go-on-from-the-rows.md)
+- [4381: An ordinary end of a process loses no push](4381-an-ordinary-end-loses-no-push.md)
 - [3840: A deletion is one push](3840-a-deletion-is-one-push.md)
 
 ## Snapshots, exports and following

@@ -3,9 +3,10 @@
     export EMBEDPS_ADDRESS=...  # as `embedps up` prints it
     torchrun --standalone --nproc-per-node 2 examples/torchrun/job.py /shared/checkpoints
 
-Kill it at any time, and run the same line again. The dense layers go back to the last checkpoint, and the
-workers replay their streams from there. The rows stay, and the servers skip the batches that they have.
-With --roll-back the rows go back too, which is also how the job moves to a new cluster.
+Kill it at any time, and run the same line again. The dense layers go back to the last checkpoint. The rows
+stay, and the streams go on from the rows' position, since a replay would show the dense layers rows that have
+seen the labels. With --roll-back the rows and the streams go back too, which is also how the job moves to a
+new cluster.
 """
 
 import argparse
@@ -82,7 +83,7 @@ class Checkpoints:
             draft.replace(self._latest)
 
     def load(self, roll_back: bool) -> int:
-        """Returns the step to go on from."""
+        """Returns the step that was saved."""
         if not self._latest.exists() and not roll_back:
             return 0
         path = self._latest.with_name(self._latest.read_text())
@@ -101,12 +102,14 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
     optimizer = torch.optim.Adam(parallel.parameters(), lr=0.01)
     checkpoints = Checkpoints(options.folder, client, parallel, optimizer)
 
-    start = checkpoints.load(options.roll_back)
-    pushed = client.resume(*set(model.bags.tables.values()))
-    if pushed < start:
+    saved = checkpoints.load(options.roll_back)
+    # The ranks step together, so all begin with the first batch that any of them has not saved.
+    position = torch.tensor(client.resume(*set(model.bags.tables.values())), device=device)
+    distributed.all_reduce(position, distributed.ReduceOp.MIN)
+    if (start := int(position)) < saved:
         raise SystemExit("this cluster's rows are older than the checkpoint; restore them with --roll-back")
     if rank == 0:
-        print(f"starting at step {start}, with {pushed} steps in the rows", flush=True)
+        print(f"starting at step {start}, with the dense layers of step {saved}", flush=True)
 
     batches = stream(rank, range(start, options.steps))
     # The IDs stay on the CPU. The rows arrive on the model's device.
@@ -122,7 +125,7 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
             try:
                 checkpoints.save(done)
             except embedps.SnapshotError as error:
-                # Until every worker's replay has ended, some rows are ahead of the dense layers.
+                # For a few steps after a crash, some shards are ahead of the dense layers.
                 if "until the replay is past" in str(error):
                     continue
                 raise

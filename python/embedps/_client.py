@@ -6,7 +6,7 @@ import operator
 import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from types import TracebackType
 from typing import Any
 
@@ -361,10 +361,11 @@ class Client:
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))
         self._connection.batches.note_resume(table.name for table in tables)
+        self._connection.replays.begin_again()
         return batch
 
     @contextmanager
-    def batch(self, number: int) -> Iterator[None]:
+    def batch(self, number: int, *, replay: bool = False) -> Iterator[None]:
         """Gives this number to what `embedps.torch` pushes through this client for this thread, in the block.
 
         That is the push of `step()` or, with `push_on_backward`, of `backward()` or the end of `accumulate`.
@@ -373,8 +374,13 @@ class Client:
 
         From the first block on, such a push outside a block raises `ValueError` and sends nothing. So does
         one to a table that was given to `resume`.
+
+        Args:
+            replay: Allows any number of batches that the rows have had already. Without it a long replay
+                raises `ValueError`, since those rows have seen the labels, which damages the dense layers.
         """
-        with self._connection.batches.block(as_batch(number)):
+        allowed = self._connection.replays.allow(number) if replay else nullcontext()
+        with self._connection.batches.block(as_batch(number)), allowed:
             yield
 
     def writers(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, dict[str, int | None]]:

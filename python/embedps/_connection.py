@@ -18,6 +18,7 @@ from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
 from embedps._errors import Error
+from embedps._replays import Replays
 
 # A forked child's first call may take so long to connect, or one that must not wait could never succeed.
 _MIN_RECONNECT_S = 1.0
@@ -93,6 +94,7 @@ class Connection:
         self._timeout = timeout
         self._closed = False
         self.batches = Batches()
+        self.replays = Replays(max_unacknowledged)
         self._latest = _native.Client(addresses, timeout, max_unacknowledged)
         self.cluster = self._latest.cluster
         self._by_process: dict[tuple[int, int], _Own] = {}
@@ -191,5 +193,6 @@ class Connection:
     def _adopt(self, native: _native.Client) -> _Own:
         own = _Own(native, Background(native.is_at_lag_bound))
         _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
+        _exit_code.cover_os_exit()
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)

@@ -96,6 +96,15 @@ class ClosedTooSoon(ShardUnavailable, PushError):
         PushError.__init__(self, message, *outcomes)
 
 
+class PushUnconfirmed(RuntimeError):
+    """In a daemonic process, such as a worker of `multiprocessing.Pool`, a push has failed or timed out.
+
+    It is no `Error`, since the push was sent and must not be repeated. Its `__cause__` says what happened.
+    """
+
+    __module__ = "embedps"
+
+
 class PushesLost(RuntimeWarning):
     """Shards have lost pushes that they had acknowledged to this client, and an operator has accepted that.
 

@@ -1,10 +1,12 @@
 """A failure that cannot be raised is printed, and keeps its process from exiting with 0."""
 
 import functools
+import operator
 import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NoReturn
 
 from embedps import _ending, _native
 from embedps._errors import PushError
@@ -18,7 +20,6 @@ def warn(message: str) -> None:
 def fail(message: str, failure: _native.Failure | None = None) -> None:
     """The exit code is left alone if `failure` is marked as known by then."""
     (failure or _native.Failure()).occur()
-    _cover_os_exit()
     warn(message)
 
 
@@ -38,7 +39,20 @@ def lost(error: Exception) -> str:
 
 
 @functools.cache
-def _cover_os_exit() -> None:
-    """A forked `multiprocessing` child leaves that way, with a code chosen before its threads ended."""
+def cover_os_exit() -> None:
+    """`os._exit(0)` claims success, so it closes the clients as a normal exit does.
+
+    Any other code waits for nothing, as a watchdog needs. A forked `multiprocessing` child leaves this way
+    too, with a code chosen before its threads ended.
+    """
     leave = os._exit
-    os._exit = lambda status: leave(_native.exit_code(status))
+
+    def close_and_leave(status: int) -> NoReturn:
+        is_success = operator.index(status) % 256 == 0
+        try:
+            if is_success:
+                _ending.close_all()
+        finally:
+            leave(_native.exit_code(status))
+
+    os._exit = close_and_leave

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from embedps import _native
+from embedps import _daemons, _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_batch, as_gradients, as_ids, as_seconds
 from embedps._changes import Changes
 from embedps._connection import Connection
@@ -284,7 +284,9 @@ class Table:
     def _edit(self, ids: Ids, rows: Rows | None, batch: int | None, timeout: float) -> Handle[None]:
         native, left_s = self._connection.in_order(as_seconds(timeout))
         ack = native.edit(self._native, ids, rows, as_batch(batch), left_s)
-        return Handle(self._connection, ack, lambda: None)
+        handle = Handle(self._connection, ack, lambda: None)
+        _daemons.confirm(lambda: handle.result(timeout))
+        return handle
 
     def load(self, weight: Any, ids: ArrayLike | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Assigns a matrix of any size, such as an `nn.Embedding`'s `weight`, and flushes.
@@ -438,10 +440,13 @@ def push(
     ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s)
     if batch is not None:
         connection.batches.note_push([table.name for table in gradients], int(batch))
+    handle = Handle(connection, ack, lambda: None)
+    # Whoever trains through an outage has accepted that some pushes fail.
+    _daemons.confirm(lambda: ack.wait(timeout) if partial else handle.result(timeout))
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             warn_of_huge(table, keys, values)
-    return Handle(connection, ack, lambda: None), sent
+    return handle, sent
 
 
 def warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:

@@ -100,7 +100,6 @@ def test_a_signal_during_the_exit_hides_no_unfinished_snapshot(
             assert "the snapshot to snapshot has failed" in done.stderr, done.stderr
 
 
-@pytest.mark.open_bug("`os._exit(0)` hides a lost push")
 def test_os_exit_hides_no_lost_push(start_cluster: StartCluster, tmp_path: Path) -> None:
     done = run(start_cluster(1, shards=1, replicas=1), tmp_path, f"{BESIDE_A_RESTORE}import os; os._exit(0)")
     assert done.returncode == 1 and "pushes may be lost" in done.stderr, done.stderr

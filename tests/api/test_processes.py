@@ -129,7 +129,9 @@ def test_a_child_that_closes_and_exits_leaves_its_parent_alone(cluster: Cluster,
     assert code == 0 and "WARNING" not in stderr, stderr
 
 
-@pytest.mark.parametrize("ending", ["", "del client, table; os._exit(0)", "raise RuntimeError"])
+@pytest.mark.parametrize(
+    "ending", ["", "os._exit(0)", "del client, table; os._exit(0)", "raise RuntimeError"]
+)
 def test_a_client_left_open_is_flushed(cluster: Cluster, name: str, ending: str) -> None:
     finish(start_worker(cluster, name, f"for _ in range(500): table.push(ids, gradients)\n{ending}"))
     assert pushes_saved(cluster, name) == 500

@@ -47,18 +47,19 @@ def test_the_job_is_killed_resumed_and_moved(
     with cluster.connect() as client, start(cluster, tmp_path, "--steps=1000000000") as job:
         try:
             assert any(line.startswith("saved step 200,") for line in job.stdout)
-            eventually(lambda: client.writers()[WRITERS[0]]["users"] > 210, "steps after the checkpoint")
+            eventually(lambda: client.writers()[WRITERS[0]]["users"] > 280, "steps after the checkpoint")
             worker = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()[-1]
             os.kill(int(worker), signal.SIGKILL)
             assert job.wait() != 0
         finally:
             job.terminate()
+        pushed = min(position for writer in WRITERS for position in client.writers()[writer].values())
         steps = client.writers()[WRITERS[0]]["users"] + 50
 
     status, output = run(cluster, tmp_path, f"--steps={steps}")
     assert status == 0
-    first, pushed = map(int, re.match(r"starting at step (\d+), with (\d+) steps", output).groups())
-    assert 200 <= first <= pushed and pushed > 200
+    first, saved = map(int, re.match(r"starting at step (\d+), with .* of step (\d+)", output).groups())
+    assert 200 <= saved <= first and first >= pushed > 200
     # Without the rows, the best loss is 0.64.
     assert float(output.split()[-1]) < 0.2
     rows, positions = rows_and_positions(cluster)
@@ -68,7 +69,7 @@ def test_the_job_is_killed_resumed_and_moved(
     assert run(new, tmp_path, f"--steps={steps}")[0] != 0
     assert "restore them with --roll-back" in capfd.readouterr().err
     moved = run(new, tmp_path, f"--steps={steps}", "--roll-back")
-    assert moved == (0, f"starting at step {steps}, with {steps} steps in the rows\n")
+    assert moved == (0, f"starting at step {steps}, with the dense layers of step {steps}\n")
     assert_array_equal(rows_and_positions(new)[0], rows)
 
 

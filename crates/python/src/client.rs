@@ -435,6 +435,11 @@ impl Client {
         block_on(py, client.resume(&tables, seconds(timeout)))?.map_err(exception)
     }
 
+    fn is_replay(&self, tables: Vec<Bound<Table>>, batch: u64) -> PyResult<bool> {
+        let ids = Vec::from_iter(tables.iter().map(|table| table.get().0.id));
+        Ok(self.client.get()?.is_replay(&ids, batch))
+    }
+
     fn furthest_positions(
         &self,
         py: Python,

@@ -37,7 +37,7 @@ use std::time::Duration;
 use embedps_protocol::{
     Address, Answer, Batch, Decline, HashRange, Request, Response, ShardId, Time, WorkerMap,
 };
-use embedps_table::Table;
+use embedps_table::{Table, TableId};
 
 use self::context::{Context, Task, Topic};
 pub use self::nodes::Pace;
@@ -233,6 +233,11 @@ impl Core {
     pub fn unread_tables(&self, tables: &[Table]) -> Vec<Table> {
         let must_read = |table: &&Table| self.pushes.writer.as_ref().is_some_and(|it| it.must_read(table));
         tables.iter().filter(must_read).cloned().collect()
+    }
+
+    /// Whether the rows of any of these tables have had this batch of the client's writer.
+    pub(crate) fn is_replay(&self, tables: &[TableId], number: u64) -> bool {
+        self.pushes.writer.as_ref().is_some_and(|it| tables.iter().any(|table| it.is_replay(*table, number)))
     }
 
     /// The key with which [`WriterCall::TakeAside`] has taken the name. It is given once.

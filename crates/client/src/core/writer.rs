@@ -37,6 +37,12 @@ struct Progress {
     known: BTreeSet<u64>,
     /// A restore has undone batches, and the caller has not gone back yet. Any number may have been one of them.
     must_go_back: bool,
+    /// One past the last batch that any shard had when `known` was read.
+    stored: u64,
+}
+
+fn furthest_of(positions: impl Iterator<Item = u64>) -> u64 {
+    positions.filter(|it| *it < Batch::UNKNOWN_POSITION).max().unwrap_or(0)
 }
 
 impl Progress {
@@ -47,8 +53,7 @@ impl Progress {
 
     /// One past the last batch that was pushed or is owed.
     fn furthest(&self) -> u64 {
-        let positions = self.known.iter().copied().chain([self.next]);
-        positions.filter(|it| *it < Batch::UNKNOWN_POSITION).max().unwrap_or(0)
+        furthest_of(self.known.iter().copied().chain([self.next]))
     }
 }
 
@@ -82,8 +87,9 @@ impl Writer {
                 .or_else(|| self.named.get(&table.name).filter(|id| **id < table.id));
             let owed = replaced.and_then(|id| self.tables.get(id)).map_or(0, Progress::furthest);
             let must_go_back = known.first().is_some_and(|least| *least < owed);
+            let stored = furthest_of(known.iter().copied());
             known.extend(Some(owed).filter(|owed| known.last() < Some(owed)));
-            self.tables.insert(table.id, Progress { next: 0, known, must_go_back });
+            self.tables.insert(table.id, Progress { next: 0, known, must_go_back, stored });
         }
     }
 
@@ -101,9 +107,15 @@ impl Writer {
     /// The shards are at these positions, and the table's numbers may begin again.
     pub(super) fn resume(&mut self, table: TableId, mut known: BTreeSet<u64>) {
         let progress = self.tables.entry(table).or_default();
+        let stored = furthest_of(known.iter().copied());
         // Batches that were pushed while the shards were asked may be in none of the answers.
         known.extend(Some(progress.next).filter(|next| known.last() < Some(next)));
-        *progress = Progress { next: 0, known, must_go_back: false };
+        *progress = Progress { next: 0, known, must_go_back: false, stored };
+    }
+
+    /// Whether a shard had this batch of the table when the positions were last read.
+    pub(super) fn is_replay(&self, table: TableId, number: u64) -> bool {
+        self.tables.get(&table).is_some_and(|it| number < it.stored)
     }
 
     /// The tag of a push to these tables.

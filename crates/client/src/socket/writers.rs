@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embedps_protocol::{Batch, WriterState, WriterTag};
-use embedps_table::Table;
+use embedps_table::{Table, TableId};
 use tokio::time::Instant;
 
 use super::driver::Waiter;
@@ -83,6 +83,11 @@ impl Client {
         let own = positions.remove(name).unwrap_or_default();
         let known = |table: &Table| own.get(&table.id).copied().filter(|it| *it != Batch::UNKNOWN_POSITION);
         Ok(tables.iter().map(|table| known(table).unwrap_or(0)).collect())
+    }
+
+    /// Whether a shard had this batch in any of these tables when this client took its name, or last resumed.
+    pub fn is_replay(&self, tables: &[TableId], number: u64) -> bool {
+        self.driver().lock().core.is_replay(tables, number)
     }
 
     /// All names that some shard knows.

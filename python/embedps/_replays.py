@@ -1,0 +1,45 @@
+"""Dense layers train on only a few batches that the rows have had already.
+
+Such rows have seen the batch's labels. Dense layers learn to trust that leak, and then do badly on new data.
+A short replay cannot be avoided, since a crash leaves the shards, and the ranks, at different positions.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+# journal/4380-restarts-go-on-from-the-rows.md has the damage for each length.
+LEAST_ALLOWED = 32
+
+
+class Replays:
+    """It counts batches, since their numbers may be offsets that rise by any amount."""
+
+    def __init__(self, max_unacknowledged: int) -> None:
+        # One shard may lack that many of a worker's steps, and its rank may be behind the others.
+        self._allowed = max(LEAST_ALLOWED, 2 * max_unacknowledged)
+        self._replayed: set[int] = set()
+        self._asked_for: list[int] = []
+
+    def begin_again(self) -> None:
+        self._replayed.clear()
+
+    @contextmanager
+    def allow(self, number: int) -> Iterator[None]:
+        self._asked_for.append(number)
+        try:
+            yield
+        finally:
+            self._asked_for.remove(number)
+
+    def admit(self, number: int) -> None:
+        """For a batch that the rows have had."""
+        if number in self._asked_for or number in self._replayed:
+            return
+        if len(self._replayed) >= self._allowed:
+            raise ValueError(
+                f"nothing was pushed, because the rows have had batch {number} and the {self._allowed} "
+                "before it. They have seen its labels, so a longer replay would damage the dense layers. Go "
+                "on from client.resume(), or take the rows back too, with embedps.torch.load outside "
+                "keep_rows(). If you need this replay, use `with client.batch(n, replay=True):`"
+            )
+        self._replayed.add(number)

@@ -320,3 +320,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3890: The planted bugs after the round of fixes](3890-planted-bugs-after-the-round-of-fixes.md)
 - [3917: The checks before 0.4.0](3917-the-checks-before-0.4.0.md)
 - [4022: Seven failing seeds](4022-seven-failing-seeds.md)
+- [4300: The sealed stand-in](4300-the-sealed-stand-in.md)

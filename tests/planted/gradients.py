@@ -6,6 +6,16 @@ TORCH = "python/embedps/torch"
 
 BUGS = [
     Bug(
+        "every-step-is-plain",
+        "The step of a wrapper pushes before it has clipped.",
+        [Edit(f"{TORCH}/_steps.py", "if not is_plain and optimizer not in declared", "@ and False")],
+        PythonTest(
+            "tests/pytorch/test_torch_optimizers.py",
+            "test_a_step_around_another_clips_the_rows",
+            "-15.0 == -3",
+        ),
+    ),
+    Bug(
         "scaled-pass-is-pushed",
         "A pass is pushed though a GradScaler has scaled it.",
         [Edit(f"{TORCH}/_scalers.py", "gc.collect()", "return")],

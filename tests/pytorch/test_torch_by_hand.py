@@ -2,7 +2,9 @@
 
 import copy
 import io
+from collections.abc import Callable
 from contextlib import nullcontext
+from typing import Any
 
 import pytest
 
@@ -30,23 +32,26 @@ from torch_loops import counter as counter
         "grad.narrow(0, 0, 1).zero_()",
         "grad.chunk(2)[0].mul_(0.1)",
         "grad[:5].data.mul_(0.1)",
+        "repr(grad[:5])",
+        "grad[5:].sum()",
+        "grad[0].item()",
     ],
 )
-def test_a_change_to_the_gradient_of_some_rows_is_refused(counter: Embedding, change: str) -> None:
+def test_a_use_of_the_gradient_of_some_rows_is_refused(counter: Embedding, change: str) -> None:
     optimizer = torch.optim.SGD(counter.parameters(), 1.0)
     counter(IDS).backward()
-    with pytest.raises(RuntimeError, match="by index"):
+    with pytest.raises(RuntimeError, match="cannot be given to"):
         exec(change, {"grad": counter.stand_in.grad})
-    with pytest.raises(RuntimeError, match="by index"):
+    with pytest.raises(RuntimeError, match="until zero_grad"):
         optimizer.step()
     assert row(counter) == 0
 
 
 @pytest.mark.parametrize(
     ("change", "expected"),
-    [("grad[:] = 0", 0), ("grad[...].div_(2)", -0.5), ("repr(grad[:5]), grad[5:].sum(), grad[0].item()", -1)],
+    [("grad[:] = 0", 0), ("grad[...].div_(2)", -0.5)],
 )
-def test_an_index_may_read_or_name_all_rows(counter: Embedding, change: str, expected: float) -> None:
+def test_an_index_may_name_all_rows(counter: Embedding, change: str, expected: float) -> None:
     optimizer = torch.optim.SGD(counter.parameters(), 1.0)
     counter(IDS).backward()
     exec(change, {"grad": counter.stand_in.grad})
@@ -62,7 +67,7 @@ def test_an_index_may_read_or_name_all_rows(counter: Embedding, change: str, exp
         ("parameter._grad.mul_(0.5)", -1.5),
         ("parameter._grad = None", 0),
         ("grad.div_(grad.pow(2).mean().sqrt())", None),
-        ("grad.div_((grad ** 2).max().sqrt())", None),
+        ("grad.div_((grad ** 2).max().sqrt())", -1),
         ("grad.div_(torch.square(grad).sum(-1, keepdim=True).sqrt())", None),
         ("grad.div_(torch._foreach_pow([grad], 2)[0].sqrt())", None),
         ("grad.div_(grad.norm() / grad.numel() ** 0.5)", None),
@@ -75,7 +80,7 @@ def test_a_scaling_by_hand_is_right_or_refused(
 ) -> None:
     optimizer = torch.optim.SGD(counter.cpu().parameters(), 1.0)
     (3 * counter(torch.arange(100, device="cpu"))).sum().backward()
-    refused = pytest.raises((RuntimeError, ValueError), match=r"only their norm|read-only")
+    refused = pytest.raises(RuntimeError, match="stand_in")
     with refused if expected is None else nullcontext():
         exec(change, {"torch": torch, "parameter": counter.stand_in, "grad": counter.stand_in.grad})
         optimizer.step()
@@ -84,18 +89,19 @@ def test_a_scaling_by_hand_is_right_or_refused(
 
 def test_an_update_by_hand_from_autograd_grad_is_refused(counter: Embedding) -> None:
     """No pass reaches the parameters here, and the rows would never train."""
-    with pytest.raises(RuntimeError, match="outside an optimizer's step"):
+    with pytest.raises(RuntimeError, match="grad cannot be used on the stand_in"):
         for _ in range(2):
             (gradient,) = torch.autograd.grad(counter(IDS), [counter.stand_in])
             counter.stand_in.data.sub_(gradient)
 
 
-def test_a_squared_gradient_can_be_kept(counter: Embedding) -> None:
-    step(SGD(counter.parameters(), 1.0), counter)
-    torch.save(square := counter.stand_in.grad.detach() ** 2, file := io.BytesIO())
-    for kept in copy.deepcopy(square), torch.load(io.BytesIO(file.getvalue())):
-        assert type(kept) is Tensor
-        assert torch.equal(kept, square)
+@pytest.mark.parametrize("keep", [copy.deepcopy, lambda it: torch.save(it, io.BytesIO())])
+def test_a_squared_gradient_cannot_be_kept(counter: Embedding, keep: Callable[[Tensor], Any]) -> None:
+    step(optimizer := SGD(counter.parameters(), 1.0), counter)
+    with pytest.raises(RuntimeError, match="stand_in"):
+        keep(counter.stand_in.grad.detach() ** 2)
+    step(optimizer, counter)
+    assert row(counter) == -2
 
 
 @pytest.mark.parametrize(
@@ -103,6 +109,7 @@ def test_a_squared_gradient_can_be_kept(counter: Embedding) -> None:
     [
         "p.grad = grad - grad.mean(-1, keepdim=True)",
         "p.grad = grad.where(grad.abs() < 2, 0)",
+        "square = grad**2; p.grad = square - square.mean(-1, keepdim=True)",
         "p.grad = None; p.grad = 0.5 * grad",
         "copy = grad.clone(); p.grad = None; p.grad = copy - copy.mean()",
         "p.grad = None; rows(ids).sum().backward(); p.grad.mul_(grad.norm())",
@@ -111,10 +118,11 @@ def test_a_squared_gradient_can_be_kept(counter: Embedding) -> None:
 def test_a_computed_gradient_that_comes_to_zero_is_refused(counter: Embedding, change: str) -> None:
     optimizer, p, ids = SGD(counter.parameters(), 1.0), counter.stand_in, torch.arange(100)
     counter(ids).sum().backward()
-    with pytest.raises(RuntimeError, match=r"were replaced|is gone"):
+    with pytest.raises(RuntimeError, match=r"cannot be given to|are gone"):
         exec(change, {"p": p, "grad": p.grad, "rows": counter, "ids": ids})
-    with pytest.raises(RuntimeError, match="until zero_grad"):
+    with nullcontext() if p.grad is None else pytest.raises(RuntimeError, match="until zero_grad"):
         optimizer.step()
+    assert row(counter) == 0
     step(optimizer, counter)
     assert row(counter) == -1
 
@@ -145,16 +153,23 @@ def test_a_mask_in_the_shape_of_the_parameter_is_refused(counter: Embedding) -> 
 def test_an_update_by_hand_of_many_tensors_at_once_is_refused(counter: Embedding) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
     counter(IDS).backward()
-    with torch.no_grad():
+    with torch.no_grad(), pytest.raises(RuntimeError, match="_foreach_add_ cannot be used"):
         torch._foreach_add_([counter.stand_in], [counter.stand_in.grad], alpha=-1)
-    with pytest.raises(RuntimeError, match="outside an optimizer's step"):
-        step(optimizer, counter)
+    with pytest.raises(RuntimeError, match="until zero_grad"):
+        optimizer.step()
+    assert row(counter) == 0
 
 
-def test_a_pass_from_the_result_of_autograd_grad_is_refused(counter: Embedding) -> None:
+def test_a_pass_from_the_stand_in_is_refused(counter: Embedding) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
-    gradients = torch.autograd.grad(counter(IDS), [counter.stand_in])
-    with pytest.raises(RuntimeError, match="lacks the rows' gradients"):
-        torch.autograd.backward([counter.stand_in], gradients)
+    with pytest.raises(RuntimeError, match="backward cannot be used"):
+        torch.autograd.backward([counter.stand_in], [torch.ones(1)])
     step(optimizer, counter)
+    assert row(counter) == -1
+
+
+def test_a_pass_may_name_the_stand_in_as_its_input(counter: Embedding) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    counter(IDS).backward(inputs=[counter.stand_in])
+    optimizer.step()
     assert row(counter) == -1

@@ -96,6 +96,10 @@ def test_a_batch_counts_once_in_a_buffer_that_was_none(client: embedps.Client, n
     assert_not_repeated(FailsOnce(sums(client, name), Counter(None)))
 
 
+def test_a_batch_counts_once_in_a_large_buffer(client: embedps.Client, name: str) -> None:
+    assert_not_repeated(FailsOnce(sums(client, name), Counter(torch.zeros(100_000))))
+
+
 def test_a_pass_is_undone_if_its_backward_raises(client: embedps.Client, name: str) -> None:
     def fail_once(_: Tensor) -> None:
         hook.remove()

@@ -136,7 +136,7 @@ CHANGES: dict[str, Callable[[Any], Any]] = {
     "as a result": lambda it: torch.mul(it.grad, 2, out=it.grad),
     "replaced": _replace,
     "its data replaced": _replace_data,
-    "by its largest": lambda it: it.grad.div_(it.grad.abs().max()),
+    "by its mean": lambda it: it.grad.div_(it.grad.abs().mean()),
     "by its own sign": lambda it: it.grad.data.sign_(),
 }
 
@@ -160,8 +160,8 @@ def test_reading_the_gradient_changes_nothing(client: embedps.Client, counter: E
     optimizer = SGD(counter.parameters(), 1.0)
     (counter(torch.tensor([7, 8])) * torch.tensor([[3.0], [4.0]])).sum().backward()
     grad = counter.stand_in.grad
-    assert grad.item() == grad.cpu().numpy()[0] == grad.tolist()[0] == grad.pow(2).sum().sqrt() == 5
-    assert grad.isfinite().all() and "5." in f"{grad!r}" and grad.norm(1) == 7
+    assert grad.norm() == grad.cpu().norm() == grad.pow(2).sum().sqrt() == 5 and grad.abs().max() == 4
+    assert grad.isfinite().all() and counter.table.name in repr(grad) and grad.norm(1) == 7
     nn.utils.clip_grad_norm_(counter.parameters(), 1.0)
     counter.half()
     optimizer.step()
@@ -170,9 +170,11 @@ def test_reading_the_gradient_changes_nothing(client: embedps.Client, counter: E
 
 def test_gradients_that_are_assigned_by_hand_are_refused(counter: Embedding) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
-    with pytest.raises(RuntimeError, match="replaced"):
+    with pytest.raises(RuntimeError, match="grad cannot be used"):
         (counter.stand_in.grad,) = torch.autograd.grad(counter(IDS), counter.stand_in)
-        optimizer.step()
+    for refused in lambda: setattr(counter.stand_in, "grad", torch.ones(1)), optimizer.step:
+        with pytest.raises(RuntimeError, match="replaced"):
+            refused()
 
 
 @pytest.mark.parametrize("way", ["one of them", "one by one", "by value"])

@@ -68,11 +68,10 @@ def test_the_rows_follow_the_schedule_of_the_matrices(model: Any, count: Callabl
 
 
 def test_initializing_all_matrices_is_refused(model: Any) -> None:
-    for parameter in model.parameters():
-        if parameter.dim() > 1:
-            nn.init.xavier_uniform_(parameter)
     with pytest.raises(RuntimeError, match="init="):
-        model(IDS)
+        for parameter in model.parameters():
+            if parameter.dim() > 1:
+                nn.init.xavier_uniform_(parameter)
 
 
 @pytest.mark.skipif(not hasattr(torch.optim, "Muon"), reason="this PyTorch has no Muon")
@@ -184,7 +183,7 @@ def test_old_groups_go_on_with_rates_set_by_hand(
         set_optimizer_state_dict(model, new, state["optimizer"])
     before, new.param_groups[0]["lr"] = row(model[0]), 0.0025
     # Such a state is also that of an optimizer whose matrices had another full rate.
-    if rates[1] != 2 * rates[0]:
+    if rates[1] != 2 * rates[0] or not any(rates):
         with pytest.raises(ValueError, match="could jump"):
             step(new, model[0])
         new.param_groups[0]["embedps_full_lr"] = 0.01
@@ -197,6 +196,20 @@ def test_old_groups_do_not_make_the_rate_of_the_rows_jump(model: Any, factor: fl
     state, changed = AdamW(groups(model, True)).state_dict(), groups(model, False)
     changed[0]["lr"] *= factor
     (new := AdamW(changed)).load_state_dict(state)
+    with pytest.raises(ValueError, match="could jump"):
+        step(new, model[0])
+    new.param_groups[0]["embedps_full_lr"] = 0.01
+    step(new, model[0])
+    assert row(model[0]) == -1
+
+
+def test_old_groups_that_were_saved_at_a_rate_of_zero_keep_the_rows_rate(model: Any) -> None:
+    old, changed = AdamW(groups(model, True)), groups(model, False)
+    for group in old.param_groups:
+        group["lr"] = 0
+    changed[0]["lr"] *= 0.2
+    (new := AdamW(changed)).load_state_dict(old.state_dict())
+    new.param_groups[0]["lr"], new.param_groups[1]["lr"] = 0.01, 0.02
     with pytest.raises(ValueError, match="could jump"):
         step(new, model[0])
     new.param_groups[0]["embedps_full_lr"] = 0.01
@@ -278,19 +291,44 @@ def test_clipping_all_matrices_clips_the_rows(model: Any, place: str) -> None:
         lambda p: nn.Parameter(p.data.clone(), requires_grad=False),
     ],
 )
-def test_a_backup_can_follow_the_parameters(model: Any, tmp_path: Path, copy: Any) -> None:
-    for parameter in model.parameters():
-        backup = copy(parameter).copy_(parameter.data).mul_(0.5).add_(parameter.data, alpha=0.5)
-        torch.save([backup, parameter.data], tmp_path / "backup")
-        assert [it.item() for it in torch.load(tmp_path / "backup")] == [parameter.item()] * 2
+def test_a_backup_cannot_follow_the_stand_in(model: Any, copy: Any) -> None:
+    with pytest.raises(RuntimeError, match="stand_in"):
+        copy(model[0].stand_in).copy_(model[0].stand_in.data)
 
 
-@pytest.mark.open_bug("A `stand_in` has two shapes")
-def test_a_parameter_has_the_shape_of_its_saved_value(model: Any) -> None:
-    assert all(model.state_dict()[name].shape == it.shape for name, it in model.named_parameters())
+def test_a_stand_in_cannot_be_saved_by_itself(model: Any, tmp_path: Path) -> None:
+    for parameter in model[0].stand_in, model[0].stand_in.data:
+        with pytest.raises(TypeError, match="rows are on the servers"):
+            torch.save([parameter], tmp_path / "backup")
 
 
-@pytest.mark.open_bug("A `stand_in` has two shapes")
+def test_the_saved_value_is_that_of_old_checkpoints_and_cannot_be_copied_in(model: Any) -> None:
+    value = model.state_dict()["0.stand_in"]
+    assert value.shape == (1,)
+    with pytest.raises(RuntimeError, match="stand_in"):
+        model[0].stand_in.data.copy_(value)
+
+
+def test_a_gradient_can_be_divided_by_the_width(client: embedps.Client, name: str) -> None:
+    rows = Embedding(sums(client, name, 4))
+    optimizer = SGD(rows.parameters(), 1.0)
+    rows(IDS).sum().backward()
+    rows.stand_in.grad.div_(rows.stand_in.shape[-1])
+    optimizer.step()
+    client.flush(PATIENCE_S)
+    assert rows(IDS).tolist() == [[-0.25] * 4]
+
+
+def test_an_optimizers_own_step_clips_the_rows_with_the_matrices(model: Any) -> None:
+    class Clipping(SGD):
+        def step(self, closure: Any = None) -> None:
+            nn.utils.clip_grad_norm_([it for it in model[0].parameters() if it.ndim >= 2], 1.0)
+            super().step()
+
+    step(Clipping(model[0].parameters(), 1.0), model[0], 100)
+    assert row(model[0]) == pytest.approx(-1)
+
+
 def test_the_gradient_of_the_rows_is_among_those_of_the_matrices(model: Any) -> None:
     optimizer = SGD(model.parameters(), 1.0)
     (100 * model(IDS)).sum().backward()
@@ -299,7 +337,7 @@ def test_the_gradient_of_the_rows_is_among_those_of_the_matrices(model: Any) -> 
     assert row(model[0]) == pytest.approx(-1)
 
 
-def test_one_graph_sees_a_matrix_and_a_compiled_step_a_vector(model: Any) -> None:
+def test_compiled_code_and_a_compiled_step_see_a_matrix(model: Any) -> None:
     seen = []
 
     class Subclass(SGD):
@@ -311,7 +349,7 @@ def test_one_graph_sees_a_matrix_and_a_compiled_step_a_vector(model: Any) -> Non
     torch.compile(lambda: seen.append(model[0].stand_in.ndim), backend="eager", fullgraph=True)()
     model(IDS).sum().backward()
     torch.compile(optimizer.step, backend="eager")()
-    assert (seen, row(model[0])) == ([2, 1], -1)
+    assert (seen, row(model[0])) == ([2, 2], -1)
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
@@ -336,7 +374,7 @@ def test_a_loop_that_the_compiler_gives_up_sees_the_same_shapes(model: Any, is_r
     torch.compiler.reset()
     for _ in range(2):
         torch.compile(train, backend="eager")()
-    assert seen == [{2}, {1}] * 2
+    assert seen == [{2}] * 4
 
 
 @pytest.mark.parametrize("place", ["compiled closure", "compiled step", "compiled hook", "inner hook"])
@@ -365,7 +403,7 @@ def test_closures_and_hooks_clip_the_rows_with_the_matrices(model: Any, place: s
     assert row(rows) == pytest.approx(-1)
 
 
-def test_a_compiled_step_sees_a_vector_after_a_graph_break(model: Any) -> None:
+def test_a_compiled_step_sees_a_matrix_after_a_graph_break(model: Any) -> None:
     seen, parameter = [], model[0].stand_in
 
     def look() -> None:
@@ -381,4 +419,4 @@ def test_a_compiled_step_sees_a_vector_after_a_graph_break(model: Any) -> None:
 
     torch.compiler.reset()
     torch.compile(Subclass([parameter], 1.0).step, backend="eager")()
-    assert seen == [1] * 5
+    assert seen == [2] * 5

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, StartCluster
 
 pytest.importorskip("torch")
 
@@ -72,17 +72,17 @@ def test_an_inner_step_counts_though_a_later_one_raises(client: embedps.Client, 
     assert [saved(client, it) for it in ours] == [it(IDS).item() for it in theirs]
 
 
-def test_an_inner_step_counts_though_the_next_for_its_table_raises(cluster: Cluster, name: str) -> None:
+def two_towers(client: embedps.Client, name: str) -> list[Any]:
+    return [Embedding(sums(client, f"{name}-{it}")) for it in range(2)]
+
+
+def test_no_inner_step_pushes_a_part_of_a_tables_batch(cluster: Cluster, name: str) -> None:
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
         optimizer = InTurn(towers := [Embedding(sums(client, name)) for _ in range(2)])
-        hook = optimizer.parts[1].register_step_pre_hook(refuse)
-        for number in range(2):
-            optimizer.zero_grad()
-            (towers[0](IDS) + towers[1](IDS)).sum().backward()
-            with client.batch(number), suppress(FloatingPointError):
-                optimizer.step()
-            hook.remove()
-        assert saved(client, towers[0]) == -3
+        (towers[0](IDS) + towers[1](IDS)).sum().backward()
+        with client.batch(0), pytest.raises(RuntimeError, match="all of its modules to one optimizer"):
+            optimizer.step()
+        assert (saved(client, towers[0]), client.resume(towers[0].table)) == (0, 0)
 
 
 def test_a_bad_push_does_not_stop_the_one_queued_behind_it(cluster: Cluster, name: str) -> None:
@@ -124,7 +124,7 @@ def test_a_pipeline_repeats_no_inner_step(client: embedps.Client, name: str, are
 
 def half_a_step(writer: embedps.Client, name: str, path: Path) -> tuple[Any, Callable[[int], None]]:
     """Saves after batch 0, and raises between two modules in batch 1. Returns them, and what trains."""
-    towers = [Embedding(sums(writer, name)) for _ in range(2)]
+    towers = two_towers(writer, name)
     optimizer, model = InTurn(towers), nn.ModuleList(towers)
 
     def train(batch: int) -> None:
@@ -147,7 +147,72 @@ def test_a_writer_can_roll_back_after_half_a_step(
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as writer:
         model, train = half_a_step(writer, name, tmp_path)
         load({"model": model}, tmp_path, writer)
-        assert not resumes or writer.resume(model[0].table, timeout=PATIENCE_S) == 1
+        assert not resumes or writer.resume(*(it.table for it in model), timeout=PATIENCE_S) == 1
         train(1)
         train(2)
-        assert [saved(writer, model[0], it) for it in (7, 8)] == [-3, -3]
+        assert (saved(writer, model[0]), saved(writer, model[1], 8)) == (-3, -3)
+
+
+def test_a_writer_can_skip_a_batch_after_half_a_step(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as writer:
+        model, train = half_a_step(writer, name, tmp_path)
+        model[1].table.push([], torch.zeros(0, 1, device="cpu").numpy(), batch=1)
+        train(2)
+        assert (saved(writer, model[0]), saved(writer, model[1], 8)) == (-3, -2)
+
+
+class Chain:
+    """A wrapper that is no `Optimizer`."""
+
+    def __init__(self, *parts: SGD) -> None:
+        self.parts, self.param_groups = parts, [group for it in parts for group in it.param_groups]
+
+    def step(self) -> None:
+        for part in self.parts:
+            part.step()
+
+    def zero_grad(self) -> None:
+        for part in self.parts:
+            part.zero_grad()
+
+
+def test_dense_layers_that_step_first_count_a_batch_once(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        rows, dense = Embedding(sums(client, "t"), timeout=1), nn.Parameter(torch.zeros(1))
+        pipeline = TrainPipeline(
+            rows,
+            Chain(SGD([dense], 1), SGD(rows.parameters(), 1)),
+            "cpu",
+            depth=8,
+            ids=lambda it: {rows: it},
+            custom_model_fwd=lambda it: (rows(it) + dense, None),
+        )
+        batches, steps = (IDS.clone() for _ in range(7)), 1
+        pipeline.progress(batches)
+        client.flush(PATIENCE_S)
+        cluster.nodes[0].pause()
+        while steps < 7:
+            try:
+                pipeline.progress(batches)
+                steps += 1
+            except embedps.ShardUnavailable:
+                cluster.nodes[0].resume()
+        assert (saved(client, rows), dense.item()) == (-7, -7)
+
+
+def test_dense_layers_that_have_stepped_are_not_repeated(client: embedps.Client, name: str) -> None:
+    rows, dense = Embedding(sums(client, name)), nn.Parameter(torch.zeros(1))
+    optimizer = Chain(SGD([dense], 1), SGD(rows.parameters(), 1))
+    pipeline = TrainPipeline(
+        rows,
+        optimizer,
+        "cpu",
+        ids=lambda it: {rows: it},
+        custom_model_fwd=lambda it: (rows(it) + dense, None),
+    )
+    with optimizer.parts[1].register_step_pre_hook(refuse), pytest.raises(FloatingPointError):
+        pipeline.progress(batches := iter([IDS]))
+    with pytest.raises(RuntimeError, match="cannot be repeated"):
+        pipeline.progress(batches)
+    assert (saved(client, rows), dense.item()) == (0, -1)

@@ -70,7 +70,8 @@ def test_collections_with_mixed_dims_and_modes_and_shared_tables(
             ]
             torch.testing.assert_close(found, torch.cat(expected, dim=1))
             torch.cat([found, *expected], dim=1).sin().sum().backward()
-    torch.testing.assert_close(*(nn.utils.clip_grad_norm_(it, 1.0).cpu() for it in sides))
+    norms = (nn.utils.clip_grad_norm_(it, 1.0).cpu() for it in (ours.parameters(), sides[1]))
+    torch.testing.assert_close(*norms)
     for optimizer in optimizers:
         optimizer.step()
     client.flush()

@@ -28,7 +28,8 @@ def test_only_a_training_backward_pushes(client: embedps.Client, pusher: Embeddi
         with off():
             assert not pusher(ids).requires_grad
     torch.autograd.grad(pusher(ids) * dense, dense)
-    torch.autograd.grad(pusher(ids), pusher.stand_in)
+    with pytest.raises(RuntimeError, match="stand_in"):
+        torch.autograd.grad(pusher(ids), pusher.stand_in)
     (pusher(ids) * dense).backward(inputs=[dense])
     client.flush()
     assert client.stats()["pushes"] == 0

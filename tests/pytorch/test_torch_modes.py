@@ -55,15 +55,6 @@ def trains_in_eval_mode(module: Any, optimizer: Any) -> None:
     step(optimizer, module.eval())
 
 
-def touches_every_parameter(module: Any, optimizer: Any) -> None:
-    for lookups in 2, 0, 1:
-        optimizer.zero_grad()
-        (
-            sum(module(IDS) for _ in range(lookups)) + 0 * sum(it.sum() for it in module.parameters())
-        ).backward()
-        optimizer.step()
-
-
 def checkpoints_rows_in_a_closure(module: Any, optimizer: Any) -> None:
     rows = module(IDS)
     inside = checkpoint(lambda it: rows * it, torch.ones(1, requires_grad=True), use_reentrant=True)
@@ -79,7 +70,6 @@ def checkpoints_rows_in_a_closure(module: Any, optimizer: Any) -> None:
         warms_up,
         never_steps,
         trains_in_eval_mode,
-        touches_every_parameter,
         checkpoints_rows_in_a_closure,
     ],
 )
@@ -160,22 +150,20 @@ WRITES: dict[str, Callable[[Any, Tensor], Any]] = {
 
 
 @pytest.mark.parametrize("write", WRITES)
-@pytest.mark.parametrize("then", ["a lookup", "an evaluation", "a step", "a cast"])
-def test_a_write_to_the_parameters_is_refused(counter: Embedding, write: str, then: str) -> None:
-    optimizer, earlier = SGD(counter.parameters(), 1.0), counter.stand_in.detach().clone()
-    step(optimizer, counter)
-    WRITES[write](counter.stand_in, earlier)
-    with pytest.raises(RuntimeError, match="written to"), torch.set_grad_enabled(then != "an evaluation"):
-        {"a step": optimizer.step, "a cast": counter.double}.get(then, lambda: counter(IDS))()
+def test_a_write_to_the_parameters_is_refused(counter: Embedding, write: str) -> None:
+    step(optimizer := SGD(counter.parameters(), 1.0), counter)
+    with pytest.raises(RuntimeError, match="cannot be used on the stand_in"):
+        WRITES[write](counter.stand_in, torch.ones(1))
+    with pytest.raises(RuntimeError, match="until zero_grad"):
+        optimizer.step()
     assert row(counter) == -1
 
 
-@pytest.mark.parametrize("lookups", range(3))
-def test_a_penalty_on_the_parameters_is_refused(counter: Embedding, lookups: int) -> None:
+@pytest.mark.parametrize("term", [lambda it: 1e-8 * it.square().sum(), lambda it: 0 * it.sum()])
+def test_a_penalty_on_the_parameters_is_refused(counter: Embedding, term: Callable[[Tensor], Tensor]) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
-    penalty = 1e-8 * sum(it.square().sum() for it in counter.parameters())
     with pytest.raises(RuntimeError, match="weight_decay"):
-        (sum(counter(IDS) for _ in range(lookups)) + penalty).backward()
+        (counter(IDS) + sum(map(term, counter.parameters()))).backward()
     optimizer.step()
     assert row(counter) == 0
 

@@ -6,7 +6,6 @@ The tables have SGD with a rate of 1, so a row is minus the sum of its gradients
 import copy
 import ctypes
 import gc
-import io
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -23,8 +22,8 @@ from cluster import PATIENCE_S, StartCluster
 pytest.importorskip("torch")
 
 import torch
-from torch import nn
-from torch.autograd.graph import get_gradient_edge
+from torch import Tensor, nn
+from torch.autograd.graph import get_gradient_edge, register_multi_grad_hook
 from torch.optim import SGD, Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
@@ -99,20 +98,19 @@ class NeverStepsItsOptimizer(Wrapper):
         descend(self)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        NamesItsParent,
-        StepsInAMethod,
-        MayNotCallItsParent,
-        HidesItsOptimizer,
-        KeepsOnlyAStep,
-        NeverStepsItsOptimizer,
-    ],
-)
+@pytest.mark.parametrize("kind", [NamesItsParent, StepsInAMethod, HidesItsOptimizer, KeepsOnlyAStep])
 def test_a_step_around_another_clips_the_rows(client: embedps.Client, counter: Embedding, kind: Any) -> None:
     train(kind(counter.parameters()), counter)
     assert saved(client, counter) == pytest.approx(-3)
+
+
+@pytest.mark.parametrize("kind", [MayNotCallItsParent, NeverStepsItsOptimizer])
+def test_a_step_that_clips_and_then_descends_by_itself_is_refused(
+    client: embedps.Client, counter: Embedding, kind: Any
+) -> None:
+    with pytest.raises(RuntimeError, match="plain=True"):
+        train(kind(counter.parameters()), counter)
+    assert saved(client, counter) == 0
 
 
 def test_a_step_that_a_wrapper_leaves_out_pushes_nothing(client: embedps.Client, counter: Embedding) -> None:
@@ -134,7 +132,7 @@ def test_a_step_may_clear_the_gradients_that_it_has_used(client: embedps.Client,
             super().step() if closure else descend(self)
             self.zero_grad()
 
-    train(Clearing(counter.parameters()), counter)
+    train(attach(Clearing(counter.parameters()), plain=True), counter)
     assert saved(client, counter) == -15
 
 
@@ -161,55 +159,23 @@ def test_an_optimizer_that_replaces_another_pushes(client: embedps.Client, count
     assert saved(client, counter) == pytest.approx(-3)
 
 
-HOOKS: dict[str, Callable[[Any], Any]] = {
-    "a new gradient": lambda grad: grad.clamp(-1, 1),
-    "in place": lambda grad: grad.clamp_(-1, 1),
-    "through data": lambda grad: grad.data.clamp_(-1, 1).grad,
-    "sets data": lambda grad: setattr(grad, "data", grad.clamp(-1, 1)),
-    "through the data of a view": lambda grad: grad.view(-1).data.data.clamp_(-1, 1).grad,
-    "only returns it, as it was": lambda grad: grad.contiguous(),
-    "only copies it": lambda grad: copy.deepcopy(grad.detach()).add_(grad.data.cpu().numpy().sum()).grad,
-    "only reads data": lambda grad: grad.data.norm().grad,
-    "only looks": lambda grad: None,
-    "only returns it": lambda grad: grad,
+HOOKS: dict[str, Callable[[Tensor], Any]] = {
+    "on the parameter": lambda it: it.register_hook(lambda grad: grad.clamp(-1, 1)),
+    "that only looks": lambda it: it.register_hook(lambda _: None),
+    "on its node": lambda it: get_gradient_edge(it).node.register_prehook(lambda _: (None,)),
+    "on several": lambda it: register_multi_grad_hook([it], lambda _: None),
 }
 
 
 @pytest.mark.parametrize("hook", HOOKS)
-def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
+def test_a_hook_on_the_stand_ins_gradient_is_refused(
     client: embedps.Client, counter: Embedding, hook: str
 ) -> None:
-    optimizer, is_harmless = SGD(counter.parameters(), 1.0), hook.startswith("only")
-    with (
-        counter.stand_in.register_hook(HOOKS[hook]),
-        nullcontext() if is_harmless else pytest.raises(RuntimeError, match="register_hook"),
-    ):
-        train(optimizer, counter)
-    train(optimizer, counter, 1)
-    assert saved(client, counter) == (-20 if is_harmless else -5)
-
-
-@pytest.mark.parametrize("way", ["through NumPy", "on its node", "to nothing"])
-def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embedding, way: str) -> None:
-    if way == "through NumPy":
-        counter.cpu()
-    optimizer, node = SGD(counter.parameters(), 1.0), get_gradient_edge(counter.stand_in).node
-    if way == "on its node":
-        node.register_prehook(lambda grads: (grads[0].clamp(-1, 1),))
-    elif way == "to nothing":
-        node.register_prehook(lambda _: (None,))
-    else:
-        counter.stand_in.register_hook(lambda grad: np.copyto(grad.numpy(), grad.numpy().clip(-1, 1)))
-    with pytest.raises(RuntimeError, match="register_hook"):
-        train(optimizer, counter)
-    assert saved(client, counter) == 0
-
-
-def test_a_hook_that_clips_through_raw_memory_is_refused(counter: Embedding) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
-    counter.stand_in.register_hook(lambda grad: torch.from_dlpack(grad).clamp_(-1, 1).grad)
-    with pytest.raises(RuntimeError, match="register_hook"):
-        train(optimizer, counter)
+    with pytest.raises(RuntimeError, match="put hooks and penalties on the module's output"):
+        HOOKS[hook](counter.stand_in)
+    train(optimizer, counter, 1)
+    assert saved(client, counter) == -5
 
 
 def clip_at(address: int) -> float:
@@ -219,52 +185,59 @@ def clip_at(address: int) -> float:
     return value.value
 
 
-RAW_HOOKS: dict[str, Callable[[Any], Any]] = {
-    "a shallow copy": lambda grad: copy.copy(grad).clamp_(-1, 1),
-    "a plain tensor's data": lambda grad: torch.Tensor(grad).data.clamp_(-1, 1),
-    "a tensor of its array": lambda grad: torch.from_numpy(grad.numpy()).clamp_(-1, 1),
-    "a capsule": lambda grad: torch.from_dlpack(torch.to_dlpack(grad)).clamp_(-1, 1),
-    "its address, and then a read": lambda grad: (clip_at(grad.data_ptr()), grad.numpy()),
-    "its storage's address": lambda grad: clip_at(grad.untyped_storage().data_ptr()),
-    "the address of its array": lambda grad: clip_at(grad.numpy().ctypes.data),
+RAW_MEMORY: dict[str, Callable[[Any], Any]] = {
+    "NumPy": lambda it: np.copyto(it.numpy(), 1),
+    "DLPack": lambda it: torch.from_dlpack(it).clamp_(-1, 1),
+    "a shallow copy": lambda it: copy.copy(it).clamp_(-1, 1),
+    "a plain tensor's data": lambda it: torch.Tensor(it).data.clamp_(-1, 1),
+    "a capsule": lambda it: torch.from_dlpack(torch.to_dlpack(it)).clamp_(-1, 1),
+    "its storage's address": lambda it: clip_at(it.untyped_storage().data_ptr()),
+    "torch.tensor": lambda it: torch.tensor(it).norm(),
+    "torch.as_tensor": lambda it: torch.as_tensor(it, dtype=torch.float64).add(1),
+    "as_subclass": lambda it: it.as_subclass(Tensor).add(1),
+    "set_": lambda it: it.set_(torch.ones(1)),
+    "another's set_": lambda it: torch.empty(0).set_(it).add(1),
 }
 
 
-@pytest.mark.parametrize("hook", RAW_HOOKS)
-def test_other_ways_to_raw_memory_are_refused(client: embedps.Client, counter: Embedding, hook: str) -> None:
-    def write(grad: Any) -> None:
-        RAW_HOOKS[hook](grad)
-
+@pytest.mark.filterwarnings("ignore:To copy construct")
+@pytest.mark.parametrize("way", RAW_MEMORY)
+def test_no_way_to_raw_memory_finds_any(client: embedps.Client, counter: Embedding, way: str) -> None:
     # NumPy and ctypes reach only the host's memory.
-    counter.cpu().stand_in.register_hook(write)
-    with pytest.raises(RuntimeError, match="register_hook"):
-        train(SGD(counter.parameters(), 1.0), counter)
-    assert saved(client, counter) == 0
+    train(optimizer := SGD(counter.cpu().parameters(), 1.0), counter, 1)
+    for tensor in counter.stand_in, counter.stand_in.data, counter.stand_in.grad:
+        with pytest.raises((RuntimeError, TypeError), match="stand_in"), torch.no_grad():
+            RAW_MEMORY[way](tensor)
+    train(optimizer, counter, 1)
+    assert saved(client, counter) == -10
+
+
+def test_a_gradient_has_no_address(counter: Embedding) -> None:
+    train(SGD(counter.cpu().parameters(), 1.0), counter, 1)
+    with pytest.raises(RuntimeError, match="stand_in"):
+        clip_at(counter.stand_in.grad.data_ptr())
 
 
 def test_a_hook_that_logs_is_called_once_a_pass(client: embedps.Client, counter: Embedding) -> None:
     logged = []
-
-    def log(grad: Any) -> None:
-        torch.save(grad, io.BytesIO())
-        _ = repr(grad), np.histogram(grad), torch.histc(grad), copy.copy(grad).sum(), torch.Tensor(grad).sum()
-        logged.append(grad.tolist())
-
-    counter.stand_in.register_hook(log)
+    counter.stand_in.register_post_accumulate_grad_hook(lambda it: logged.append(it.grad.norm().item()))
     train(SGD(counter.parameters(), 1.0), counter)
-    assert (len(logged), saved(client, counter)) == (3, -15)
+    assert (logged, saved(client, counter)) == ([5] * 3, -15)
 
 
 @pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])
-def test_a_scaling_by_what_the_stand_in_cannot_tell_is_refused(counter: Embedding, way: str) -> None:
+def test_a_scaling_by_a_part_of_the_gradient_is_right_or_refused(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
     attach(optimizer := SGD(counter.parameters(), 1.0))
-    counter(torch.arange(100)).sum().backward()
+    (4 * counter(torch.arange(100))).sum().backward()
     grad = counter.stand_in.grad
-    divisor = grad.abs().max() if "largest" in way else grad.norm(dim=-1, keepdim=True)
-    grad.norm()
-    with pytest.raises(RuntimeError, match="stand_in"):
+    with nullcontext() if "largest" in way else pytest.raises(RuntimeError, match="stand_in"):
+        divisor = grad.abs().max() if "largest" in way else grad.norm(dim=-1, keepdim=True)
+        grad.norm()
         grad.div_(divisor)
         optimizer.step()
+    assert saved(client, counter) == (-1 if "largest" in way else 0)
 
 
 def test_the_scalers_of_other_threads_do_not_break_a_pass(counter: Embedding) -> None:
@@ -321,29 +294,40 @@ def raw(tensor: Any) -> Any:
     return torch.empty(0).set_(tensor.untyped_storage())
 
 
-ALGORITHMS: dict[str, tuple[Callable[..., Any], float]] = {
-    "a raw kernel": (lambda it, *_: raw(it).sub_(1e-9 * raw(it.grad)), -15),
-    "decay in place": (lambda it, *_: it.sub_(it.grad.add_(it.data, alpha=0.1)), -15),
-    "clears afterwards": (lambda it, *_: (it.sub_(it.grad), it.grad.zero_()), -15),
-    "clears first": (lambda it, *_: it.sub_(it.grad.zero_()), 0),
-    "skips spikes": (lambda it, *_: it.grad.norm() > 1 or it.sub_(it.grad), 0),
-    "counts its skips": (lambda it, state, _: state.setdefault("step", torch.zeros(())).add_(1), 0),
-    "follows the norm": (lambda it, state, _: state.update(norm=it.grad.norm(), top=it.grad.abs().max()), 0),
-    "follows the squares": (
-        lambda it, state, _: state.setdefault("v", torch.zeros_like(it)).addcmul_(it.grad, it.grad),
-        0,
-    ),
-    "gathers": (gathers_three_steps, -15),
-    "its own rate": (sets_its_own_rate, -7.5),
+ALGORITHMS: dict[str, Callable[..., Any]] = {
+    "a raw kernel": lambda it, *_: raw(it).sub_(1e-9 * raw(it.grad)),
+    "decay in place": lambda it, *_: it.sub_(it.grad.add_(it.data, alpha=0.1)),
+    "clears afterwards": lambda it, *_: (it.sub_(it.grad), it.grad.zero_()),
+    "gathers": gathers_three_steps,
 }
 
 
 @pytest.mark.parametrize("algorithm", ALGORITHMS)
-def test_the_rows_step_when_a_custom_optimizer_does(
+def test_the_rows_step_with_a_custom_optimizer_once_it_is_declared(
     client: embedps.Client, counter: Embedding, algorithm: str
 ) -> None:
-    train(Custom(counter.parameters(), ALGORITHMS[algorithm][0]), counter)
-    assert saved(client, counter) == ALGORITHMS[algorithm][1]
+    optimizer = Custom(counter.parameters(), ALGORITHMS[algorithm])
+    with pytest.raises(RuntimeError, match=r"embedps\.torch\.attach\(optimizer, plain=True\)"):
+        train(optimizer, counter)
+    assert saved(client, counter) == 0
+    train(attach(optimizer, plain=True), counter)
+    assert saved(client, counter) == -15
+
+
+SKIPS: dict[str, Callable[..., Any]] = {
+    "skips spikes": lambda it, *_: it.grad.norm() > 1 or it.sub_(it.grad),
+    "counts its skips": lambda it, state, _: state.setdefault("step", torch.zeros(())).add_(1),
+    "follows the norm": lambda it, state, _: state.update(norm=it.grad.norm(), top=it.grad.abs().max()),
+    "keeps a copy": lambda it, state, _: state.update(last=it.grad.clone()),
+}
+
+
+@pytest.mark.parametrize("algorithm", SKIPS)
+def test_a_step_that_leaves_the_parameter_alone_pushes_nothing(
+    client: embedps.Client, counter: Embedding, algorithm: str
+) -> None:
+    train(Custom(counter.parameters(), SKIPS[algorithm]), counter)
+    assert saved(client, counter) == 0
 
 
 def test_a_step_on_many_tensors_pushes_all_modules_of_a_table(
@@ -358,7 +342,9 @@ def test_a_step_on_many_tensors_pushes_all_modules_of_a_table(
 
 
 UNCLEAR: dict[str, Callable[..., Any]] = {
-    "keeps a copy": lambda it, state, _: state.update(last=it.grad.clone()),
+    "clears first": lambda it, *_: it.sub_(it.grad.zero_()),
+    "follows the squares": lambda it, *_: torch.zeros_like(it).addcmul_(it.grad, it.grad),
+    "sets its own rate": sets_its_own_rate,
     "masks its step": lambda it, *_: it.sub_(it.grad * (it.grad.norm() < 1)),
     "takes it back": lambda it, *_: it.sub_(it.grad).add_(it.grad),
     "only decays": lambda it, *_: it.mul_(0.9),
@@ -370,13 +356,13 @@ UNCLEAR: dict[str, Callable[..., Any]] = {
 def test_a_step_that_may_have_been_skipped_is_refused(
     client: embedps.Client, counter: Embedding, algorithm: str
 ) -> None:
-    with pytest.raises(RuntimeError, match="may or may not"):
+    with pytest.raises(RuntimeError, match="unclear what its step means"):
         train(Custom(counter.parameters(), UNCLEAR[algorithm]), counter)
     assert saved(client, counter) == 0
 
 
 def test_noise_that_a_custom_optimizer_adds_is_refused(client: embedps.Client, counter: Embedding) -> None:
-    with pytest.raises(RuntimeError, match="add_"):
+    with pytest.raises(RuntimeError, match="unclear what its step means"):
         train(Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad.add_(torch.randn(1)))), counter)
     assert saved(client, counter) == 0
 
@@ -400,7 +386,7 @@ def test_a_custom_step_that_raises_in_an_outage_has_not_been_taken(start_cluster
 
 
 def test_a_step_that_ignores_its_closure_is_refused(counter: Embedding) -> None:
-    optimizer = Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad))
+    optimizer = attach(Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad)), plain=True)
     counter(IDS).backward()
     with pytest.raises(RuntimeError, match="closure"):
         optimizer.step(lambda: None)

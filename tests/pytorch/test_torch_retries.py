@@ -21,7 +21,7 @@ from torch.optim import SGD
 from embedps.torch import Embedding, TrainPipeline, keep_rows, load, save
 from embedps.torch._link import Link
 from embedps.torch._pushing import _Push
-from torch_loops import IDS, new_scaler, on_two_ranks, paused, pushing, saved, sums
+from torch_loops import IDS, new_scaler, on_two_ranks, paused, pushing, saved, step, sums
 
 
 @dataclass
@@ -382,11 +382,15 @@ def test_a_wrappers_step_can_be_repeated(start_cluster: StartCluster) -> None:
         assert (saved(client, rows), dense.item()) == (-2, -2)
 
 
-def test_a_wrapper_makes_one_push_for_all_of_its_parts(client: embedps.Client, name: str) -> None:
+def test_a_wrapper_cannot_split_a_tables_push_among_its_parts(client: embedps.Client, name: str) -> None:
     towers = [Embedding(client.table(name, 1, optimizer=embedps.Adagrad(1.0))) for _ in range(2)]
     optimizer = Both([{"params": [it.stand_in]} for it in towers], 1.0)
     torch.cat([it(IDS) for it in towers]).sum().backward()
-    optimizer.step()
+    with pytest.raises(RuntimeError, match="give all of its modules to one optimizer"):
+        optimizer.step()
+    assert saved(client, towers[0]) == 0
+    optimizer = Both([{"params": [it.stand_in for it in towers]}], 1.0)
+    step(optimizer, lambda ids: torch.cat([it(ids) for it in towers]))
     assert saved(client, towers[0]) == pytest.approx(-1)
 
 

@@ -105,10 +105,12 @@ def test_a_job_hears_at_its_first_save_that_it_has_no_backup(model: Any, tmp_pat
 
 
 @pytest.mark.parametrize("is_frozen", [False, True])
-def test_a_lax_load_lists_the_rows_and_says_what_to_do(model: Any, is_frozen: bool) -> None:
+def test_a_lax_load_raises_too_unless_it_leaves_the_module_out(model: Any, is_frozen: bool) -> None:
     model.requires_grad_(not is_frozen)
+    with pytest.warns(UserWarning, match="keep_rows"), pytest.raises(RuntimeError, match="keep_rows"):
+        model.load_state_dict(model.state_dict(), strict=False)
     with pytest.warns(UserWarning, match="keep_rows"):
-        assert model.load_state_dict(model.state_dict(), strict=False) == (["0.rows"], [])
+        assert model.load_state_dict(model[1:].state_dict(), strict=False) == (["0.rows"], [])
 
 
 def test_keeping_the_rows_keeps_the_check_of_other_keys(model: Any) -> None:

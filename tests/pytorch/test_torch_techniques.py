@@ -35,17 +35,17 @@ def test_adaptive_clipping_is_refused(counter: Embedding, way: str) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
     counter(IDS).backward()
     for refused in lambda: ADAPTIVE[way](counter.stand_in), optimizer.step:
-        with pytest.raises(RuntimeError, match="adaptive clipping"), torch.no_grad():
+        with pytest.raises(RuntimeError, match="the rows' values are on the servers"), torch.no_grad():
             refused()
     step(optimizer, counter)
     assert row(counter) == -1
 
 
-def test_a_log_of_the_parameters_does_not_hinder_clipping(counter: Embedding) -> None:
+def test_a_log_of_the_sizes_and_the_dense_parameters_does_not_hinder_clipping(counter: Embedding) -> None:
     parameters = [counter.stand_in, nn.Parameter(torch.zeros(1))]
     optimizer = SGD(parameters, 1.0)
     (3 * counter(IDS) + 4 * parameters[1]).backward()
-    assert sum(it.norm() for it in parameters) < 0.01
+    assert sum(it.norm() for it in parameters[1:]) == 0 and sum(it.numel() for it in parameters) == 2
     nn.utils.clip_grad_norm_(parameters, 1.0)
     optimizer.step()
     assert row(counter) == pytest.approx(-0.6)
@@ -54,7 +54,7 @@ def test_a_log_of_the_parameters_does_not_hinder_clipping(counter: Embedding) ->
 def test_an_algorithm_that_scales_the_gradient_in_place_is_refused(counter: Embedding) -> None:
     """NovoGrad does."""
     optimizer = Custom(counter.parameters(), lambda it, *_: it.sub_(it.grad.div_(it.grad.norm())))
-    with pytest.raises(RuntimeError, match="scaled in place by Custom"):
+    with pytest.raises(RuntimeError, match="Custom computes with a stand_in"):
         step(optimizer, counter, 5)
     assert row(counter) == 0
 
@@ -79,7 +79,7 @@ def test_sam_within_a_step_is_refused(counter: Embedding) -> None:
             counter.stand_in.data.sub_(climb)
             self.go_on()
 
-    with pytest.raises(RuntimeError, match="SAM"):
+    with pytest.raises(RuntimeError, match="Sam computes with a stand_in"):
         Sam(counter.parameters()).step(lambda: counter(IDS).backward())
     assert row(counter) == 0
 
@@ -94,7 +94,7 @@ def test_lookahead_is_refused_when_it_first_goes_back(counter: Embedding) -> Non
             if self.calls == 3:
                 counter.stand_in.data.lerp_(slow, 0.5)
 
-    optimizer, slow = Lookahead(counter.parameters()), counter.stand_in.detach().clone()
+    optimizer, slow = Lookahead(counter.parameters()), torch.zeros_like(counter.stand_in)
     with pytest.raises(RuntimeError, match="Lookahead"):
         for _ in range(5):
             step(optimizer, counter)
@@ -134,12 +134,12 @@ def _train_unevenly(rank: int, address: str, name: str) -> None:
         module = Embedding(client.table(name))
 
         def clamp() -> None:
-            module.stand_in.data.clamp_(-0.5, 0.5)
-            with pytest.raises(RuntimeError, match="clamp"):
-                module(IDS)
+            with pytest.raises(RuntimeError, match="clamp_ cannot be used"):
+                module.stand_in.data.clamp_(-0.5, 0.5)
 
         clamp()
-        distributed.broadcast(module.stand_in.data, 0)
+        with pytest.raises(RuntimeError, match="stand_in"):
+            distributed.broadcast(module.stand_in.data, 0)
         parallel, optimizer = nn.parallel.DistributedDataParallel(module), SGD(module.parameters(), 1.0)
         module(IDS)
         clamp()

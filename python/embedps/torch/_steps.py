@@ -1,0 +1,234 @@
+"""What the `step()` of an optimizer does for the modules that it holds.
+
+Only a *plain* step pushes: that of a class of `torch.optim`, that of ZeRO, or one that `attach` has declared
+so. It pushes first, so one that raises has changed nothing and can be tried again, and then it runs with the
+stand-ins open. Any other step is code like the loop's. It may clip, skip, or call a plain step, and if it
+computes with a stand-in itself, that raises. Some dense layers may have stepped by the time that it calls
+one, so that push is queued in the background.
+"""
+
+import threading
+import weakref
+from collections.abc import Iterable, Iterator, MutableMapping
+from contextlib import ExitStack, contextmanager
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from embedps._connection import Connection
+from embedps.torch import _joins
+from embedps.torch._backward import BackwardPass, is_in_backward
+from embedps.torch._gradient import Gradient
+from embedps.torch._held import PLAIN_STEP, Held, members_of, set_own_grad
+from embedps.torch._link import Link
+from embedps.torch._pushing import prepare, push, queue, skip
+from embedps.torch._retries import HalfStep
+from embedps.torch._schedules import Group, rate_factor, refuse_doubtful_rate, refuse_old_rates
+from embedps.torch._sealed import is_unlisted
+from embedps.torch._stand_in import set_open
+
+# The optimizers whose steps `attach` has declared plain.
+declared: weakref.WeakSet[Any] = weakref.WeakSet()
+_half_steps: MutableMapping[Any, HalfStep] = weakref.WeakKeyDictionary()
+# The optimizers whose last step was not plain, and has not returned.
+_unfinished: weakref.WeakSet[Any] = weakref.WeakSet()
+_thread = threading.local()
+
+
+class Member(NamedTuple):
+    """A module that an optimizer holds."""
+
+    link: Link
+    stand_in: Tensor
+    group: Group
+
+
+def begin(
+    stack: ExitStack, optimizer: Any, members: list[Member], is_plain: bool, args: Any, options: Any
+) -> tuple[Any, Any]:
+    """Returns the step's arguments. `stack` must be closed when the step ends."""
+    for held in _helds(members):
+        if held.opener not in (None, threading.get_ident()):
+            raise RuntimeError(
+                f"another thread is in a step of the module of {held.names}; build a module on the table for "
+                "each thread"
+            )
+    # The others are in a plain step around this one, which has pushed for them.
+    if not (members := [it for it in members if it.link.held.opener is None]):
+        return args, options
+    closure = options.get("closure", args[0] if args else None)
+    if not is_plain and optimizer not in declared:
+        stack.push(_OuterStep(optimizer, members, callable(closure)).end)
+        return args, options
+    stack.push((step := _PlainStep(optimizer, members, closure)).end)
+    if not callable(closure):
+        step.push()
+    elif "closure" in options:
+        options = {**options, "closure": step.run_closure}
+    else:
+        args = step.run_closure, *args[1:]
+    step.set_open(True)
+    return args, options
+
+
+def is_in_unfinished_step(held: Held) -> bool:
+    """Whether a step that is not plain has raised, so that nothing tells how far it got."""
+    return any(it in _unfinished for it in members_of(held.optimizers))
+
+
+def note_skip(helds: Iterable[Held]) -> None:
+    skip(gradient for held in helds if not held.is_pushed for gradient in held.gradients)
+
+
+def _helds(members: list[Member]) -> list[Held]:
+    return [member.link.held for member in members]
+
+
+class _OuterStep:
+    """A step that is not plain. What can fail does so first, while it can still be tried again."""
+
+    def __init__(self, optimizer: Any, members: list[Member], has_closure: bool) -> None:
+        self._optimizer, self._members = optimizer, members
+        self._was_within = getattr(_thread, "is_within", False)
+        if not self._was_within:
+            with _noting_failure(optimizer, members):
+                prepare(it for each in members if not has_closure for it in each.link.held.due())
+                for member in members:
+                    member.link.connection.in_order(member.link.timeout)
+                    member.link.connection.raise_late()
+        _unfinished.add(optimizer)
+        _thread.is_within = True
+
+    @torch.compiler.disable
+    def end(self, _: Any, error: BaseException | None, __: Any) -> None:
+        _thread.is_within = self._was_within
+        if is_unlisted(error):
+            raise RuntimeError(
+                f"{type(self._optimizer).__name__} computes with a stand_in, so it is unclear what its step "
+                "means for the rows. If each step() should push their gradients as they are, with none of "
+                "its own clipping or skipping, call embedps.torch.attach(optimizer, plain=True); or "
+                f"{PLAIN_STEP}"
+            ) from error
+        if error is None:
+            _unfinished.discard(self._optimizer)
+            note_skip(_helds(self._members))
+
+
+class _PlainStep:
+    """It pushes the gradients as they are, before the algorithm runs, or after its closure's first call."""
+
+    def __init__(self, optimizer: Any, members: list[Member], closure: Any) -> None:
+        self._optimizer, self._members, self._closure = optimizer, members, closure
+        self._has_pushed = False
+        # While the stand-ins are open, each one's own gradient with its version.
+        self._flags: list[tuple[Member, Tensor, int]] = []
+
+    def push(self) -> None:
+        optimizer, helds = self._optimizer, {it.link.held for it in self._members}
+        with _noting_failure(optimizer, self._members):
+            if (half := _half_steps.pop(optimizer, None)) is not None:
+                half.refuse_new_pass()
+            # An earlier try of this step may have pushed some, and then raised.
+            members = [member for member in self._members if member.link.held.stepping is None]
+            for held in helds:
+                if held.gradients and any(it.gradients and it not in helds for it in held.sharers()):
+                    held.refuse("are a part of their table's; give all of its modules to one optimizer")
+            gradients = [it for each in members for it in _of_step(optimizer, each, each.link.held.due())]
+            _push(optimizer, members, gradients)
+        self._has_pushed = True
+
+    def set_open(self, is_open: bool) -> None:
+        """A closing also takes in what the algorithm has done to the stand-ins' own gradients."""
+        is_sparse = isinstance(self._optimizer, torch.optim.SparseAdam)
+        flags, self._flags = self._flags, []
+        for member, flag, version in flags:
+            held = member.link.held
+            if is_sparse:
+                set_own_grad(member.stand_in, flag)
+            elif held.flag is None:
+                held.clear()
+            elif self._optimizer in declared and (held.flag is not flag or flag._version != version):
+                held.hold_back("may have been cleared by their last step; call zero_grad() between steps")
+        for member in self._members:
+            set_open(member.stand_in, is_open)
+            member.link.held.opener = threading.get_ident() if is_open else None
+            if is_open and (flag := member.link.held.flag) is not None:
+                self._flags.append((member, flag, flag._version))
+                if is_sparse:
+                    set_own_grad(member.stand_in, flag.to_sparse())
+
+    def run_closure(self, *args: Any, **options: Any) -> Any:
+        """The closure is the loop's code, so the stand-ins are closed for it."""
+        torch.compiler.disable(self.set_open)(False)
+        loss = self._closure(*args, **options)
+        self._after_closure()
+        return loss
+
+    @torch.compiler.disable
+    def _after_closure(self) -> None:
+        # A line search calls it again and again, and that is still one step.
+        if not self._has_pushed:
+            self.push()
+        for member in self._members:
+            member.link.held.note_push(self._optimizer)
+        self.set_open(True)
+
+    @torch.compiler.disable
+    def end(self, _: Any, error: BaseException | None, __: Any) -> None:
+        self.set_open(False)
+        if error is None:
+            for member in self._members:
+                member.link.held.end_step()
+            if not self._has_pushed:
+                raise RuntimeError(
+                    f"the rows of {self._members[0].link.held.names} were not pushed, because the optimizer "
+                    "has stepped without calling its closure; call step() without one"
+                )
+
+
+@contextmanager
+def _noting_failure(optimizer: Any, members: list[Member]) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        for held in (helds := _helds(members)):
+            held.has_step_raised = True
+        _half_steps[optimizer] = HalfStep(it for it in helds if it.stepping is not None)
+        # A GradScaler leaves these behind, and would then divide by its scale twice.
+        for lent in "grad_scale", "found_inf":
+            vars(optimizer).pop(lent, None)
+        raise
+
+
+def _of_step(optimizer: Any, member: Member, gradients: list[Gradient]) -> list[Gradient]:
+    """With the step's sign, loss scale and rate."""
+    # A GradScaler leaves it to a fused optimizer to unscale, and to skip the step after an overflow.
+    scale, overflow = getattr(optimizer, "grad_scale", None), getattr(optimizer, "found_inf", None)
+    if not gradients or _joins.has_run_out():
+        return []
+    if overflow:
+        skip(gradients)
+        return []
+    factor = (-1 if member.group.get("maximize") else 1) / (1 if scale is None else scale)
+    rate = rate_factor(optimizer, member.group)
+    refuse_doubtful_rate(member.link.held, optimizer, member.group)
+    refuse_old_rates(member.link.tables, member.link.timeout)
+    return [gradient.times(factor)._replace(rate_factor=rate) for gradient in gradients]
+
+
+def _push(optimizer: Any, members: list[Member], gradients: list[Gradient]) -> None:
+    def on_accepted(connection: Connection) -> None:
+        for member in members:
+            if member.link.connection is connection:
+                member.link.held.note_push(optimizer)
+
+    if gradients and is_in_backward():
+        BackwardPass.current().push_at_end(gradients)
+    elif getattr(_thread, "is_within", False):
+        queue(gradients)
+    else:
+        push(gradients, on_accepted)
+    for member in members:
+        member.link.held.note_push(optimizer)
+        member.link.held.steps += 1

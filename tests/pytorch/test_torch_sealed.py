@@ -146,6 +146,12 @@ def test_a_copy_of_the_weights_cannot_be_evaluated(counter: Embedding) -> None:
     assert row(counter) == -1
 
 
+def test_the_bytes_that_a_module_pulls_are_counted(client: embedps.Client, name: str) -> None:
+    module, before = Embedding(sums(client, name, 64)), client.stats()["bytes_received"]
+    module(torch.arange(20_000))
+    assert client.stats()["bytes_received"] - before >= 20_000 * 64 * 4
+
+
 def test_a_declared_step_that_raises_in_an_outage_can_be_repeated(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, shards=1, replicas=1)
     with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1, writer="w") as client:

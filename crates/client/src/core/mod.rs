@@ -352,7 +352,10 @@ impl Core {
         is_wanted: impl FnOnce(CallId) -> bool,
     ) -> Option<(CallId, ShardId)> {
         let (Topic::Pull(serial), attempt) = Topic::parse(id) else { return None };
-        self.pulls.begin_landing((serial, attempt), bytes, is_wanted)
+        let landing = self.pulls.begin_landing((serial, attempt), bytes, is_wanted)?;
+        // Its response will come without the rows.
+        self.cx.stats.bytes_received += bytes as u64;
+        Some(landing)
     }
 
     /// Takes in that a connection broke or could not be made, which saves waiting for its requests to time out.

@@ -1,4 +1,4 @@
-# A cluster of three nodes. docs/kubernetes.md says how to use this, and what has been tested.
+# The nodes of a cluster. docs/kubernetes.md says how to use this, and what has been tested.
 
 apiVersion: v1
 kind: Service
@@ -17,9 +17,11 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: embedps
+  labels: {app: embedps}
 spec:
   serviceName: embedps
-  replicas: 3
+  # Do not add `replicas`; `kubectl scale` sets it. A number here would remove the pods above it whenever this file
+  # is applied, all at once and in spite of the disruption budget. They may hold every replica of a shard.
   # The default would wait for the first pod to be ready, which it cannot be without the others.
   podManagementPolicy: Parallel
   # With that policy a rolling update may stop a second pod while one is down, and ignores the disruption budget.

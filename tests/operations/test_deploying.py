@@ -67,6 +67,15 @@ def test_no_controller_stops_a_second_pod_while_one_is_down() -> None:
     assert objects["PodDisruptionBudget"]["maxUnavailable"] == 1
 
 
+def test_applying_the_manifest_again_removes_no_node() -> None:
+    """`kubectl apply` sets the fields of the file, and leaves the others as `kubectl scale` made them."""
+    objects = {found["kind"]: found for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
+    assert "replicas" not in objects["StatefulSet"]["spec"]
+    policy, _ = yaml.safe_load_all((ROOT / "deploy/kubernetes/guard.yaml").read_text())
+    guarded = policy["spec"]["matchConstraints"]["objectSelector"]["matchLabels"]
+    assert guarded.items() <= objects["StatefulSet"]["metadata"]["labels"].items()
+
+
 @pytest.mark.isolated
 def test_a_container_keeps_its_mark_as_the_compose_file_has_it(
     start_cluster: StartCluster, start_load: StartLoad, marks: Path

@@ -65,7 +65,7 @@ def test_many_tables_share_their_files_and_come_back_to_the_bit(
     for step in range(2):
         train(client, tables, step)
     client.snapshot(tmp_path, tables=tables).result(PATIENCE_S)
-    assert len(list(tmp_path.glob("rows-*"))) == 2 * 4, "a shard needs one file of rows, and one of counts"
+    assert len(list(tmp_path.glob("*rows-*"))) == 2 * 4, "a shard needs one file of rows, and one of counts"
     saved = weights(tables)
     # This step shows the optimizers' state and the admission counts too.
     train(client, tables, 2)

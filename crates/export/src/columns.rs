@@ -1,15 +1,15 @@
 //! Rows in Parquet: the columns `id`, `vector` and, if the optimizer has any, `state`.
 //!
-//! They are written as uint64 and lists of float32. A snapshot also has each row's `use` if its table keeps that, and files
-//! with the columns `id` and `pushes` for the IDs that await admission. A file of several tables has their rows one after
-//! another, and a column `table` with each row's position in the manifest's list.
+//! They are written as uint64 and lists of float32. A snapshot also has each row's `use` if a table keeps that, and with several
+//! tables a column `table`, which is a position in the manifest's list. All files of rows in a folder have one [`Schema`], so that
+//! other programs read them as one table. The IDs that await admission are in files of their own, with `id` and `pushes`.
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use embedps_client::Edit;
 use embedps_table::batch::Page;
-use embedps_table::{TableSpec, USE_FLOATS};
+use embedps_table::{Table, TableSpec, USE_FLOATS};
 use parquet::column::writer::ColumnWriterImpl;
 use parquet::data_type::{FloatType, Int32Type, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
@@ -39,6 +39,35 @@ pub(crate) struct Columns {
 pub(crate) struct Widths {
     pub(crate) vector: usize,
     pub(crate) state: usize,
+}
+
+/// The columns that a file has besides `id`, even where its rows have no values for them.
+#[derive(Clone, Copy)]
+pub(crate) struct Schema {
+    /// As in [`LIST_NAMES`].
+    lists: [bool; 4],
+    has_table: bool,
+}
+
+impl Schema {
+    /// For the files of rows of an export or, `at_cut`, of a snapshot of these tables.
+    pub(crate) fn of_rows(tables: &[Table], at_cut: bool) -> Self {
+        let any = |has: fn(&TableSpec) -> bool| tables.iter().any(|table| has(&table.spec));
+        let has_use = at_cut && any(|spec| spec.expire_after_s.is_some() || spec.capacity.is_some());
+        Self {
+            lists: [true, any(|spec| Widths::whole(spec).state > 0), has_use, false],
+            has_table: tables.len() > 1,
+        }
+    }
+
+    /// For the files of admission counts beside those.
+    pub(crate) fn of_counts(self) -> Self {
+        Self { lists: [false, false, false, true], ..self }
+    }
+
+    pub(crate) fn has_use(self) -> bool {
+        self.lists[2]
+    }
 }
 
 impl Widths {
@@ -117,18 +146,17 @@ impl Columns {
     }
 }
 
-/// A file of one row group, from the rows of each table's position. It has the columns of `widths` even if it has no row. It is not
-/// compressed, because trained floats hardly shrink.
-pub(crate) fn encode(runs: &[(usize, Columns)], widths: Widths, is_shared: bool) -> Result<Vec<u8>> {
-    let least = [widths.vector, widths.state, 0, 0];
-    let lists = (0..least.len())
-        .filter(|at| least[*at] > 0 || runs.iter().any(|(_, it)| !it.lists()[*at].is_empty()));
+/// A file of one row group, from the rows of each table's position. It is not compressed,
+/// because trained floats hardly shrink.
+pub(crate) fn encode(runs: &[(usize, Columns)], schema: Schema) -> Result<Vec<u8>> {
+    let lists = (0..LIST_NAMES.len())
+        .filter(|at| schema.lists[*at] || runs.iter().any(|(_, it)| !it.lists()[*at].is_empty()));
     let field = |at: usize| {
         let name = LIST_NAMES[at];
         format!("required group {name} (LIST) {{ repeated group list {{ required float element; }} }}")
     };
     let fields: String =
-        lists.clone().map(field).chain(is_shared.then(|| "required int32 table;".into())).collect();
+        lists.clone().map(field).chain(schema.has_table.then(|| "required int32 table;".into())).collect();
     let schema =
         parse_message_type(&format!("message row {{ required int64 id (INTEGER(64, false)); {fields} }}"))?;
     let properties = WriterProperties::builder()

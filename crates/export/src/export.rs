@@ -8,6 +8,7 @@ use embedps_protocol::HashRange;
 use embedps_table::Table;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::columns::Schema;
 use crate::files::{Files, SHARD_HASHES};
 use crate::folder::Folder;
 use crate::job::{Job, PARALLEL_FILES, Part, progress_bar};
@@ -38,7 +39,14 @@ async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, table: &Table) -> Resul
         Owner::of(&job.client.map(), HashRange::even(job.part.index as usize, job.part.count as usize));
     let (bar, tables) =
         (progress_bar("Exporting", owners.len() as u64 * SHARD_HASHES), slice::from_ref(table));
-    let files = Files { publisher, tables, prefix: publisher.rows_prefix(), bar: &bar };
+    let files = Files {
+        publisher,
+        tables,
+        first: 0,
+        schema: Schema::of_rows(tables, false),
+        prefix: publisher.rows_prefix(),
+        bar: &bar,
+    };
     let drafts = stream::iter(owners)
         .map(|owner| files.draft(owner.shard, job.admin.pages(owner, None, tables, job.patience), |_| ()));
     let drafts = drafts.buffer_unordered(PARALLEL_FILES).try_concat().await?;

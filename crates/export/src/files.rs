@@ -4,13 +4,13 @@ use anyhow::Result;
 use bytes::Bytes;
 use embedps_admin::{PageRun, Pages};
 use embedps_protocol::ShardId;
-use embedps_table::Table;
+use embedps_table::{Table, USE_FLOATS};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 
-use crate::columns::{Columns, Widths, encode};
-use crate::manifest::{Listed, sha256};
+use crate::columns::{Columns, Schema, Widths, encode};
+use crate::manifest::{HIDDEN, Listed, sha256};
 use crate::publish::Publisher;
 
 /// A file ends once it has this many bytes of rows.
@@ -25,6 +25,9 @@ type Runs = Vec<(usize, Columns)>;
 pub(crate) struct Files<'a> {
     pub(crate) publisher: &'a Publisher<'a>,
     pub(crate) tables: &'a [Table],
+    /// The position of the first of them in the manifest's list.
+    pub(crate) first: usize,
+    pub(crate) schema: Schema,
     pub(crate) prefix: String,
     pub(crate) bar: &'a ProgressBar,
 }
@@ -68,11 +71,13 @@ impl Files<'_> {
             let name = format!("{}{:05}-{nth:05}", self.prefix, shard.0);
             // Even an empty table gets one file, from which readers learn its columns.
             if !rows.is_empty() || (shard.0, nth, self.tables.len()) == (0, 0, 1) {
-                let widths = Widths::whole(&self.tables[rows.first().map_or(0, |(nth, _)| *nth)].spec);
-                files.push(self.write(format!("{name}.parquet"), rows, widths).await?);
+                files.push(self.write(format!("{name}.parquet"), rows, self.schema).await?);
             }
             if !counts.is_empty() {
-                files.push(self.write(format!("{name}.pushes.parquet"), counts, Widths::NONE).await?);
+                // These IDs have no row. Some readers of folders go by the start of a name, and others by its ending.
+                files.push(
+                    self.write(format!("{HIDDEN}{name}.pushes"), counts, self.schema.of_counts()).await?,
+                );
             }
             Ok(files)
         });
@@ -80,14 +85,22 @@ impl Files<'_> {
         files.buffered(2).try_concat().await
     }
 
-    async fn write(&self, name: String, runs: Runs, widths: Widths) -> Result<Drafted> {
+    async fn write(&self, name: String, mut runs: Runs, schema: Schema) -> Result<Drafted> {
         let counts =
             Vec::from_iter(runs.iter().map(|(nth, it)| (*nth, (it.ids.len() - it.pushes.len()) as u64)));
         let (rows, is_shared) = (counts.iter().map(|(_, rows)| rows).sum(), self.tables.len() > 1);
         let tables =
             counts.first().zip(counts.last()).filter(|_| is_shared).map(|(first, last)| [first.0, last.0]);
+        let first = self.first;
         let encode = move || {
-            let bytes = Bytes::from(encode(&runs, widths, is_shared)?);
+            for (nth, run) in &mut runs {
+                *nth += first;
+                // Only a shared file may leave them empty. Zeros say that a row has just been pushed.
+                if schema.has_use() && !is_shared {
+                    run.uses.resize(run.ids.len() * USE_FLOATS as usize, 0.0);
+                }
+            }
+            let bytes = Bytes::from(encode(&runs, schema)?);
             anyhow::Ok((sha256(&*bytes)?, bytes))
         };
         let (sha256, bytes) = spawn_blocking(encode).await??;

@@ -24,6 +24,8 @@ pub(crate) const CLAIM_NAME: &str = "_claim.json";
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 pub(crate) const ROWS_PREFIX: &str = "rows-";
+/// Before that, in the names of the files of admission counts.
+pub(crate) const HIDDEN: char = '_';
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest<T> {
@@ -75,15 +77,16 @@ impl Part {
 
     /// Whether the name is that of any run's rows. Earlier releases named no run.
     pub(crate) fn has_rows_in(self, name: &str) -> bool {
-        let rest = name.strip_prefix(&format!("{ROWS_PREFIX}{}-of-{}", self.index, self.count));
+        let rest = unhidden(name).strip_prefix(&format!("{ROWS_PREFIX}{}-of-{}", self.index, self.count));
         rest.is_some_and(|rest| rest.starts_with(['-', '.']))
     }
 
     /// Whether the name is one that this part or another of the same export writes, or is any draft's.
     pub(crate) fn may_share_folder_with(self, name: &str) -> bool {
-        let prefixes = [MANIFEST_PREFIX, CHOICE_PREFIX, ROWS_PREFIX];
+        let prefixes = [MANIFEST_PREFIX, CHOICE_PREFIX];
         name == CLAIM_NAME
             || count_in(DRAFT_PREFIX, name).is_some()
+            || count_in(ROWS_PREFIX, unhidden(name)) == Some(self.count)
             || prefixes.iter().any(|it| count_in(it, name) == Some(self.count))
     }
 
@@ -96,6 +99,10 @@ impl Part {
             || name.starts_with(&choice)
             || is_strangers
     }
+}
+
+pub(crate) fn unhidden(name: &str) -> &str {
+    name.strip_prefix(HIDDEN).unwrap_or(name)
 }
 
 /// The number of parts in a name like `PREFIX0-of-4-`.

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::claim::Claim;
 use crate::folder::Folder;
 use crate::job::Part;
-use crate::manifest::{Listed, Manifest, sha256};
+use crate::manifest::{Listed, Manifest, sha256, unhidden};
 use crate::subject::Subject;
 
 /// Between the listings of a part that waits for another.
@@ -58,7 +58,7 @@ impl<'a> Publisher<'a> {
         Ok(())
     }
 
-    /// Its name must have this run's [prefix](Self::rows_prefix).
+    /// Its name must have this run's [prefix](Self::rows_prefix), and may be [hidden](crate::manifest::HIDDEN).
     pub(crate) async fn draft(&self, file: &Listed, bytes: Bytes) -> Result<()> {
         self.folder.create(&self.draft_name(file), bytes).await
     }
@@ -170,7 +170,7 @@ impl<'a> Publisher<'a> {
     /// Deletes this run's files, and says whether another has finished the part.
     async fn discard(&self) -> Result<bool> {
         let (folder, drafts, rows) = (self.folder.without_retries(), self.draft_prefix(), self.rows_prefix());
-        folder.delete_all(|name| name.starts_with(&drafts) || name.starts_with(&rows)).await?;
+        folder.delete_all(|name| name.starts_with(&drafts) || unhidden(name).starts_with(&rows)).await?;
         folder.has(&self.part.manifest_name()).await
     }
 

@@ -8,6 +8,7 @@ use embedps_table::{Cursor, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::claim::Claim;
+use crate::columns::Schema;
 use crate::cut::{Ticket, cut};
 use crate::files::{Files, SHARD_HASHES};
 use crate::folder::Folder;
@@ -87,6 +88,7 @@ async fn draft(
     let writers = ticket.read_positions(job, cuts, &all).await?;
     let is_past_level_1 = ticket.level > Level::FIRST;
     let (is_shared, prefix) = (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
+    let schema = Schema::of_rows(&all, true);
     let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
 
     let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {
@@ -94,7 +96,8 @@ async fn draft(
         for (first, tables) in all.chunks(if is_shared { all.len() } else { 1 }).enumerate() {
             let table = (!is_shared).then_some(&tables[0].name);
             let label = table.map_or("tables".into(), |name| format!("{first}-{}", file_name(name)));
-            let files = Files { publisher, tables, prefix: format!("{prefix}{label}-"), bar: &bar };
+            let files =
+                Files { publisher, tables, first, schema, prefix: format!("{prefix}{label}-"), bar: &bar };
             let pages = job.admin.pages(range.owner(job.client.map()), Some(*cut), tables, job.patience);
             let cursor = |(nth, hash): (usize, u32)| {
                 all.get(first + nth).map_or(Cursor::END, |it| Cursor { table: it.id, hash })

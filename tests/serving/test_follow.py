@@ -169,7 +169,7 @@ def test_rows_deletions_expiries_and_new_tables_arrive(start_cluster: StartClust
 
         trainer.drop_table("t")
         eventually(lambda: np.isnan(follower.metric("lag_seconds")), "the table to be let go")
-        assert len(contents(destination)) == 199_900
+        eventually(lambda: set(server.tables()) == {"_follow", "brief"}, "its copy to go")
     for series in re.findall(r"embedps_follow_\w+", (ROOT / "deploy/prometheus/alerts.yml").read_text()):
         assert f"\n{series}{{" in follower.metrics()
     follower.process.send_signal(signal.SIGINT)

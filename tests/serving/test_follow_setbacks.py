@@ -242,9 +242,11 @@ def test_a_followers_memory_does_not_grow_with_the_number_of_tables(
 def test_a_follower_whose_only_copy_would_round_exits(
     start_cluster: StartCluster, follow: Follow, fewer_bits: dict[str, Any]
 ) -> None:
+    """The user has made the copy, so the follower may not replace it."""
     source, destination = start_cluster(1, replicas=1), start_cluster(1, replicas=1)
-    with source.connect() as trainer:
+    with source.connect() as trainer, destination.connect() as server:
         trainer.table("t", 4, **fewer_bits)
+        server.table("t", 4, optimizer=embedps.SGD(0.0), **fewer_bits)
         follower = follow(source, destination, "t")
         follower.wait_until_level()
         trainer.drop_table("t")

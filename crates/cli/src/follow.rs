@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Args;
 use embedps_client::{Config, Sources};
 use embedps_follow::{Metrics, Options};
-use embedps_protocol::Address;
+use embedps_protocol::{Address, Prefix};
 use embedps_table::{Storage, Wire};
 
 use crate::options::{AddressList, address, address_list, duration};
@@ -18,6 +18,9 @@ pub(crate) struct Follow {
     /// The tables to follow [default: all, and those that are created later]
     #[arg(value_name = "TABLE")]
     tables: Vec<String>,
+    /// Follow the tables whose names begin with this, and those that are created later
+    #[arg(long, conflicts_with = "tables")]
+    prefix: Option<Prefix>,
     /// Any nodes of the cluster that is trained, separated by commas
     #[arg(long, required = true, value_name = "HOST:PORT", value_parser = address_list)]
     from: Vec<AddressList>,
@@ -48,13 +51,24 @@ pub(crate) struct Follow {
 }
 
 pub(crate) async fn run(args: Follow) -> Outcome {
-    let Follow { tables, from, to, overwrite, from_token_file, to_token_file, wire, storage, interval, http } =
-        args;
+    let Follow {
+        tables,
+        prefix,
+        from,
+        to,
+        overwrite,
+        from_token_file,
+        to_token_file,
+        wire,
+        storage,
+        interval,
+        http,
+    } = args;
     let (from, to) = (config(from.concat(), from_token_file), config(to.concat(), to_token_file));
     let (metrics, stop) = (Metrics::default(), stop_signal()?);
     let shown = metrics.clone();
     serve_metrics(http, move || shown.text()).await?;
-    let options = Options { from, to, tables, overwrite, interval, wire, storage };
+    let options = Options { from, to, tables, prefix, overwrite, interval, wire, storage };
     // It may be ended at any moment, so there is nothing to finish.
     tokio::select! {
         Err(error) = embedps_follow::follow(options, &metrics) => Err(error.into()),

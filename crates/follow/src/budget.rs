@@ -32,6 +32,8 @@ pub(crate) struct Budget {
     pub(crate) searches: Semaphore,
     /// For those that ask the destination's shards whether they have rows.
     pub(crate) starts: Semaphore,
+    /// For the drafts that have found no room before. One at a time, since each may fit where all do not.
+    pub(crate) redrafts: Semaphore,
 }
 
 /// A table's place in the line for a large round, if it has one.
@@ -48,7 +50,13 @@ pub(crate) struct Allowance {
 impl Budget {
     pub(crate) fn new() -> Self {
         let (searches, starts) = (Semaphore::new(SEARCHES), Semaphore::new(STARTS));
-        Self { tables: 1.into(), large_rounds: Semaphore::new(LARGE_ROUNDS).into(), searches, starts }
+        Self {
+            tables: 1.into(),
+            large_rounds: Semaphore::new(LARGE_ROUNDS).into(),
+            searches,
+            starts,
+            redrafts: Semaphore::new(1),
+        }
     }
 
     pub(crate) fn share_among(&self, tables: usize) {

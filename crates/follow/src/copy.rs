@@ -25,7 +25,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::budget::{Allowance, Place, ROUND_BYTES};
-use crate::ends::Ends;
+use crate::drafts::put_in_place;
+use crate::ends::{Ends, PATIENCE};
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
@@ -121,9 +122,9 @@ impl<'a> Copy<'a> {
         })
     }
 
-    /// Returns once an `alter`, a restore, a `recover` or a split calls for resuming anew.
+    /// Returns once an `alter`, a restore, a `recover` or a split calls for resuming anew, or a draft has been put in place.
     pub(crate) async fn run(mut self) -> Result<(), Error> {
-        let mut due = Instant::now();
+        let (mut due, mut is_unmeasured) = (Instant::now(), self.pair.is_draft());
         while self.is_current() {
             let now = Instant::now();
             let is_due = now >= due;
@@ -132,11 +133,22 @@ impl<'a> Copy<'a> {
             }
             self.seek_leftovers()?;
             let reads = self.read(is_due).await;
+            // A table that one round holds is not worth a look at every node.
+            if is_unmeasured && reads.iter().any(|read| read.result.as_ref().is_ok_and(|it| it.page.more)) {
+                self.ends.check_room(&self.pair.original, Some(&self.pair.table)).await?;
+                is_unmeasured = false;
+            }
             self.write(reads).await?;
             let level_at = self.shards.values().map(|shard| shard.level_at).min().flatten();
-            self.meter.set_level_at(level_at.filter(|_| !self.pair.rounds), self.pair.basis);
+            if self.pair.is_draft() && level_at.is_some() {
+                return self.finish_draft().await;
+            }
+            self.meter.set_level_at(
+                level_at.filter(|_| !self.pair.rounds && !self.pair.is_draft()),
+                self.pair.basis,
+            );
             if self.pair.rounds {
-                self.meter.complain(Error::Rounds { table: self.pair.table.name.clone() });
+                self.meter.complain(Error::Rounds { table: self.pair.original.name.clone() });
             }
             if !self.has_more() {
                 let pause = if self.search.is_some() { LISTING_PERIOD } else { HEARTBEAT };
@@ -144,6 +156,18 @@ impl<'a> Copy<'a> {
             }
         }
         Ok(())
+    }
+
+    async fn finish_draft(&mut self) -> Result<(), Error> {
+        // The copy goes on from these, and they show whether this follower is fenced.
+        self.save_records().await?;
+        self.client.tables(PATIENCE).await?;
+        if !self.is_current() {
+            return Ok(());
+        }
+        let Pair { table, original, outgoing, .. } = &self.pair;
+        self.ends.adopt(table);
+        put_in_place(self.client, table, &original.name, outgoing.as_ref()).await
     }
 
     fn has_more(&self) -> bool {
@@ -154,6 +178,7 @@ impl<'a> Copy<'a> {
         let (source, destination) = (self.ends.source.map(), self.client.map());
         source.tables.keeps_name_of(&self.pair.original)
             && source.tables.latest(&self.pair.original).spec.wire == self.pair.original.spec.wire
+            && source.catalog.history == self.pair.source.catalog.history
             && self.pair.source.ranges.changed_in(&source.ranges).next().is_none()
             && destination.tables.keeps_name_of(&self.pair.table)
             && self.pair.basis.holds_in(&destination)
@@ -302,7 +327,7 @@ impl<'a> Copy<'a> {
                 |old: Record| old != record && (has_news || refreshes || old.has_leftovers != has_leftovers);
             if shard.saved.is_none_or(is_due) || id.0 == 0 {
                 shard.saved = Some(record);
-                ids.push(Record::id(&self.pair.table.name, id.0));
+                ids.push(Record::id(&self.pair.original.name, id.0));
                 rows.extend(record.encode());
             }
         }

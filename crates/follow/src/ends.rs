@@ -2,7 +2,7 @@
 //!
 //! A follower overwrites and deletes rows. So it takes only a table that a follower has recorded as its copy, that the user has given
 //! up by name, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more. And it never takes
-//! the table of which its source is a copy.
+//! the table of which its source is a copy. It replaces a whole table only if a follower has made that, or the user has given it up.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -11,21 +11,20 @@ use std::time::Duration;
 use embedps_admin::{Admin, Owner};
 use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
 use embedps_client::{Client, Config, Keys};
+use embedps_protocol::copies::{FROZEN, drafted_name, is_frozen, is_made_by_follower};
 use embedps_protocol::{ClusterId, MAX_STALENESS, Prefix};
-use embedps_table::{Alteration, Aspects, Optimizer, Storage, Table, TableSpec, Wire, name_hash};
+use embedps_table::{Alteration, Aspects, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::budget::Budget;
 use crate::error::Error;
 use crate::pool::Pool;
-use crate::record::{self, Record};
+use crate::record::{self, Note, Record};
 use crate::writer::LastLook;
 
 /// How long a follower waits for either cluster before it complains, and tries again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
-/// That of a copy.
-const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
 
 /// Of a table at the destination.
 #[derive(PartialEq)]
@@ -36,6 +35,15 @@ enum Standing {
     Occupied,
 }
 
+/// What the destination has under a table's name.
+pub(crate) enum Found {
+    Nothing,
+    /// It can take the source's rows.
+    Fit(Table),
+    /// A copy of an earlier table with another definition. It serves until a draft replaces it.
+    Outgoing(Table),
+}
+
 /// What to follow, and how.
 pub struct Options {
     /// The source. A read token is enough.
@@ -44,6 +52,8 @@ pub struct Options {
     pub to: Config,
     /// If there are none, all that the source has now or later.
     pub tables: Vec<String>,
+    /// Then only those whose names begin with this.
+    pub prefix: Option<Prefix>,
     /// Tables at the destination whose rows may be replaced, though no follower has written them.
     pub overwrite: Vec<String>,
     /// How often each shard is asked.
@@ -58,7 +68,7 @@ pub struct Options {
 pub(crate) struct Ends {
     pub(crate) options: Options,
     pub(crate) source: Client,
-    /// That of the source's token.
+    /// The narrower of the user's, and that of the source's token.
     pub(crate) prefix: Option<Prefix>,
     /// All tables' writers share it.
     pub(crate) destination: Client,
@@ -73,6 +83,19 @@ pub(crate) struct Ends {
 }
 
 impl Ends {
+    /// Whether the source's table of this name is followed, if there is one.
+    pub(crate) fn follows(&self, name: &str) -> bool {
+        let named = &self.options.tables;
+        (named.is_empty() || named.iter().any(|it| it == name))
+            && self.prefix.as_ref().is_none_or(|prefix| prefix.covers(name))
+            && !is_internal(name)
+    }
+
+    /// The names of those that are followed.
+    pub(crate) fn listed(&self, tables: Vec<Table>) -> Vec<String> {
+        tables.into_iter().map(|table| table.name).filter(|name| self.follows(name)).collect()
+    }
+
     /// All tables' rounds are due at the same moments, so that their reads travel together.
     pub(crate) fn next_round(&self, now: Instant) -> Instant {
         let late_ns = (now - self.started_at).as_nanos().checked_rem(self.options.interval.as_nanos());
@@ -89,11 +112,11 @@ impl Ends {
         }
         let named = &self.options.tables;
         let mut names =
-            if named.is_empty() { listed(self.source.tables(PATIENCE).await?) } else { named.clone() };
+            if named.is_empty() { self.listed(self.source.tables(PATIENCE).await?) } else { named.clone() };
         names.sort();
         names.dedup();
-        if let Some(name) = names.iter().find(|name| *name == record::TABLE) {
-            return unfit(format!("table {name:?} holds the places of followers, and cannot be followed"));
+        if let Some(name) = names.iter().find(|name| is_internal(name)) {
+            return unfit(format!("table {name:?} is a follower's own, and cannot be followed"));
         }
         // Side by side, since each waits for a turn of both catalogs.
         let checks = join_all(names.iter().map(|name| async {
@@ -140,12 +163,12 @@ impl Ends {
         format!("follow@{}{}", self.source.map().cluster, team.unwrap_or_default())
     }
 
-    /// The source's table, the [origin](Record::origin) for its copy, and that copy if there is one.
+    /// The source's table, the [origin](Record::origin) for its copy, and what has its name at the destination.
     pub(crate) async fn open(
         &self,
         client: &Client,
         name: &str,
-    ) -> Result<(Table, Option<ClusterId>, Option<Table>), Error> {
+    ) -> Result<(Table, Option<ClusterId>, Found), Error> {
         // Pushes of a task that was ended must not land after anything that this one reads.
         client.settle(PATIENCE).await?;
         let original = self.source.open_table(name, PATIENCE).await?;
@@ -154,7 +177,9 @@ impl Ends {
         // This is what allows it to overwrite and delete rows at the destination.
         let origin = self.check_direction(client, &original).await?;
         let copy = self.find_copy(client, &original).await?;
-        self.adopted.lock().expect("nothing panics under it").extend(copy.as_ref().map(record::tag));
+        if let Found::Fit(table) | Found::Outgoing(table) = &copy {
+            self.adopt(table);
+        }
         Ok((original, origin, copy))
     }
 
@@ -176,17 +201,8 @@ impl Ends {
         Ok(Some(origin))
     }
 
-    /// A new copy has no optimizer state, and keeps every row that it is given.
-    pub(crate) async fn create_copy(&self, destination: &Client, original: &Table) -> Result<Table, Error> {
-        let TableSpec { dim, init, seed, wire, storage, .. } = original.spec;
-        let storage = self.options.storage.unwrap_or(storage);
-        let spec = TableSpec { wire, storage, ..TableSpec::new(dim, FROZEN, init, seed) };
-        let copy = destination.create_table(&original.name, spec, PATIENCE).await?;
-        // An altered table that has just been given the name passes for one with this definition.
-        if copy.spec != spec || copy.is_retuned() {
-            return Err(Error::Changed(copy.name));
-        }
-        Ok(copy)
+    pub(crate) fn adopt(&self, copy: &Table) {
+        self.adopted.lock().expect("nothing panics under it").insert(record::tag(copy));
     }
 
     /// Whether the copy's wire rounds pulled rows in a way that neither the source nor `--wire` does.
@@ -212,7 +228,7 @@ impl Ends {
             Ok(altered) => {
                 // This may have changed its tag. It is still the same copy if there was no other change.
                 if before.tables.get(copy.id) == Some(&copy) && altered.version == before.tables.version + 1 {
-                    self.adopted.lock().expect("nothing panics under it").extend([record::tag(&altered)]);
+                    self.adopt(&altered);
                 }
                 // Somebody else may have changed it at the same time, so it must be checked again.
                 Err(Error::Changed(copy.name))
@@ -222,11 +238,10 @@ impl Ends {
         }
     }
 
-    /// The table that is to hold this one's rows, if there is one already.
-    async fn find_copy(&self, destination: &Client, original: &Table) -> Result<Option<Table>, Error> {
+    async fn find_copy(&self, destination: &Client, original: &Table) -> Result<Found, Error> {
         let (name, TableSpec { dim, init, seed, storage, .. }) = (&original.name, original.spec);
         let copy = match destination.open_table(name, PATIENCE).await {
-            Err(NoSuchTable(_)) => return Ok(None),
+            Err(NoSuchTable(_)) => return Ok(Found::Nothing),
             other => other?,
         };
         // First, since the advice on a flaw is to drop the table.
@@ -234,27 +249,36 @@ impl Ends {
         if standing == Standing::Occupied {
             return Err(Error::Occupied(name.clone()));
         }
+        let unfit = |flaw| Err(Error::UnfitCopy { table: name.clone(), flaw });
         let flaw = if copy.spec.dim != dim {
             "has another dim"
         } else if copy.spec.init != init || (copy.spec.seed != seed && init != embedps_table::Init::Zeros) {
             "has another init or seed, so that IDs without a row would read differently"
-        } else if copy.spec.expire_after_s.is_some() {
-            "lets rows expire by itself"
-        } else if copy.spec.capacity.is_some() {
-            "evicts rows by itself"
         } else if self.options.storage.is_some_and(|storage| storage != copy.spec.storage) {
             "has another storage than --storage"
         } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {
             "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
         } else if self.rounds(original, &copy) && !original.spec.altered.union(copy.spec.altered).wire {
             "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
+        } else if copy.spec.expire_after_s.is_some() {
+            return unfit("lets rows expire by itself");
+        } else if copy.spec.capacity.is_some() {
+            return unfit("evicts rows by itself");
         } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
             // A job that has only just begun has yet to push its first row.
             return Err(Error::Occupied(name.clone()));
         } else {
-            return Ok(Some(copy));
+            return Ok(Found::Fit(copy));
         };
-        Err(Error::UnfitCopy { table: name.clone(), flaw })
+        let is_given_up = self.options.overwrite.contains(name) && is_frozen(&copy);
+        let is_ours = is_made_by_follower(&copy)
+            && first_record(destination, name)
+                .await?
+                .is_some_and(|it| it.source == self.source.map().cluster);
+        if standing == Standing::Copy && (is_ours || is_given_up) {
+            return Ok(Found::Outgoing(copy));
+        }
+        unfit(flaw)
     }
 
     async fn standing(&self, destination: &Client, table: &Table) -> Result<Standing, Error> {
@@ -276,8 +300,9 @@ impl Ends {
 
     /// Any record will do, since a shard of the destination may have lost its own.
     async fn is_recorded_copy(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
-        let found = records(destination, &table.name, self.source.map().shards.len() as u32).await?;
-        Ok(found.iter().any(|record| record.is_of(table)))
+        let shards = (0..self.source.map().shards.len() as u32).map(|shard| Record::id(&table.name, shard));
+        let ids = Vec::from_iter(shards.chain([Note::Outgoing.id(&table.name)]));
+        Ok(read_records(destination, &ids).await?.iter().flatten().any(|record| record.is_of(table)))
     }
 
     async fn has_rows(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
@@ -295,22 +320,22 @@ impl Ends {
 }
 
 async fn first_record(client: &Client, name: &str) -> Result<Option<Record>, Error> {
-    Ok(records(client, name, 1).await?.pop())
+    Ok(read_records(client, &[Record::id(name, 0)]).await?[0])
 }
 
-/// What a follower into this cluster has saved of the table, for the first shards of its source.
-async fn records(client: &Client, name: &str, shards: u32) -> Result<Vec<Record>, Error> {
+/// What followers into this cluster have saved under these IDs.
+pub(crate) async fn read_records(client: &Client, ids: &[u64]) -> Result<Vec<Option<Record>>, Error> {
     let map = client.map();
     let Some(table) = map.tables.named(record::TABLE).filter(|it| it.spec == record::SPEC) else {
-        return Ok(Vec::new());
+        return Ok(vec![None; ids.len()]);
     };
-    let ids: Vec<_> = (0..shards).map(|shard| Record::id(name, shard)).collect();
-    let rows = client.pull_many(&[Keys { table, ids: &ids }], PATIENCE).await?.to_vec(0);
-    Ok(rows.chunks(record::FLOATS).filter_map(Record::decode).collect())
+    let rows = client.pull_many(&[Keys { table, ids }], PATIENCE).await?.to_vec(0);
+    Ok(rows.chunks(record::FLOATS).map(Record::decode).collect())
 }
 
-pub(crate) fn listed(tables: Vec<Table>) -> Vec<String> {
-    tables.into_iter().map(|table| table.name).filter(|name| name != record::TABLE).collect()
+/// Whether it is the name of the followers' records, or of a draft.
+fn is_internal(name: &str) -> bool {
+    name == record::TABLE || drafted_name(name).is_some()
 }
 
 pub(crate) async fn connect(option: &str, config: &Config) -> Result<Client, Error> {

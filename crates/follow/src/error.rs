@@ -30,6 +30,11 @@ pub enum Error {
     Unfit(String),
     #[error("table {table:?} at --to {flaw}; drop it there, and it is made anew")]
     UnfitCopy { table: String, flaw: &'static str },
+    #[error(
+        "table {0:?} does not fit beside the tables at --to, and is copied once it does. Add nodes there, raise \
+         --memory-limit or drop a table; or leave this one out, with --prefix or by naming the others"
+    )]
+    NoRoom(String),
     #[error("table {0:?} at --to has changed since it was opened")]
     Changed(String),
     #[error(
@@ -56,6 +61,15 @@ impl From<embedps_client::Error> for Error {
 }
 
 impl Error {
+    /// For a rename, a swap or a drop at the destination.
+    pub(crate) fn of_edit(table: &str, error: embedps_client::Error) -> Self {
+        let embedps_client::Error::Refused(refusal) = error else { return error.into() };
+        Self::Unfit(format!(
+            "--to refuses to rename or drop a copy of table {table:?}: {refusal}. If its nodes or that copy are of \
+             release 0.4.0 or earlier, upgrade the nodes, or give the follower the cluster's secret"
+        ))
+    }
+
     /// Whether it ends the whole follower, since no later try can do better.
     pub(crate) fn is_final(&self) -> bool {
         use embedps_client::Error::Panicked;
@@ -67,9 +81,11 @@ impl Error {
         matches!(self, Self::UnfitCopy { .. } | Self::Occupied(_))
     }
 
-    /// Whether the destination has refused a push for lack of memory or disk space.
+    /// Whether the destination has refused a push for lack of memory or disk space, or would.
     pub(crate) fn is_lack_of_room(&self) -> bool {
-        let Self::Client(embedps_client::Error::Push(reports)) = self else { return false };
+        let Self::Client(embedps_client::Error::Push(reports)) = self else {
+            return matches!(self, Self::NoRoom(_));
+        };
         let mut outcomes = reports.iter().flat_map(|report| &report.shards);
         outcomes.any(|(_, outcome)| {
             matches!(outcome, Outcome::Refused(Refusal::OutOfMemory | Refusal::OutOfDisk))

@@ -10,16 +10,19 @@ use std::time::Duration;
 use embedps_admin::Admin;
 use embedps_client::{Client, Config};
 use embedps_net::Credentials;
-use embedps_protocol::Refusal;
+use embedps_protocol::{Prefix, Refusal};
 use embedps_table::Table;
+use tokio::sync::SemaphorePermit;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use crate::budget::Budget;
 use crate::copy::Copy;
-use crate::ends::{Ends, Options, PATIENCE, connect, listed};
+use crate::drafts::drop_drafts;
+use crate::ends::{Ends, Options, PATIENCE, connect};
 use crate::error::Error;
 use crate::metrics::{Meter, Metrics};
+use crate::orphans::drop_orphans;
 use crate::room::make_room;
 use crate::writer::Writer;
 
@@ -28,6 +31,10 @@ const CATALOG_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The pause between two passes over a copy that is full is as long as the last pass, up to this.
 const MAX_PASS_PAUSE: Duration = Duration::from_secs(60);
+/// How often a table that does not fit asks whether it does by now.
+const ROOM_PERIOD: Duration = Duration::from_secs(3);
+/// A draft that seems to fit and does not holds up the other tables for a moment. So its tries grow rarer, up to this.
+const MAX_DRAFT_PAUSE: Duration = Duration::from_secs(600);
 
 /// Follows until it is dropped, is fenced, finds its ends swapped or made anew, or has only unfit copies. Any other error
 /// ends it only at its start, and is later logged and tried again.
@@ -38,10 +45,10 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
     let admin = |config: &Config, nth: usize| Admin::new(config.addresses.clone(), credentials[nth].clone());
     let (source_admin, destination_admin) = (admin(&options.from, 0).into(), admin(&options.to, 1).into());
     let ends = Arc::new(Ends {
+        prefix: narrower(options.prefix.clone(), credentials[0].prefix())?,
         options,
         source,
         destination,
-        prefix: credentials[0].prefix(),
         budget: Budget::new(),
         pool: Default::default(),
         started_at: Instant::now(),
@@ -61,10 +68,13 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
 
     metrics.see_destination(ends.destination.map(), Instant::now());
     let mut watching = pin!(watch_destination(&ends, metrics));
+    let mut sweeping = pin!(drop_orphans(&ends));
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
     loop {
         for (name, task) in running.extract_if(.., |name, _| !names.contains(name)) {
-            tracing::warn!("table {name:?} has been dropped at the source; its copy stays as it is");
+            tracing::warn!(
+                "table {name:?} is gone at --from; its copy goes too, if it is known that a follower made it"
+            );
             task.abort();
             metrics.forget(&name);
         }
@@ -80,7 +90,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
             sleep(CATALOG_PERIOD).await;
             credentials.iter().filter(|it| it.has_files()).for_each(|it| drop(it.reload()));
             // This also keeps the map up to date, in which the tasks see a restore or a shard that has moved.
-            let listed = listed(look_at("--from", &ends.source, &ends.source_admin).await?);
+            let listed = ends.listed(look_at("--from", &ends.source, &ends.source_admin).await?);
             if follows_all && listed.iter().any(|name| !names.contains(name)) {
                 // One that wakes from a pause must not take a new table from its successor.
                 owner.run(confirm).await?;
@@ -89,6 +99,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         };
         tokio::select! {
             error = &mut watching => return Err(error),
+            never = &mut sweeping => match never {},
             Some(ended) = tasks.join_next() => match ended {
                 Ok(error) => return Err(error),
                 Err(error) => assert!(error.is_cancelled(), "{error}"),
@@ -107,10 +118,27 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
 async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics: Metrics) -> Error {
     let (mut writer, ends, name, meter) = (Writer::of_table(&name, &ends), &ends, &name, &meter);
     tracing::info!("following table {name:?}");
-    let mut next_pass = Instant::now();
+    let (mut next_pass, mut draft_pause) = (Instant::now(), None);
     loop {
+        let turn = match draft_pause {
+            Some(pause) => Some(await_room(ends, meter, name, pause).await),
+            None => None,
+        };
         let attempt = writer.run(async |client| Copy::resume(ends, &client, meter, name).await?.run().await);
         let mut result = attempt.await;
+        let mut has_dropped_draft = false;
+        if result.as_ref().is_err_and(Error::is_lack_of_room) {
+            match writer.run(async |client| drop_drafts(&client, meter, name, |_| false).await).await {
+                Ok((_, has_dropped)) => has_dropped_draft = has_dropped,
+                Err(error) => result = Err(error),
+            }
+        }
+        drop(turn);
+        draft_pause =
+            has_dropped_draft.then(|| draft_pause.map_or(ROOM_PERIOD, |it| MAX_DRAFT_PAUSE.min(4 * it)));
+        if has_dropped_draft {
+            continue;
+        }
         if let Err(error) = &result
             && error.is_lack_of_room()
             && Instant::now() >= next_pass
@@ -124,7 +152,7 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
         match result {
             Err(error) if error.is_unfit_copy() && metrics.are_all_unfit() => return error,
             Ok(()) => tracing::info!(
-                "table {name:?} has been altered or replaced, or a shard was split or recovered"
+                "table {name:?} has been copied, altered or replaced, or a shard was split or recovered"
             ),
             Err(error) if error.is_final() => return error,
             // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
@@ -138,6 +166,31 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>, metrics:
                 sleep(RETRY_PAUSE).await;
             }
         }
+    }
+}
+
+/// Waits out the pause, and until the table seems to fit and no other that has failed to is being drafted.
+async fn await_room<'a>(ends: &'a Ends, meter: &Meter, name: &str, pause: Duration) -> SemaphorePermit<'a> {
+    meter.complain(Error::NoRoom(name.into()));
+    sleep(pause).await;
+    loop {
+        let turn = ends.budget.redrafts.acquire().await.expect("it is never closed");
+        let source = ends.source.map();
+        let Some(original) = source.tables.named(name) else { return turn };
+        let Err(error) = ends.check_room(original, None).await else { return turn };
+        drop(turn);
+        meter.complain(error);
+        sleep(ROOM_PERIOD).await;
+    }
+}
+
+fn narrower(asked: Option<Prefix>, allowed: Option<Prefix>) -> Result<Option<Prefix>, Error> {
+    match (&asked, &allowed) {
+        (Some(asked), Some(allowed)) if !asked.overlaps(allowed) => Err(Error::Unfit(format!(
+            "the token for --from sees only names that begin with {allowed}, and --prefix is {asked}"
+        ))),
+        // Of two that overlap, the longer sorts last.
+        _ => Ok(asked.max(allowed)),
     }
 }
 

@@ -5,11 +5,13 @@
 
 mod budget;
 mod copy;
+mod drafts;
 mod ends;
 mod error;
 mod follower;
 mod leftovers;
 mod metrics;
+mod orphans;
 mod paging;
 mod pool;
 mod reader;

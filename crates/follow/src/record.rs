@@ -33,6 +33,23 @@ pub(crate) struct Record {
     pub(crate) copy: Option<u32>,
 }
 
+/// A record that a table has only at times, besides those of its shards.
+#[derive(Clone, Copy)]
+pub(crate) enum Note {
+    /// It vouches for a copy while the others are of the draft that is to replace it.
+    Outgoing,
+    /// Its `fingerprint` is the history in which the source's catalog last had the table, unless that is its first.
+    SourceCatalog,
+    /// It is never written, so deleting it only shows whether the follower is fenced.
+    Unused,
+}
+
+impl Note {
+    pub(crate) fn id(self, table: &str) -> u64 {
+        Record::id(&format!("{TABLE}/{table}"), self as u32)
+    }
+}
+
 impl Record {
     /// A record outlives its copy, and must not vouch for a later table of that name, or for one that has since been given
     /// a learning rate. One without a tag can tell only the latter.

@@ -1,4 +1,4 @@
-//! Finds out where the last follower of a table has got to, and makes its copy if there is none.
+//! Finds out where the last follower of a table has got to, and begins a [draft](crate::drafts) if it has no copy that fits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,10 +7,11 @@ use embedps_client::{Client, Edit, Keys};
 use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::{Table, mix};
 
-use crate::ends::{Ends, PATIENCE};
+use crate::drafts::drop_drafts;
+use crate::ends::{Ends, Found, PATIENCE};
 use crate::error::Error;
 use crate::metrics::{Basis, Meter};
-use crate::record::{self, Record, histories};
+use crate::record::{self, Note, Record, histories};
 use crate::writer::save;
 
 /// What stays the same until a table's task starts over.
@@ -19,7 +20,9 @@ pub(crate) struct Pair {
     pub(crate) source: Arc<WorkerMap>,
     pub(crate) original: Table,
     pub(crate) table: Table,
-    /// Whether that has just been created, and so has no leftovers.
+    /// If that is a draft, the copy that it is to replace.
+    pub(crate) outgoing: Option<Table>,
+    /// Whether `table` has just been created, and so has no leftovers.
     pub(crate) is_new: bool,
     /// Whether pulls of it are rounded more than anybody has asked for. It then never counts as level.
     pub(crate) rounds: bool,
@@ -29,6 +32,12 @@ pub(crate) struct Pair {
     pub(crate) seal: Record,
 }
 
+impl Pair {
+    pub(crate) fn is_draft(&self) -> bool {
+        self.table.name != self.original.name
+    }
+}
+
 /// With the record to go on from for each shard. `client` must have fenced the last follower.
 pub(crate) async fn resume(
     ends: &Ends,
@@ -36,15 +45,31 @@ pub(crate) async fn resume(
     meter: &Meter,
     name: &str,
 ) -> Result<(Pair, BTreeMap<ShardId, Record>), Error> {
-    let (original, origin, table) = ends.open(client, name).await?;
+    let (original, origin, copy) = ends.open(client, name).await?;
     meter.set_unfit(false);
     let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
     let (source, seal_ids) = (ends.source.map(), Record::seal_ids(name, &client.map()));
-    let ids = Vec::from_iter(source.shard_ids().map(|shard| Record::id(name, shard.0)).chain(seal_ids));
+    let note_ids = [Note::Outgoing, Note::SourceCatalog].map(|note| note.id(name));
+    let ids = source.shard_ids().map(|shard| Record::id(name, shard.0));
+    let ids = Vec::from_iter(ids.chain(seal_ids).chain(note_ids));
     let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
     let mut found: Vec<_> = rows.chunks(record::FLOATS).map(Record::decode).collect();
+    let notes = found.split_off(found.len() - note_ids.len());
     let seals = found.split_off(found.len() - seal_ids.len());
+    let (table, outgoing) = match copy {
+        Found::Nothing => (None, None),
+        Found::Fit(table) => (Some(table), None),
+        Found::Outgoing(table) => (None, Some(table)),
+    };
+    // The records name the draft that was being filled. Any other is left over, or is the copy that one has replaced.
+    let goes_on = |draft: &Table| {
+        table.is_none()
+            && found[0].is_some_and(|it| it.copy == Some(record::tag(draft)))
+            && ends.suits(draft, &original)
+    };
+    let (draft, _) = drop_drafts(client, meter, name, goes_on).await?;
+    let table = table.or(draft);
     let blank = Record {
         generation: embedps_net::random() | 1,
         source: source.cluster,
@@ -55,6 +80,21 @@ pub(crate) async fn resume(
         origin,
         copy: Some(table.as_ref().map_or(0, record::tag)),
     };
+    let catalog = source.tables.get(original.id).map(|_| source.catalog.history.0);
+    if let Some(fingerprint) = catalog.filter(|it| *it != notes[1].map_or(0, |note| note.fingerprint)) {
+        save(
+            client,
+            &records,
+            &note_ids[1..],
+            Edit::Weights(&Record { fingerprint, ..blank }.encode()),
+            meter,
+        )
+        .await?;
+    }
+    if let Some(outgoing) = outgoing.as_ref().filter(|it| !notes[0].is_some_and(|note| note.is_of(it))) {
+        let note = Record { copy: Some(record::tag(outgoing)), ..blank };
+        save(client, &records, &note_ids[..1], Edit::Weights(&note.encode()), meter).await?;
+    }
     // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
     let first = found[0].filter(|it| it.source == blank.source).unwrap_or(blank);
     let first = Record { origin, copy: blank.copy, ..first };
@@ -63,8 +103,7 @@ pub(crate) async fn resume(
     }
     let (table, is_new) = match table {
         Some(table) => (ends.pass_on_wire(client, &original, table).await?, false),
-        // A restore may have put one there meanwhile, and that has a later version.
-        None => ends.create_copy(client, &original).await.map(|it| (it.clone(), it.version == it.id.0))?,
+        None => (ends.create_draft(client, &original).await?, true),
     };
     let destination = client.map();
     let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };
@@ -80,7 +119,7 @@ pub(crate) async fn resume(
         source.shard_ids().zip(found).map(|(shard, it)| (shard, seal.usable(it, shard, &source.ranges)));
     let (usable, basis) = (usable.collect(), Basis::new(&table, &destination));
     let rounds = ends.rounds(&original, &table);
-    Ok((Pair { source, original, table, is_new, rounds, records, basis, seal }, usable))
+    Ok((Pair { source, original, table, outgoing, is_new, rounds, records, basis, seal }, usable))
 }
 
 /// A bookmark is of no use once either table has been replaced, or `recover` may have cost the destination some rows.

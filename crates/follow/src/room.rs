@@ -14,7 +14,7 @@ use embedps_table::Changes;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::ends::{Ends, PATIENCE};
+use crate::ends::{Ends, Found, PATIENCE};
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
@@ -28,7 +28,7 @@ pub(crate) async fn make_room(
     meter: &Meter,
     name: &str,
 ) -> Result<(), Error> {
-    let (original, _, Some(copy)) = ends.open(client, name).await? else { return Ok(()) };
+    let (original, _, Found::Fit(copy)) = ends.open(client, name).await? else { return Ok(()) };
     let (source, wire) = (&ends.source.map(), ends.options.wire);
     let mut feeds = BTreeMap::from_iter(source.shard_ids().map(|shard| (shard, Feed::default())));
     let mut search = Search::begin(ends.clone(), source.clone(), copy.clone(), source.shard_ids());

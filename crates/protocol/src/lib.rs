@@ -36,7 +36,7 @@ mod worker_map;
 mod writer;
 mod zones;
 
-pub use access::{Access, Admission, Prefix, Role, Team};
+pub use access::{Access, Admission, Prefix, Role, Team, copies};
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use former_nodes::FormerNodes;

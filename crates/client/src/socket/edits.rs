@@ -49,6 +49,11 @@ impl Client {
         }
     }
 
+    /// Edits this version of the table, and does nothing if another change has come first. It waits for no shard.
+    pub async fn edit_version(&self, table: &Table, edit: TableEdit, timeout: Duration) -> Result<(), Error> {
+        self.ask_catalog(TableCall::EditVersion(table.clone(), edit), timeout).await.map(drop)
+    }
+
     /// Deletes a table and its rows, or frees a reserved name.
     ///
     /// A shard that has yet to hear of it would [vouch](super::names) for the table, so it waits for all that may serve.

@@ -5,6 +5,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
+pub mod copies;
 mod prefix;
 mod redaction;
 mod role;
@@ -42,6 +43,11 @@ impl Access {
     pub fn admit(&self, op: &mut Op, map: impl FnOnce() -> Option<Arc<ClusterMap>>) -> Admission {
         let needed = op.needs(self.prefix.is_some());
         if self.role < needed {
+            if let (Role::Train, Op::EditTable { id, version, edit }) = (self.role, &*op)
+                && let Some(admission) = map().and_then(|map| copies::admit(*id, *version, edit, &map.tables))
+            {
+                return admission;
+            }
             return refuse(format!("this needs {needed}, and the client has {}", self.role));
         }
         // Release 0.3.0 takes a shard's number for a fixed range, so after a split its copies would silently lack rows.

@@ -1,0 +1,96 @@
+//! The tables that `embedps follow` makes, and what a train token may do with them.
+//!
+//! A follower fills a *draft*, and gives it the table's name only once it is whole. The draft's name then stays reserved for the
+//! copy, which shows who made it. A train token may rename, swap and drop such tables, for as long as they cannot be trained.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use embedps_table::{Optimizer, Table, TableEdit, TableId, TableSet};
+
+use super::Admission;
+use crate::{Decline, WriterTag};
+
+/// That of a copy.
+pub const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
+const DRAFT_PREFIX: &str = "_follow/";
+
+/// A name for a draft of this table. `unique` tells it from earlier ones, whose names may still be reserved.
+pub fn draft_name(table: &str, unique: u32) -> String {
+    format!("_{}@{unique:08x}", WriterTag::name_of_follower(table))
+}
+
+/// The table for which a draft has this name. A very long name is abridged.
+pub fn drafted_name(draft: &str) -> Option<&str> {
+    Some(draft.strip_prefix(DRAFT_PREFIX)?.rsplit_once('@')?.0)
+}
+
+fn is_draft_name(draft: &str, table: &str) -> bool {
+    drafted_name(draft)
+        .is_some_and(|it| WriterTag::name_of_follower(table).strip_prefix("follow/") == Some(it))
+}
+
+/// Whether it has never had a learning rate.
+pub fn is_frozen(table: &Table) -> bool {
+    table.spec.optimizer == FROZEN && !table.is_retuned()
+}
+
+/// Whether it is a draft of the table with this name, or the copy that such a draft has replaced.
+pub fn is_draft_of(draft: &Table, name: &str) -> bool {
+    is_draft_name(&draft.name, name) && is_frozen(draft)
+}
+
+/// Whether a follower has made it under its present name.
+pub fn is_made_by_follower(table: &Table) -> bool {
+    table.former_names.iter().any(|former| is_draft_name(former, &table.name)) && is_frozen(table)
+}
+
+/// `None` unless the edit is one of a follower's. It takes effect only on this version of the table, which is the one that is judged.
+pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableSet) -> Option<Admission> {
+    if !matches!(edit, TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::Drop) {
+        return None;
+    } else if version.max(id.0) > tables.version {
+        return Some(Break(Err(Decline::Behind)));
+    }
+    // Otherwise it has no effect, as when it repeats one that has had its effect.
+    let Some(table) = tables.get(id).filter(|it| it.version == version) else { return Some(Continue(())) };
+    let is_allowed = match edit {
+        TableEdit::Rename(name) => is_draft_of(table, name) && tables.formerly_named(name).is_none(),
+        TableEdit::SwapWith(draft) => is_made_by_follower(table) && is_draft_name(draft, &table.name),
+        TableEdit::Drop => {
+            is_made_by_follower(table) || (drafted_name(&table.name).is_some() && is_frozen(table))
+        }
+        TableEdit::Alter(_) | TableEdit::Free(_) | TableEdit::KeyedSwap { .. } => false,
+    };
+    is_allowed.then_some(Continue(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Rate, TableSpec};
+
+    use super::*;
+
+    #[test]
+    fn a_train_token_edits_only_untrained_tables_that_a_follower_has_made() {
+        let (draft, spec) = (draft_name("t", 7), TableSpec::new(1, FROZEN, Init::Zeros, 0));
+        let table = |name: &str| Table::new(TableId(1), name.into(), spec);
+        let made = Table { former_names: vec![draft_name("t", 6)], ..table("t") };
+        let edits = [
+            TableEdit::Rename("t".into()),
+            TableEdit::SwapWith(draft.clone()),
+            TableEdit::Drop,
+            TableEdit::Rename("u".into()),
+            TableEdit::SwapWith("u".into()),
+        ];
+        let allowed = |table: Table| {
+            let tables = TableSet { version: 1, tables: vec![table] };
+            Vec::from_iter((0..5).filter(|at| admit(TableId(1), 1, &edits[*at], &tables).is_some()))
+        };
+        assert_eq!(allowed(table(&draft)), [0, 2]);
+        assert_eq!(allowed(made.clone()), [1, 2]);
+        let trained = Table { rate: Rate::chosen(1.0), ..made.clone() };
+        for other in [table("t"), trained, Table { name: "kept".into(), ..made }] {
+            assert!(allowed(other).is_empty());
+        }
+    }
+}

@@ -1,0 +1,150 @@
+"""A follower's copy appears whole, is replaced whole, and goes with its source. No other table is touched."""
+
+from pathlib import Path
+from threading import Event
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from test_follow import IDS, Follow, assert_level, contents, count_up, follow, going_back, in_background
+from test_follow_mistakes import Pair, pair
+
+__all__ = ["follow", "pair"]  # fixtures
+
+MANY = np.arange(200_000)
+
+
+def names(cluster: Cluster) -> set[str]:
+    with cluster.connect() as client:
+        return set(client.tables()) - {"_follow"}
+
+
+def train_token(cluster: Cluster, folder: Path) -> list[str]:
+    (token := folder / "token").write_text(cluster.run("token", "--role", "train").stdout)
+    return ["--to-token-file", str(token)]
+
+
+@pytest.mark.parametrize("kills", [0, 2], ids=["undisturbed", "killed"])
+def test_lookups_find_a_whole_copy_or_none(pair: Pair, follow: Follow, tmp_path: Path, kills: int) -> None:
+    """The first copy, and then that of a wider table which is swapped in. A train token is enough."""
+    source, destination = pair
+    arguments, seen = ["t", *train_token(destination, tmp_path)], set()
+
+    def serve(stop: Event) -> None:
+        with destination.connect() as client:
+            while not stop.wait(0.005):
+                try:
+                    rows, found = client.table("t").lookup(MANY[::100], timeout=PATIENCE_S)
+                except embedps.TableNotFound:
+                    assert not seen or client.table("t"), "the name was free for a while"
+                    continue
+                assert found.all(), "trained IDs were not found"
+                assert (rows[:, 0] == rows.shape[1]).all(), "the rows are of two tables"
+                seen.add(rows.shape[1])
+
+    with source.connect() as trainer, in_background(serve):
+        trainer.table("t", 32).load(np.full((len(MANY), 32), 32, np.float32))
+        trainer.table("wide", 64).load(np.full((len(MANY), 64), 64, np.float32))
+        follower = follow(source, destination, *arguments)
+        for dim in 32, 64:
+            for _ in range(kills):
+                eventually(lambda d=dim, f=follower: d in seen or f.metric("rows_total") > 0, "some rows")
+                follower.kill()
+                follower = follow(source, destination, *arguments)
+            eventually(lambda d=dim: d in seen, f"the copy of width {dim}")
+            if dim == 32:
+                if kills:
+                    follower.kill()
+                trainer.rename_table("wide", "t", swap=True)
+                if kills:
+                    follower = follow(source, destination, *arguments)
+        trainer.table("t").delete(MANY[1::100]).result(PATIENCE_S)
+    assert_level(follower, source, destination)
+    assert names(destination) == {"t"}
+
+
+@pytest.mark.parametrize("runs", [True, False], ids=["running", "stopped"])
+def test_only_a_followers_own_copy_goes_with_its_source(
+    pair: Pair, follow: Follow, start_cluster: StartCluster, tmp_path: Path, runs: bool
+) -> None:
+    source, destination = pair
+    other, arguments = start_cluster(1, replicas=1), ["--prefix", "a.", *train_token(destination, tmp_path)]
+    kept = {"a.stays", "a.trained", "a.premade", "a.recreated", "b.outside"}
+    with source.connect() as trainer, destination.connect() as server, other.connect() as stranger:
+        for name in *kept, "a.dropped", "a.renamed":
+            trainer.table(name, 4).load(np.ones((9, 4)))
+        server.table(
+            "a.premade",
+            4,
+            optimizer=embedps.SGD(0.0),
+            init=embedps.Zeros(),
+            seed=trainer.table("a.premade").seed,
+        )
+        stranger.table("a.foreign", 4)
+        for cluster, name in (other, "a.foreign"), (source, "b.outside"):
+            (follower := follow(cluster, destination, name)).wait_until_level(name)
+            follower.kill()
+        follower = follow(source, destination, *arguments)
+        for name in {*kept, "a.dropped", "a.renamed"} - {"b.outside"}:
+            follower.wait_until_level(name)
+        follower.kill()
+        server.table("a.trained").set_lr(1.0)
+        server.drop_table("a.recreated")
+        server.table("a.recreated", 4, optimizer=embedps.SGD(0.0)).load(np.ones((9, 4)))
+        if runs:
+            follower = follow(source, destination, *arguments)
+        for name in kept - {"a.stays"}:
+            trainer.drop_table(name)
+        trainer.rename_table("a.renamed", "b.renamed")
+        trainer.drop_table("a.dropped")
+        if not runs:
+            follower = follow(source, destination, *arguments)
+        eventually(lambda: not names(destination) & {"a.dropped", "a.renamed"}, "the copies to go")
+        # By the time that a later one has gone too, all the others have been judged.
+        trainer.drop_table("a.stays")
+        eventually(lambda: "a.stays" not in names(destination), "the last copy to go")
+    assert names(destination) == {*kept, "a.foreign"} - {"a.stays"}
+
+
+def test_a_copy_stays_if_a_recover_has_lost_its_source(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    with going_back(source):
+        count_up(source)
+        (follower := follow(source, destination)).wait_until_level()
+    eventually(lambda: "may be the last copy" in follower.log.read_text(), "the follower to keep it")
+    assert len(contents(destination)) == len(IDS)
+    count_up(source, IDS[:9])
+    eventually(lambda: contents(destination) == contents(source), "the new table's rows")
+    source.run("tables", "drop", "t")
+    eventually(lambda: not names(destination), "the copy to go", 2 * PATIENCE_S)
+
+
+def test_a_table_that_does_not_fit_stops_no_other(start_cluster: StartCluster, follow: Follow) -> None:
+    source = start_cluster(1, replicas=1)
+    destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    with source.connect() as trainer, destination.connect() as server:
+        table = trainer.table("t", 64)
+        table.load(np.ones((290_000, 64), np.float32))  # 60% of the room
+        (follower := follow(source, destination)).wait_until_level()
+        trainer.clone_table("t", "clone")
+        eventually(lambda: "does not fit" in follower.log.read_text(), "the complaint")
+        table.assign(IDS + 10**9, np.ones((len(IDS), 64), np.float32)).result(PATIENCE_S)
+        eventually(lambda: server.table("t").lookup(IDS + 10**9)[1].all(), "the other table's new rows")
+        assert "clone" not in names(destination) and follower.metric("lag_seconds", "clone") == np.inf
+        trainer.drop_table("t")
+        follower.wait_until_level("clone")
+        assert server.table("clone").stats()["rows"] == 290_000 and names(destination) == {"clone"}
+
+
+def test_followers_of_two_prefixes_take_their_own_tables(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    with source.connect() as trainer:
+        trainer.table("exp.t", 2)
+        followers = {it: follow(source, destination, "--prefix", it) for it in ("rank.", "ads.")}
+        for name in "t", "u":
+            for prefix, follower in followers.items():
+                trainer.table(prefix + name, 2).load(np.ones((3, 2)))
+                assert_level(follower, source, destination, prefix + name)
+    assert names(destination) == {"rank.t", "rank.u", "ads.t", "ads.u"}

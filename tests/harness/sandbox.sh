@@ -26,5 +26,7 @@ rmdir /dev/shm/tmp
 export CARGO_HOME="${CARGO_HOME:-$HOME/.cargo}" RUSTUP_HOME="${RUSTUP_HOME:-$HOME/.rustup}"
 export GOPATH="${GOPATH:-$HOME/go}" GOCACHE="${GOCACHE:-$HOME/.cache/go-build}"
 export TMPDIR=/tmp HOME=/tmp/home
-mkdir "$HOME"
+# A pytest that a test starts deletes old folders of earlier runs, and must not take the worker's for one.
+export PYTEST_DEBUG_TEMPROOT=/tmp/inner
+mkdir "$HOME" "$PYTEST_DEBUG_TEMPROOT"
 "$@"

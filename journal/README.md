@@ -45,6 +45,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3684: Tombstones in the map](3684-tombstones-in-the-map.md)
 - [3688: Two limits that stay](3688-two-limits-that-stay.md)
 - [3842: Four limits of old disks that stay](3842-four-limits-of-old-disks.md)
+- [4220: `recover` orders its sources by ancestry, or asks](4220-order-or-ask.md)
 
 ## The link, flow control and overload
 

@@ -1,8 +1,18 @@
 """Bugs in what `recover` starts a group anew from."""
 
-from planted.bug import REPLICA, Bug, Edit, story
+from planted.bug import REPLICA, Bug, Edit, RustTest, story
 
 BUGS = [
+    Bug(
+        "later-term-beats-committed-pushes",
+        "`recover` takes a later term for proof that another replica's last pushes were never committed.",
+        [Edit("crates/protocol/src/ancestry.rs", "other.committed.max(1)", "1")],
+        RustTest(
+            "crates/admin/tests/sources.rs",
+            "a_later_term_beats_only_entries_that_are_not_known_to_be_committed",
+            "left == right",
+        ),
+    ),
     Bug(
         "half-loaded-shard-opens",
         "`recover --from` begins a shard whose rows have not all arrived.",

@@ -99,6 +99,7 @@ impl<'a> Caller<'a> {
             op,
             Op::Scan { cut: Some(_), .. }
                 | Op::CutWriters { .. }
+                | Op::CutOrigin { .. }
                 | Op::Cut { step: CutStep::Advance { .. }, .. }
         );
         let question = Question::new(&self.map.ranges, op.clone()).with_map_version(self.map.version);

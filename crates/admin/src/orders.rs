@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Answer, ClusterMap, Decline, HistoryId, OrderStep, ShardId, Source};
+use embedps_protocol::{Answer, ClusterMap, Decline, HistoryId, Op, OrderStep, ShardId, Source};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -123,7 +123,7 @@ impl Orders<'_> {
             if stopped.is_empty() {
                 return outcome.map(|()| done);
             }
-            let survey = self.admin.survey_from(self.map.clone()).await;
+            let survey = self.admin.survey_from_by(self.map.clone(), Op::InspectAncestry).await;
             let reviews =
                 Review::of(stopped.iter().map(|(restart, _)| restart), &survey.map, &survey.reports);
             let mut ready = Vec::new();

@@ -5,15 +5,14 @@ use std::fmt;
 
 use embedps_protocol::{ShardId, Source};
 
-use crate::remains::may_refill;
 use crate::text::{group_names, listed};
-use crate::{RecoveryPlan, Remains, Restart};
+use crate::{Fork, RecoveryPlan, Remains, Restart, SNAPSHOT};
 
 impl RecoveryPlan {
     /// Names the shards that stay closed, if there are any, and says what opens them.
     pub fn closed_text(&self) -> Option<String> {
         let (lost, outdated): (Vec<_>, Vec<_>) =
-            self.closed.iter().partition(|it| may_refill(it.shard, &it.remains));
+            self.closed.iter().partition(|it| !it.remains.first().is_some_and(Remains::has_a_table));
         let ids: Vec<_> = lost.iter().map(|it| it.shard).collect();
         let damaged = self.closed.iter().filter(|it| matches!(it.source, Source::DamagedRelic(_)));
         let damaged: Vec<_> = damaged.map(|it| it.shard).collect();
@@ -36,7 +35,7 @@ impl RecoveryPlan {
         let outdated = lacked_tables(outdated.into_iter()).map(|tables| {
             format!(
                 "what is left is from before the restore or clone of {tables} had ended, but has rows that `--from` would \
-                 lose. Bring back a node with a later state if you can. Otherwise drop those tables and run `embedps \
+                 lose, unless its snapshot is later. Bring back a node with a later state if you can. Otherwise drop those tables and run `embedps \
                  recover` again, or add `--empty` and then restore or clone them again. Both keep the other tables' rows"
             )
         });
@@ -76,6 +75,33 @@ fn lacked_tables<'a>(restarts: impl Iterator<Item = &'a Restart>) -> Option<Stri
 }
 
 impl Restart {
+    /// The question for the operator. It leaves out the sources from which another has gone on.
+    pub(crate) fn fork(&self) -> Fork {
+        let is_last = |it: &&Remains| {
+            !self.remains.iter().any(|other| {
+                other.competes()
+                    && other.ancestry.contains(&it.ancestry)
+                    && !it.ancestry.contains(&other.ancestry)
+            })
+        };
+        let held = self.remains.iter().filter(|it| it.competes()).filter(is_last).map(|it| {
+            let kind = if matches!(it.source, Source::Replica(_)) { "replica" } else { "checkpoint" };
+            let age = if it.is_replaced { ", from before an earlier `recover`" } else { "" };
+            (it.name(), format!("a {kind} with {} pushes{age}", it.pushes))
+        });
+        let snapshot = self.offer.snapshot.iter().map(|cut| match &cut.origin {
+            Some(origin) if cut.whole_origin().is_some() => format!("it has {} pushes", origin.pushes),
+            Some(_) => "it is from before a split, or lacks one of the present tables".into(),
+            None => {
+                "it cannot be compared, as it is of another cluster or an earlier release. Without --from, \
+                     `recover` first starts the shards that the nodes still have"
+                    .into()
+            }
+        });
+        let sources = held.chain(snapshot.map(|what| (SNAPSHOT.into(), what))).collect();
+        Fork { shard: self.shard, sources, kept: self.offer.keep.clone() }
+    }
+
     /// As "a has 103, b 3 (checkpoint)".
     fn counts(&self) -> String {
         let count = |it: &Remains| {
@@ -89,7 +115,7 @@ impl Restart {
                 "{} has {}{kind}{}",
                 it.node,
                 it.pushes,
-                if it.is_apart { " (perhaps of another history)" } else { "" }
+                if it.is_apart { " (with some that are NOT KEPT)" } else { "" }
             )
         };
         self.remains.iter().map(count).collect::<Vec<_>>().join(", ")
@@ -159,6 +185,14 @@ impl Restart {
                 "start anew from a DAMAGED checkpoint on {node}, as no sound one with any push is left.\n    \
                  LOSES: every row that comes after the damage, however old, and every push since that checkpoint."
             ),
+            Source::Snapshot if self.forked => format!(
+                "start anew on {node}, from the SNAPSHOT, as --keep says.\n    \
+                 LOSES: every push that the snapshot lacks, also those that nodes still hold. Their writers' positions go back with them."
+            ),
+            Source::Snapshot if self.remains.iter().any(|it| it.competes() && it.has_a_table()) => format!(
+                "start anew on {node}, from the SNAPSHOT, which holds all that the nodes have left.\n    \
+                 LOSES: every push to these shards since the snapshot. Their writers' positions go back with them."
+            ),
             Source::Snapshot => format!(
                 "start anew on {node}, from the SNAPSHOT: no node that answers has the rows.\n    \
                  LOSES: every push to these shards since the snapshot. Their writers' positions go back with them."
@@ -173,6 +207,9 @@ impl Restart {
 
 impl fmt::Display for RecoveryPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.forks.is_empty() {
+            return self.forks.iter().try_for_each(|fork| write!(f, "{fork}"));
+        }
         if self.restarts.is_empty() {
             let verb = if self.closed.is_empty() { "needs to" } else { "can" };
             writeln!(f, "Nothing {verb} be recovered.")?;

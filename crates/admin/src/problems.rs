@@ -117,16 +117,8 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
     if let Some((_, loss)) = group.halted().next() {
-        let remains = remains(group);
-        let others = sorted(remains.iter().filter(|it| it.is_apart).map(|it| &it.node));
-        let remedy = match (remains.first().map(|best| &best.node), &others[..]) {
-            (Some(best), others @ [_, ..]) => format!(
-                "There may be two histories. Save the folders and run `embedps recover`, which keeps the one with the \
-                 most, on {best}; to keep that on {}, first stop the other nodes",
-                listed(others)
-            ),
-            _ => "Put newer disks back if there are any, and accept the loss with `embedps recover`".into(),
-        };
+        let remedy = "Put newer disks back if there are any, and accept the loss with `embedps recover`. If there are two \
+                      histories, it asks which to keep";
         let what = if group.id == ShardId::CATALOG { "changes to the map" } else { "acknowledged pushes" };
         let holder = &loss.holder;
         return format!(

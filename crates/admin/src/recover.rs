@@ -46,7 +46,7 @@ struct Run {
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
     pub async fn plan_recovery(&self, options: &RecoveryOptions) -> Result<RecoveryPlan, Error> {
-        let mut survey = self.survey().await?;
+        let mut survey = self.survey_by(Op::InspectAncestry).await?;
         if let Force::Groups(ids) = &options.force
             && let Some(id) = ids.iter().find(|&&id| survey.map.placement(id).is_none())
         {
@@ -55,7 +55,7 @@ impl Admin {
         if !survey.status().healthy {
             // A group that has only just lost its majority still has a leader, and still answers.
             sleep(2 * WATCH_PAUSE).await;
-            survey = self.survey_from(survey.map).await;
+            survey = self.survey_from_by(survey.map, Op::InspectAncestry).await;
         }
         let mut watch = Vec::new();
         loop {
@@ -66,7 +66,7 @@ impl Admin {
                 return Ok(plan);
             }
             sleep(WATCH_PAUSE).await;
-            survey = self.survey_from(survey.map).await;
+            survey = self.survey_from_by(survey.map, Op::InspectAncestry).await;
         }
     }
 
@@ -112,6 +112,7 @@ impl Admin {
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
+        plan.check_forks()?;
         plan.check_choices(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Cell::new(Instant::now() + timeout);
@@ -173,7 +174,7 @@ impl Admin {
     ) -> Result<(Survey, Vec<Restart>), Error> {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
         let (leaps, options) = (options.force == Force::All, RecoveryOptions { force, ..options.clone() });
-        let mut survey = self.survey().await?;
+        let mut survey = self.survey_by(Op::InspectAncestry).await?;
         let mut present =
             RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &options);
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
@@ -218,7 +219,10 @@ impl Admin {
             let before = failed(it.shard).zip(map.placement(it.shard));
             before.is_some_and(|(failed, placement)| it.repeats(failed, &placement.target))
         };
-        let is_plain = plan.closed.is_empty() && plan.kept_tables.is_empty() && plan.quotas.is_empty();
+        let is_plain = plan.closed.is_empty()
+            && plan.forks.is_empty()
+            && plan.kept_tables.is_empty()
+            && plan.quotas.is_empty();
         if plan.restarts.is_empty() || !is_plain || !plan.restarts.iter().all(is_repeat) {
             return Ok(false);
         }

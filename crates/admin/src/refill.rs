@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Answer, ClusterMap, Decline, Fill, FillContent, NodeState, Op, ReplicaId, ShardId, Source, WriterState,
+    Answer, ClusterMap, Decline, Fill, FillContent, Level, NodeState, Op, ReplicaId, ShardId, Source,
+    WriterState,
 };
 use embedps_table::TableSet;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -16,7 +17,7 @@ use crate::ask::{SLOW, excuse};
 use crate::orders::{AGAIN, MAX_SILENCE, Orders};
 use crate::restore::WRITERS_PER_REQUEST;
 use crate::rewound::Rewound;
-use crate::{Error, RETRY_PAUSE, Reports, Restart};
+use crate::{Error, RETRY_PAUSE, Reports, Restart, SnapshotCut};
 
 /// About as long as a node takes over one parcel.
 const BUSY_PAUSE: Duration = Duration::from_millis(2);
@@ -63,7 +64,9 @@ pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Repor
             let report = &reports[**node];
             let is_fit =
                 !(report.unreadable.contains(&restart.shard) || report.out_of_memory || report.disk_trouble);
-            (is_fit, report.memory_limit_bytes / (**count + 1))
+            // What a node has of the shard makes way for the snapshot before that is loaded.
+            let is_vacant = !restart.remains.iter().any(|it| it.node == ***node && it.competes());
+            (is_fit, is_vacant, report.memory_limit_bytes / (**count + 1))
         });
         if let Some((node, count)) = roomiest {
             (restart.node, *count) = ((*node).clone(), *count + 1);
@@ -84,9 +87,11 @@ impl Orders<'_> {
         let mut writers = backup.writers(self.settled, &tables, shard);
         rewound.stop(&mut writers);
         let writers = writers.chunks(WRITERS_PER_REQUEST).map(|it| Ok(FillContent::Writers(it.into())));
+        let origin = restart.offer.snapshot.as_ref().and_then(SnapshotCut::whole_origin);
+        let origin = origin.filter(|_| self.map.level >= Level::THIRD).cloned().map(FillContent::Origin);
         let contents = stream::iter(writers)
             .chain(backup.rows(self.settled, &tables, shard))
-            .chain(stream::iter([Ok(FillContent::End)]));
+            .chain(stream::iter(origin.into_iter().chain([FillContent::End]).map(Ok)));
         let (replica, mut parcels) = (ReplicaId(self.histories[&shard].0), stream::iter(0..).zip(contents));
         while let Some((number, content)) = parcels.next().await {
             let fill = Fill { shard, replica, number, content: content.map_err(fail)? };

@@ -1,18 +1,20 @@
-//! Which of a group's replicas and checkpoints `embedps recover` starts from: the one that holds the most pushes.
+//! Which of a group's replicas, checkpoints and snapshot `embedps recover` starts from: the one that contains all others.
 //!
-//! Each counts the pushes that it has applied, but a log may hold more. So each is credited with the count of every other
-//! that it is known to contain. Only a history that another has replaced is out of the running, as the loss of its
-//! pushes has been accepted, and that of the other's has not.
+//! That is judged by [ancestry](Ancestry). If none does, the operator [names one](crate::choice). Counts of pushes are only shown.
 //!
-//! A replica that retires applies its whole log, so a deposed leader then counts pushes that were never committed. So it and its last
-//! checkpoint give way to a log of a later term, as in an election, unless the group has halted. Committed pushes never do: a later
-//! term lacks them only if a majority has lost them.
+//! An uncommitted end gives way to a log of a later term, as in an election, unless the group has halted. What has only a part of
+//! the rows competes with nothing, and is a last resort.
 
 use std::collections::BTreeSet;
 
-use embedps_protocol::{Address, History, Position, ShardId, Source, Tenancy};
+use embedps_protocol::{Address, Ancestry, History, Lineage, Position, ShardId, Source, Tenancy};
 
+use crate::choice::choose;
 use crate::group::Group;
+use crate::snapshot_cuts::SnapshotCut;
+
+/// What `--keep` calls the snapshot of `--from`.
+pub const SNAPSHOT: &str = "snapshot";
 
 /// A whole replica, or a checkpoint on a node that has none.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,9 +23,11 @@ pub struct Remains {
     pub node: Address,
     /// What it is.
     pub source: Source,
+    /// Where it comes from.
+    pub ancestry: Ancestry,
     /// How many it is known to hold. In the catalog, changes to the map.
     pub pushes: u64,
-    /// Whether it may hold acknowledged pushes that the best lacks.
+    /// Whether it may hold acknowledged pushes that the chosen source lacks.
     pub is_apart: bool,
     /// Whether it is from a time when a split had not given the shard all rows of its present range.
     pub is_partial: bool,
@@ -35,166 +39,201 @@ pub struct Remains {
     pub is_replaced: bool,
 }
 
+/// What the operator brings to the choice for one group.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Offer {
+    /// `--from`
+    pub snapshot: Option<SnapshotCut>,
+    /// `--keep`: the [name](Remains::name) of a source.
+    pub keep: Option<String>,
+}
+
+/// What a group starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pick {
+    /// The first of its remains, or nothing if it has none.
+    First,
+    Snapshot,
+    /// Only the operator can tell.
+    Ask,
+}
+
 impl Remains {
+    /// What `--keep` calls it.
+    pub fn name(&self) -> String {
+        self.node.to_string()
+    }
+
+    /// Whether it holds all that the other does, in a group that has not halted.
+    pub(crate) fn contains(&self, other: &Self) -> bool {
+        self.ancestry.contains(&other.ancestry) || self.ancestry.overrules(&other.ancestry)
+    }
+
     /// Whether it has the shard's rows in the tables of its time.
     fn has_rows(&self) -> bool {
-        match self.source {
-            _ if self.is_partial => false,
-            Source::Replica(_) => true,
-            Source::Relic(_) => self.pushes > 0,
-            Source::DamagedRelic(_) | Source::Nothing | Source::Snapshot => false,
+        self.is_whole() && (matches!(self.source, Source::Replica(_)) || self.has_updates())
+    }
+
+    /// Whether it has any rows that a snapshot would take the place of.
+    pub(crate) fn has_a_table(&self) -> bool {
+        self.has_rows() && (self.lacked_tables.is_empty() || !self.predates_all_tables)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.source.whole_through().is_some() && !self.is_partial
+    }
+
+    fn has_updates(&self) -> bool {
+        self.ancestry.last_update > 0 && (self.pushes > 0 || matches!(self.source, Source::Replica(_)))
+    }
+
+    /// Whether a choice can lose all that it holds and another lacks.
+    pub(crate) fn competes(&self) -> bool {
+        self.is_whole() && self.has_updates()
+    }
+}
+
+/// One of the sources that are compared.
+#[derive(Clone, Copy, PartialEq)]
+enum Candidate<'a> {
+    Held(&'a Remains),
+    Snapshot(&'a SnapshotCut),
+}
+
+impl Candidate<'_> {
+    /// After a halt there may be two branches, and the later term need not have all that was acknowledged.
+    fn contains(&self, other: &Self, has_halted: bool) -> bool {
+        let holds = |one: &Ancestry, other| one.contains(other) || (!has_halted && one.overrules(other));
+        match (*self, *other) {
+            (Self::Held(one), Self::Held(other)) => {
+                !other.has_updates() || holds(&one.ancestry, &other.ancestry)
+            }
+            (Self::Held(one), Self::Snapshot(cut)) => {
+                one.has_a_table() && cut.origin.as_ref().is_some_and(|it| holds(&one.ancestry, &it.ancestry))
+            }
+            (Self::Snapshot(cut), Self::Held(other)) => {
+                let whole = cut.whole_origin();
+                !(other.competes() && other.has_a_table())
+                    || whole.is_some_and(|it| holds(&it.ancestry, &other.ancestry))
+            }
+            (Self::Snapshot(_), Self::Snapshot(_)) => true,
         }
     }
 }
 
-struct Candidate<'a> {
-    node: &'a Address,
-    source: Source,
-    history: &'a History,
-    last: Position,
-    applied: u64,
-    updates: u64,
-    /// Whether all that it has applied was surely committed.
-    is_committed: bool,
-    /// If not, at least so many of its pushes were.
-    committed_updates: u64,
-    is_partial: bool,
-    tables_version: Option<u64>,
-}
-
-impl Candidate<'_> {
-    /// After a halt there may be two branches, and the one with the later term need not be the one with more in it.
-    fn contains(&self, other: &Self, has_halted: bool) -> bool {
-        let is_ahead = self.last > other.last
-            && self.last.index >= other.applied
-            && self.most_pushes() >= other.committed_pushes();
-        self.history.id == other.history.id && (self.last.covers(other.last) || (is_ahead && !has_halted))
-    }
-
-    /// A history that has saved no push of its own has no such claim. Its node may have crashed as it began, and the old one
-    /// have gone on without it.
-    fn supersedes(&self, other: &Self, group: &Group) -> bool {
-        let is_new = self.last.index == self.history.first_index
-            || (self.history.id == group.members.history.id && group.is_a_minority());
-        self.history.replaces(other.history.id) && !is_new && self.is_sound()
-    }
-
-    /// Whether a later leader has left its last entries out, who had all that were committed.
-    fn is_overruled_by(&self, other: &Self) -> bool {
-        !self.is_committed
-            && other.most_pushes() >= self.committed_pushes()
-            && other.is_sound()
-            && other.history.id == self.history.id
-            && other.last.term > self.last.term
-    }
-
-    /// Each entry that it has yet to apply may be one.
-    fn most_pushes(&self) -> u64 {
-        self.updates.saturating_add(self.last.index.saturating_sub(self.applied))
-    }
-
-    fn committed_pushes(&self) -> u64 {
-        if self.is_committed { self.updates } else { self.committed_updates }
-    }
-
-    fn is_sound(&self) -> bool {
-        !matches!(self.source, Source::DamagedRelic(_)) && !self.is_partial
-    }
-}
-
-/// The best first.
+/// All that the nodes have, beginning with the one that the group would start from if nobody could be asked.
 pub(crate) fn remains(group: &Group) -> Vec<Remains> {
-    let all = candidates(group);
-    let has_halted = group.halted().next().is_some();
-    let pushes = |it: &Candidate| {
-        let contained = all.iter().filter(|other| it.contains(other, has_halted));
-        contained.map(|other| other.updates).fold(it.updates, u64::max)
-    };
-    let is_superseded = |it: &Candidate| all.iter().any(|other| other.supersedes(it, group));
-    let is_overruled = |it: &Candidate| !has_halted && all.iter().any(|other| it.is_overruled_by(other));
-    let mut ranked: Vec<_> = all.iter().collect();
-    ranked.sort_by_key(|it| {
-        // A part of the rows is better than none.
-        let (is_sound, is_replica) = (it.is_sound(), matches!(it.source, Source::Replica(_)));
-        let most = (is_sound && pushes(it) > 0, pushes(it), is_sound);
-        let stands = (!is_superseded(it), !is_overruled(it));
-        (stands, most, it.history.id == group.members.history.id, it.last, is_replica, it.applied)
-    });
-    let Some(&best) = ranked.last() else { return Vec::new() };
-    let is_apart = |it: &Candidate| {
-        let is_accepted = best.history.replaces(it.history.id) || it.last == it.history.first_position();
-        it.is_sound() && !best.contains(it, has_halted) && !is_accepted && !is_superseded(it)
-    };
-    let lacked_tables = |it: &Candidate| {
-        let version = it.tables_version.filter(|_| group.id != ShardId::CATALOG);
-        version
-            .into_iter()
-            .flat_map(|it| group.map.loaded_after(it))
-            .map(|table| table.name.clone())
-            .collect()
-    };
-    let predates_all_tables = |version| {
-        let loaded = BTreeSet::from_iter(group.map.loaded_after(version).map(|table| table.id));
-        group.map.tables.visible().all(|table| table.id.0 > version || loaded.contains(&table.id))
-    };
-    let describe = |it: &Candidate| Remains {
-        node: it.node.clone(),
-        source: it.source,
-        pushes: pushes(it),
-        is_apart: is_apart(it),
-        is_partial: it.is_partial,
-        lacked_tables: lacked_tables(it),
-        predates_all_tables: it.tables_version.is_some_and(predates_all_tables),
-        is_replaced: group.members.history.replaces(it.history.id) && !group.is_a_minority(),
-    };
-    ranked.into_iter().rev().map(describe).collect()
+    pick(group, &Offer::default(), &[]).1
 }
 
-/// Whether starting from the best of these would put initial values in the place of rows that a shard may have had.
+/// Also returns all that the nodes have, beginning with the pick. Those that have not moved since the `earlier` look keep the
+/// ancestry that they had then, since a replica that has retired may no longer know which of its entries were committed.
+pub(crate) fn pick(group: &Group, offer: &Offer, earlier: &[Remains]) -> (Pick, Vec<Remains>) {
+    let has_halted = group.halted().next().is_some();
+    let contains = |one: &Candidate, other: &Candidate| one.contains(other, has_halted);
+    let all = gather(group, earlier);
+    let snapshot = offer.snapshot.as_ref().map(Candidate::Snapshot);
+    let kept = offer.keep.as_deref().map(|name| match name {
+        SNAPSHOT => snapshot,
+        _ => all.iter().find(|it| it.name() == name).map(Candidate::Held),
+    });
+    // What lacks a restored table stays closed, so it is no gain over a snapshot that the operator wants.
+    let stands = |it: &&Remains| it.is_whole() && (kept != Some(snapshot) || it.lacked_tables.is_empty());
+    let has_rivals = snapshot.is_some() || all.iter().any(Remains::competes);
+    let candidates = Vec::from_iter(all.iter().filter(stands).map(Candidate::Held).chain(snapshot));
+    let chosen = match kept {
+        Some(None) => None,
+        Some(Some(part @ Candidate::Held(it))) if !it.competes() => Some(part),
+        _ if has_rivals => choose(&candidates, kept.flatten().as_ref(), contains).copied(),
+        _ => all.first().map(Candidate::Held),
+    };
+    let pick = match chosen {
+        Some(Candidate::Held(_)) => Pick::First,
+        Some(Candidate::Snapshot(_)) => Pick::Snapshot,
+        None if all.is_empty() && kept.is_none() => Pick::First,
+        None => Pick::Ask,
+    };
+    let chosen = chosen.or(all.first().map(Candidate::Held));
+    let mut ordered = Vec::from_iter(all.iter());
+    ordered.sort_by_key(|it| Some(Candidate::Held(it)) != chosen);
+    let judge = |it: &Remains| {
+        let is_apart = it.competes() && chosen.is_some_and(|chosen| !contains(&chosen, &Candidate::Held(it)));
+        // A log may hold pushes that only another has applied.
+        let contained = all.iter().filter(|other| other.competes() && it.ancestry.contains(&other.ancestry));
+        let pushes = contained.map(|other| other.pushes).fold(it.pushes, u64::max);
+        Remains { is_apart, pushes, ..it.clone() }
+    };
+    (pick, ordered.into_iter().map(judge).collect())
+}
+
+/// Whether starting from the first of these would put initial values in the place of rows that a shard may have had.
 pub(crate) fn lacks_rows(shard: ShardId, remains: &[Remains]) -> bool {
     let has_rows = |best: &Remains| best.has_rows() && best.lacked_tables.is_empty();
     shard != ShardId::CATALOG && !remains.first().is_some_and(has_rows)
 }
 
-/// Whether a snapshot may take the place of these. It replaces every table, so one that they lack does not justify it.
-pub(crate) fn may_refill(shard: ShardId, remains: &[Remains]) -> bool {
-    let has_a_table = |best: &Remains| best.has_rows() && !best.predates_all_tables;
-    let is_replaced = shard != ShardId::CATALOG && remains.iter().all(|it| it.is_replaced);
-    is_replaced || (lacks_rows(shard, remains) && !remains.first().is_some_and(has_a_table))
+/// A node of release 0.4.0 reports no ancestry, so only its last entry is known.
+fn or_last_entry(reported: &Ancestry, last: Position, may_have_updates: bool) -> Ancestry {
+    match reported.lineage.last().index {
+        0 => Ancestry {
+            lineage: Lineage::starting_at(last),
+            inherited: Vec::new(),
+            last_update: if may_have_updates { last.index } else { 0 },
+            committed: last.index,
+        },
+        _ => reported.clone(),
+    }
 }
 
-fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
-    let is_partial =
-        |own: Option<Tenancy>| own.zip(group.kept_range).is_some_and(|(own, range)| !own.has_rows_of(range));
+/// Of several that contain each other, the first is preferred.
+fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
+    let (map, members) = (group.map, group.members);
+    let describe = |node: &Address, source: Source, ancestry, history: &History, (own, version), pushes| {
+        let (own, version): (Option<Tenancy>, Option<u64>) = (own, version);
+        let version = version.filter(|_| group.id != ShardId::CATALOG);
+        let loaded = Vec::from_iter(version.into_iter().flat_map(|it| map.loaded_after(it)));
+        let loaded_ids = BTreeSet::from_iter(loaded.iter().map(|table| table.id));
+        let is_unmoved = |it: &&Remains| {
+            it.node == *node && it.source.whole_through().is_some_and(|it| Some(it) == source.whole_through())
+        };
+        Remains {
+            node: node.clone(),
+            source,
+            ancestry: earlier.iter().find(is_unmoved).map_or(ancestry, |it| it.ancestry.clone()),
+            pushes,
+            is_apart: false,
+            is_partial: own.zip(group.kept_range).is_some_and(|(own, range)| !own.has_rows_of(range)),
+            lacked_tables: loaded.iter().map(|table| table.name.clone()).collect(),
+            predates_all_tables: version.is_some_and(|version| {
+                map.tables.visible().all(|table| table.id.0 > version || loaded_ids.contains(&table.id))
+            }),
+            is_replaced: members.history.replaces(history.id) && !group.is_a_minority(),
+        }
+    };
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
-    let replicas = whole().map(|&(node, replica)| Candidate {
-        node,
-        source: Source::Replica(replica.last),
-        history: &replica.members.history,
-        last: replica.last,
-        applied: replica.applied,
-        updates: replica.updates,
-        is_committed: !replica.retiring,
-        committed_updates: replica.committed_updates,
-        is_partial: is_partial(replica.tenancy),
-        tables_version: replica.tables_version,
+    let replicas = whole().map(|&(node, it)| {
+        let ancestry = or_last_entry(&it.ancestry, it.last, it.updates > 0 || it.applied < it.last.index);
+        let (source, history) = (Source::Replica(it.last), &it.members.history);
+        let remains = describe(node, source, ancestry, history, (it.tenancy, it.tables_version), it.updates);
+        (remains, history, (it.last, true, it.applied))
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
-    let relics = relics.map(|&(node, relic)| Candidate {
-        node,
-        source: if relic.damaged {
-            Source::DamagedRelic(relic.position)
-        } else {
-            Source::Relic(relic.position)
-        },
-        history: &relic.history,
-        last: relic.position,
-        applied: relic.position.index,
-        updates: relic.updates,
-        is_committed: relic.is_committed,
-        committed_updates: relic.committed_updates,
-        is_partial: is_partial(relic.tenancy),
-        tables_version: relic.tables_version,
+    let relics = relics.map(|&(node, it)| {
+        let ancestry = or_last_entry(&it.ancestry, it.position, it.updates > 0);
+        let source = if it.damaged { Source::DamagedRelic(it.position) } else { Source::Relic(it.position) };
+        let remains =
+            describe(node, source, ancestry, &it.history, (it.tenancy, it.tables_version), it.updates);
+        (remains, &it.history, (it.position, false, it.position.index))
     });
-    replicas.chain(relics).collect()
+    let mut all = Vec::from_iter(replicas.chain(relics));
+    let is_given_up = |history: &History| {
+        all.iter().any(|(other, later, _)| other.is_whole() && other.has_rows() && later.replaces(history.id))
+    };
+    let given_up = BTreeSet::from_iter(all.iter().filter(|it| is_given_up(it.1)).map(|it| it.1.id));
+    all.sort_by_key(|(it, history, progress)| {
+        // A part of the rows is better than none, unless an earlier run has already done without it.
+        let is_some = it.pushes > 0 && !given_up.contains(&history.id);
+        (it.competes(), it.competes() || is_some, it.is_whole(), history.id == members.history.id, *progress)
+    });
+    all.into_iter().rev().map(|(it, ..)| it).collect()
 }

@@ -13,7 +13,7 @@ use indexmap::IndexSet;
 use crate::Reports;
 use crate::group::{Group, sorted};
 use crate::plan::is_alive;
-use crate::remains::{Remains, remains};
+use crate::remains::{Offer, Pick, Remains, pick};
 
 /// The fewest voters that outlast the loss of one.
 pub(crate) const STURDY_VOTERS: usize = 3;
@@ -33,8 +33,12 @@ pub struct Restart {
     pub undoes: Option<ShardId>,
     /// For the catalog: the shards that no node's map has.
     pub found: Option<FoundShards>,
-    /// All that is left of it, beginning with the source.
+    /// All that the nodes have left of it, beginning with the source, unless that is the snapshot.
     pub remains: Vec<Remains>,
+    /// What the operator has brought to the choice of the source.
+    pub offer: Offer,
+    /// Whether the operator has yet to name the source, so that it must not be carried out.
+    pub is_undecided: bool,
     /// For the catalog, and a shard that comes from a snapshot: the tables that are kept from other maps.
     pub tables: Vec<Table>,
     /// The highest index of the group that anyone reports.
@@ -77,9 +81,9 @@ impl Restart {
         let history = History::after(id, self.above, self.replaces.iter().chain(&self.claimed).copied());
         let (shard, source, force) = (self.shard, self.source, self.forced);
         let (tables, voters, given_up) = (self.tables.clone(), self.voters.clone(), self.given_up.clone());
-        let goes_back =
-            self.remains.first().is_some_and(|best| best.is_replaced) && source != Source::Snapshot;
-        let others = self.remains.iter().filter(|it| it.node != self.node && (goes_back || !it.is_replaced));
+        let goes_back = self.remains.first().is_some_and(|best| best.is_replaced);
+        let is_other = |it: &Remains| it.node != self.node && (goes_back || !it.is_replaced);
+        let others = self.remains.iter().filter(|it| source == Source::Snapshot || is_other(it));
         let survivors = others.filter_map(|it| it.source.whole_through()).collect();
         let (range, found) = (self.range, self.found.clone());
         Op::Recover(
@@ -117,8 +121,9 @@ impl Restart {
         if self.undoes.is_some() { newest } else { planned }
     }
 
-    fn most_pushes(&self) -> Option<u64> {
-        self.remains.first().map(|best| best.pushes)
+    /// Whether its source holds all that the other's does.
+    fn contains(&self, other: &Self) -> bool {
+        other.remains.first().is_none_or(|old| self.remains.first().is_some_and(|new| new.contains(old)))
     }
 
     /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
@@ -133,8 +138,8 @@ impl Restart {
                 && (self.undoes.is_none() || self.undoes == accepted.undoes)
                 && (accepted.alive || !self.alive)
                 && (!has_new_halt || (leaps && !self.claimed.is_empty()))
-                && !self.forked
-                && self.most_pushes() >= accepted.most_pushes()
+                && (!self.forked || (accepted.forked && self.offer.keep.is_some()))
+                && self.contains(accepted)
                 && self.given_up.iter().all(|node| accepted.given_up.contains(node));
         self == accepted || (self.forced && has_only_gone_on)
     }
@@ -151,13 +156,11 @@ impl Restart {
     pub(crate) fn repeats(&self, failed: &Self, target: &[Address]) -> bool {
         let is_left = |old: &&Remains| {
             let new = self.remains.iter().find(|it| it.node == old.node);
-            new.is_some_and(|it| {
-                it.source.whole_through().is_some() && !it.is_partial && it.pushes >= old.pushes
-            })
+            new.is_some_and(|it| it.source.whole_through().is_some() && !it.is_partial && it.contains(old))
         };
         // If the other disks had lost writes, only the chosen one had all that the operator was promised.
         failed.weakens()
-            && self.most_pushes() >= failed.most_pushes()
+            && self.contains(failed)
             && failed.remains.iter().filter(is_left).count() + 1 >= failed.remains.len()
             && target.iter().chain(&self.voters).all(|node| failed.remains.iter().any(|it| it.node == *node))
             && self.given_up.iter().all(|node| failed.given_up.contains(node))
@@ -180,9 +183,15 @@ fn given_up(map: &ClusterMap, group: &Group, chosen: &Address, reports: &Reports
     sorted(nodes.into_iter()).into_iter().cloned().collect()
 }
 
-/// `None` if no node is left to start on.
-pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
-    let remains = remains(group);
+/// `None` if no node is left to start on. See [`pick`] for `earlier`.
+pub(crate) fn restart(
+    map: &ClusterMap,
+    group: &Group,
+    reports: &Reports,
+    offer: Offer,
+    earlier: &[Remains],
+) -> Option<Restart> {
+    let (pick, remains) = pick(group, &offer, earlier);
     let (node, source) = match remains.first() {
         Some(best) => (&best.node, best.source),
         None => {
@@ -192,6 +201,8 @@ pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Opt
             (nodes.min_by_key(|&node| reports[node].unreadable.contains(&group.id))?, Source::Nothing)
         }
     };
+    let source = if pick == Pick::Snapshot { Source::Snapshot } else { source };
+    let cut = offer.snapshot.iter().flat_map(|it| &it.origin).map(|it| it.ancestry.lineage.last().index);
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
     let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
     let losses = group.replicas.iter().filter_map(|(_, replica)| replica.halted.as_ref());
@@ -219,7 +230,7 @@ pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Opt
         found: None,
         node: node.clone(),
         source,
-        above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
+        above: replicas.chain(relics).chain(known).chain(map_version).chain(cut).fold(0, u64::max),
         replaces: histories.chain(lost).chain(maps.map(|claim| claim.history)).collect(),
         claimed,
         voters: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
@@ -233,6 +244,8 @@ pub(crate) fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Opt
         forked,
         alone: group.is_too_small_to_prove(),
         tables: Vec::new(),
+        is_undecided: pick == Pick::Ask && !is_catalog,
         remains,
+        offer,
     })
 }

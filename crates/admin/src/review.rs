@@ -14,7 +14,6 @@ use embedps_protocol::{Address, ClusterMap, Op, Phase, ShardId, Source, SplitSte
 use crate::group::{Group, groups};
 use crate::ownership::settle;
 use crate::plan::{is_alive, is_stuck};
-use crate::remains::may_refill;
 use crate::restart::restart;
 use crate::text::{group_names, listed};
 use crate::{Remains, Reports, Restart};
@@ -90,13 +89,21 @@ impl Restart {
         if !loading.is_empty() {
             return Some(Review::Wait(format!("it is being loaded on {}", listed(&loading))));
         }
-        let now = restart(map, group, reports).expect("its node has reported");
+        let now =
+            restart(map, group, reports, self.offer.clone(), &self.remains).expect("its node has reported");
         if !now.replaces.iter().all(|history| self.replaces.contains(history)) {
             return Some(Review::Abandon("another `embedps recover` has started it anew".into()));
         }
-        if self.source == Source::Snapshot {
-            let found = now.remains.first().filter(|_| !may_refill(self.shard, &now.remains));
-            return found.map(|it| Review::Abandon(format!("{} has its rows after all", it.node)));
+        if now.is_undecided {
+            return Some(Review::Abandon("no source holds all that the others do any more".into()));
+        }
+        match (self.source, now.source) {
+            (Source::Snapshot, Source::Snapshot) => return None,
+            (Source::Snapshot, _) => {
+                return Some(Review::Abandon(format!("{} has its rows after all", now.node)));
+            }
+            (_, Source::Snapshot) => return Some(Review::Abandon("no node has its rows any more".into())),
+            _ => {}
         }
         let own = now.remains.iter().find(|it| it.node == self.node);
         if !self.is_still_in(own) {
@@ -105,7 +112,7 @@ impl Restart {
         let reach = |it: &Remains| it.source.whole_through();
         let better = now.remains.first().filter(|best| reach(best) != own.and_then(reach));
         if let Some(Remains { node, .. }) = better.filter(|_| own.is_some_and(|it| it.is_apart)) {
-            return Some(Review::Abandon(format!("{node} has more pushes, which may be of another history")));
+            return Some(Review::Abandon(format!("{node} has gone another way than {}", self.node)));
         }
         let is_stopped = |node: &Address| self.voters.contains(node);
         let given_up: Vec<_> =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, CutStep, HistoryId, Op, ShardId, SignedClaim, WorkerMap, WriterPage, WriterState,
+    Answer, CutOrigin, CutStep, HistoryId, Op, ShardId, SignedClaim, WorkerMap, WriterPage, WriterState,
 };
 use embedps_table::{Cursor, TableId};
 
@@ -102,6 +102,12 @@ impl<'a> Scan<'a> {
                 return Ok(writers);
             }
         }
+    }
+
+    /// Where the shard came from at the cut, which was taken with this key. It needs level 3.
+    pub async fn origin(&mut self, key: u64) -> Result<CutOrigin, Error> {
+        let op = Op::CutOrigin { shard: self.shard(), key, index: self.claim.claim.position.index };
+        self.caller.insist(op, |it| if let Answer::CutOrigin(it) = it { Some(*it) } else { None }).await
     }
 
     /// Whose rows it reads.

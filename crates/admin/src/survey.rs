@@ -67,7 +67,7 @@ impl Admin {
         if !nodes.is_empty() {
             sleep(HANDOVER_TIME).await;
         }
-        let answers = stream::iter(nodes).map(|node| self.inspect(node, survey.map.cluster));
+        let answers = stream::iter(nodes).map(|node| self.inspect(node, survey.map.cluster, Op::Inspect));
         let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
         survey.reports.extend(answers.into_iter().filter_map(|(node, report)| Some((node, report.ok()?))));
         survey.status()
@@ -75,14 +75,23 @@ impl Admin {
 
     /// Asks every node. It fails only if none of the given addresses yields a map, or they lead to two clusters.
     pub async fn survey(&self) -> Result<Survey, Error> {
+        self.survey_by(Op::Inspect).await
+    }
+
+    pub(crate) async fn survey_by(&self, question: Op) -> Result<Survey, Error> {
         let map = self.first_map().await?;
         // Side by side, so that a node that hangs is waited for only once.
-        let (agreement, survey) = join(self.compare_seeds(map.cluster), self.survey_from(map)).await;
+        let (agreement, survey) =
+            join(self.compare_seeds(map.cluster), self.survey_from_by(map, question)).await;
         agreement.map(|()| survey)
     }
 
     /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
-    pub async fn survey_from(&self, mut map: Arc<ClusterMap>) -> Survey {
+    pub async fn survey_from(&self, map: Arc<ClusterMap>) -> Survey {
+        self.survey_from_by(map, Op::Inspect).await
+    }
+
+    pub(crate) async fn survey_from_by(&self, mut map: Arc<ClusterMap>, question: Op) -> Survey {
         let (mut reports, mut silences) = (Reports::new(), Silences::new());
         let mut asked = BTreeSet::new();
         loop {
@@ -95,7 +104,7 @@ impl Admin {
             if new.is_empty() {
                 return Survey { map, reports, silences };
             }
-            let answers = stream::iter(new).map(|node| self.inspect(node, map.cluster));
+            let answers = stream::iter(new).map(|node| self.inspect(node, map.cluster, question.clone()));
             let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
             for (node, answer) in answers {
                 match answer {
@@ -184,9 +193,14 @@ impl Admin {
         }
     }
 
-    async fn inspect(&self, node: Address, cluster: ClusterId) -> (Address, Result<NodeReport, Silence>) {
+    async fn inspect(
+        &self,
+        node: Address,
+        cluster: ClusterId,
+        question: Op,
+    ) -> (Address, Result<NodeReport, Silence>) {
         let (why, turned_away) =
-            match self.links.ask(&node, Some(cluster), Op::Inspect, self.links.quick()).await {
+            match self.links.ask(&node, Some(cluster), question, self.links.quick()).await {
                 Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
                 Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
                 Ok(Ok(_)) => ("its answer does not fit the question".into(), true),

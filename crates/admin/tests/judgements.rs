@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
-    Address, History, HistoryId, Holder, Loss, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
+    Address, History, HistoryId, Lineage, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
     ReplicaReport, ShardId, TableLoad,
 };
 use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
@@ -40,6 +40,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         is_committed: true,
         committed_updates: 0,
         tables_version: None,
+        ancestry: Default::default(),
     }
 }
 
@@ -167,7 +168,7 @@ fn a_snapshot_replaces_a_half_restored_replica_unless_it_has_another_table() {
         ids.iter().for_each(|id| map.tables.keep(Table::new(TableId(*id), format!("t{id}"), spec)));
         map.loads.insert(TableId(5), TableLoad { version: 8, restored_as: None });
         node(&mut reports, "a").replicas.iter_mut().for_each(|it| it.tables_version = Some(tables_version));
-        let options = RecoveryOptions { from_snapshot: true, ..RecoveryOptions::default() };
+        let options = RecoveryOptions { snapshot: Some(Default::default()), ..RecoveryOptions::default() };
         let plan = RecoveryPlan::draw_with(&map, &[reports], &options);
         plan.restarts.iter().any(|it| it.source == Source::Snapshot)
     };
@@ -214,21 +215,6 @@ fn a_host_with_a_majority_is_named_unless_it_is_the_only_one() {
     assert!(warnings(["a:1", "a:2", "a:3"]).is_empty() && warnings(["a:1", "b:1", "c:1"]).is_empty());
 }
 
-#[test]
-fn after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term() {
-    // With 30 entries yet to apply, the counts alone do not show that the later term lacks the pushes.
-    for applied in [90, 70] {
-        let mut reports = stalled(&NODES);
-        for (name, term, updates) in [("a", 3, 5), ("b", 2, 25), ("c", 3, 5)] {
-            let replica = &mut node(&mut reports, name).replicas[0];
-            (replica.last.term, replica.updates, replica.applied) = (term, updates, applied);
-            replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
-        }
-        let restart = restart_of_shard(&[reports]);
-        assert_eq!(restart, Some(("b".into(), Source::Replica(at(100)), 100)), "the pushes are given up");
-    }
-}
-
 /// Node a has a replica with 10 pushes, and the others only these checkpoints.
 fn source_among(relics: [Option<Relic>; 2], change: impl Fn(&mut ReplicaReport)) -> (String, Source) {
     let mut reports = stalled(&NODES);
@@ -250,55 +236,11 @@ fn a_checkpoint_is_preferred_to_a_replica_whose_log_does_not_reach_it() {
 }
 
 #[test]
-fn a_later_term_beats_a_checkpoint_with_more_pushes_only_if_those_may_not_be_committed() {
-    let best = |is_committed| {
-        let relic = Relic { is_committed, ..relic(300, 200) };
-        source_among([Some(relic), None], |replica| replica.last.term = 3).0
-    };
-    assert_eq!([best(true), best(false)], ["b", "a"]);
-}
-
-#[test]
-fn a_later_term_never_beats_more_pushes_that_were_committed() {
-    for index in [90, 300] {
-        let relic = Relic { is_committed: false, committed_updates: 80, ..relic(index, 85) };
-        assert_eq!(source_among([Some(relic), None], |replica| replica.last.term = 3).0, "b");
-    }
-}
-
-#[test]
 fn a_damaged_checkpoint_is_taken_only_if_no_sound_one_has_a_push() {
     let damaged = Relic { damaged: true, ..relic(300, 200) };
     let best = |sound| source_among([Some(damaged.clone()), Some(sound)], |replica| replica.whole = false);
     assert_eq!(best(relic(200, 100)), ("c".into(), Source::Relic(at(200))), "the rows are given up");
     assert_eq!(best(relic(1, 0)), ("b".into(), Source::DamagedRelic(at(300))));
-}
-
-#[test]
-fn a_history_outranks_the_one_that_it_replaces_only_once_it_may_have_saved_pushes() {
-    let history = History::after(HistoryId(7), 50, [HistoryId(0)]);
-    let best = |entries| {
-        let mut position = history.first_position();
-        position.index += entries;
-        let relic = Relic { position, history: history.clone(), ..relic(0, 5) };
-        source_among([Some(relic), None], |_| ()).0
-    };
-    assert_eq!([best(0), best(9)], ["a", "b"]);
-}
-
-#[test]
-fn of_two_histories_the_plan_keeps_the_one_with_the_most_pushes_and_counts_both() {
-    let mut reports = stalled(&["a", "b"]);
-    for (name, id, updates) in [("a", 7, 3), ("b", 8, 103)] {
-        let replica = &mut node(&mut reports, name).replicas[0];
-        let history = History::after(HistoryId(id), 100, [HistoryId(0)]);
-        (replica.last, replica.members.index) = (at(history.first_index + 200), history.first_index);
-        (replica.members.history, replica.updates) = (history, updates);
-        replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
-    }
-    let plan = RecoveryPlan::draw(&map(NODES), &[reports]).to_string();
-    assert!(plan.contains("shard 0: start anew from the replica on b"), "the pushes are given up: {plan}");
-    assert!(plan.contains("b has 103, a has 3 (perhaps of another history)"), "{plan}");
 }
 
 #[test]
@@ -330,6 +272,9 @@ fn the_silent_majority_that_the_chosen_node_knows_is_given_up() {
         let history = History::after(HistoryId(9), 100, [replica.members.history.id]);
         (replica.id, replica.phase, replica.last) =
             (ReplicaId(9), Phase::Recovering, history.first_position());
+        replica.ancestry.lineage = Lineage::starting_at(at(50));
+        replica.ancestry.lineage.extend(replica.last, 8);
+        replica.ancestry.last_update = 50;
         replica.members.voters = vec![Member { id: replica.id, node: "d".into() }];
         (replica.members.index, replica.members.history) = (history.first_index, history);
         node(&mut reports, "a").replicas[0].updates = 50;

@@ -128,13 +128,12 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
             return Err(format!("--name has the ID {id} twice; give that table one name").into());
         }
     }
-    let options = RecoveryOptions {
-        force: args.force.unwrap_or_default(),
-        empty: args.empty,
-        from_snapshot: args.from.is_some(),
-        rates,
-        names,
-    };
+    let mut keep = BTreeMap::new();
+    for (group, source) in args.keep.iter().flat_map(|(groups, it)| groups.iter().map(move |id| (*id, it))) {
+        if keep.insert(group, source.clone()).is_some_and(|other| other != *source) {
+            return Err(format!("--keep names two sources for {group}; give it one").into());
+        }
+    }
     let unchanged = |error| format!("nothing was changed: {error:#}");
     let snapshot = match &args.from {
         Some(location) => Some(
@@ -144,9 +143,18 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         ),
         None => None,
     };
+    let options = RecoveryOptions {
+        force: args.force.unwrap_or_default(),
+        empty: args.empty,
+        snapshot: snapshot.as_ref().map(|it| it.cuts().into()),
+        keep,
+        rates,
+        names,
+    };
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
+    plan.check_forks()?;
     plan.check_choices(&options)?;
     if let Some((snapshot, map)) = snapshot.as_ref().zip(plan.refilled_map.as_ref()) {
         for name in snapshot.check(map, &plan.refilled_tables).map_err(unchanged)? {

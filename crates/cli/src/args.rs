@@ -329,9 +329,13 @@ pub(crate) struct Recover {
     /// Start these anew even if they still serve: shard numbers or `catalog`, with commas, or `all`
     #[arg(long, value_name = "SHARDS", value_parser = forced)]
     pub(crate) force: Option<Force>,
-    /// Load the shards whose rows no node has from this snapshot, a path or s3://bucket/prefix; other shards keep their rows
+    /// A snapshot, as a path or s3://bucket/prefix. A lost shard is loaded from it if no node has later rows
     #[arg(long, value_name = "SNAPSHOT")]
     pub(crate) from: Option<String>,
+    /// Name the source of a group for which the plan lists several: a node's address, or `snapshot`. GROUP is `catalog`, or shard
+    /// numbers with commas; may be repeated
+    #[arg(long, value_name = "GROUP=SOURCE", value_parser = kept)]
+    pub(crate) keep: Vec<(Vec<ShardId>, String)>,
     /// Vouch that this table has gone on from the snapshot's table of that name, as after a restore or an alter; may be repeated
     #[arg(long, value_name = "TABLE", requires = "from")]
     pub(crate) same_table: Vec<String>,
@@ -423,6 +427,16 @@ fn forced(text: &str) -> Result<Force, String> {
         Ok(Force::All)
     } else {
         text.split(',').map(group).collect::<Result<_, _>>().map(Force::Groups)
+    }
+}
+
+fn kept(text: &str) -> Result<(Vec<ShardId>, String), String> {
+    match text.split_once('=').map(|(groups, source)| (forced(groups), source.trim())) {
+        Some((Ok(Force::Groups(groups)), source)) if !source.is_empty() => Ok((groups, source.into())),
+        _ => {
+            Err("give a shard's number or `catalog`, and a source that the plan lists, as in 3=host:7070"
+                .into())
+        }
     }
 }
 

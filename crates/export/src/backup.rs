@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::Backup;
-use embedps_protocol::{ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
+use embedps_admin::{Backup, SnapshotCuts};
+use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
 use embedps_table::{Aspects, Conversion, Table, TableId, TableSet, TableSpec, name_hash};
 use futures_util::stream::{self, LocalBoxStream};
@@ -52,6 +52,18 @@ impl SnapshotBackup {
         patience: Duration,
     ) -> Result<Self> {
         Ok(Self { snapshot: Finished::open(location, patience).await?, may_lack_tables, same_tables })
+    }
+
+    /// Where its shards came from.
+    pub fn cuts(&self) -> SnapshotCuts {
+        let (parts, source) = (&self.snapshot.parts, &self.snapshot.parts[0].source);
+        let cluster = source.split('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
+        let shards = parts.iter().flat_map(|part| part.about.ranges.iter().zip(&part.about.cut_origins));
+        SnapshotCuts {
+            cluster: cluster.map(ClusterId),
+            tables: Ticket::tables_in(source).collect(),
+            shards: shards.map(|(it, origin)| (ShardId(it.shard), it.range(), origin.clone())).collect(),
+        }
     }
 
     /// Fails unless it can stand for these tables. Returns the names of those that it lacks, if it may.

@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::{PARALLEL_REQUESTS, ask_every_shard};
-use embedps_protocol::{ClusterId, Level, Ranges, ShardId, SignedClaim, WorkerMap};
+use embedps_protocol::{ClusterId, CutOrigin, Level, Ranges, ShardId, SignedClaim, WorkerMap};
 use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
@@ -68,6 +68,20 @@ impl Ticket {
             positions.add(shard, &writers, tables);
         }
         Ok(positions)
+    }
+
+    /// Where the shards came from at some of its cuts. A program of level 2 must be able to read a snapshot of its level, so that has none.
+    pub(crate) async fn read_origins(
+        &self,
+        job: &Job<'_>,
+        cuts: &[(ShardRange, SignedClaim)],
+    ) -> Result<Vec<CutOrigin>> {
+        let cuts = if self.level >= Level::THIRD { cuts } else { &[] };
+        let reads = stream::iter(cuts).map(async |(range, cut)| {
+            let mut scan = job.admin.scan_cut(job.client.map(), ShardId(range.shard), *cut, job.patience);
+            scan.origin(self.key).await
+        });
+        Ok(reads.buffered(PARALLEL_REQUESTS).try_collect().await?)
     }
 
     pub(crate) fn check_cluster(&self, map: &WorkerMap) -> Result<()> {

@@ -164,6 +164,7 @@ mod tests {
                 writers: ShardPositions::default(),
                 ranges: Vec::new(),
                 cut_indexes: Vec::new(),
+                cut_origins: Vec::new(),
                 shared_rows: Vec::new(),
                 beside: None,
                 catalog: None,

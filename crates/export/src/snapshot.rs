@@ -86,6 +86,7 @@ async fn draft(
     let all =
         Vec::from_iter(ticket.tables.iter().map(|(id, it)| Table::new(*id, it.table.clone(), it.definition)));
     let writers = ticket.read_positions(job, cuts, &all).await?;
+    let cut_origins = ticket.read_origins(job, cuts).await?;
     let is_past_level_1 = ticket.level > Level::FIRST;
     let (is_shared, prefix) = (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
     let schema = Schema::of_rows(&all, true);
@@ -133,6 +134,7 @@ async fn draft(
         writers,
         ranges,
         cut_indexes,
+        cut_origins,
         shared_rows,
         beside,
         catalog: ticket.catalog.clone(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embedps_admin::Owner;
-use embedps_protocol::{HashRange, Level, ShardId, WorkerMap};
+use embedps_protocol::{CutOrigin, HashRange, Level, ShardId, WorkerMap};
 use embedps_table::{Rate, Table, TableId, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,9 @@ pub(crate) struct Snapshot {
     /// For each of those, the index of the entry at which it was cut.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) cut_indexes: Vec<u64>,
+    /// For each of those, where it came from then. It is there from format 4 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) cut_origins: Vec<CutOrigin>,
     /// How many rows each table has in those of this part's files that several share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) shared_rows: Vec<u64>,
@@ -125,7 +128,11 @@ impl ShardRange {
     }
 
     pub(crate) fn owner(self, map: Arc<WorkerMap>) -> Owner {
-        Owner { map, shard: ShardId(self.shard), range: HashRange { first: self.first, last: self.last } }
+        Owner { map, shard: ShardId(self.shard), range: self.range() }
+    }
+
+    pub(crate) fn range(self) -> HashRange {
+        HashRange { first: self.first, last: self.last }
     }
 
     pub(crate) fn overlaps(self, range: HashRange) -> bool {
@@ -134,7 +141,7 @@ impl ShardRange {
 }
 
 impl Subject for Snapshot {
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
     const NOUN: &str = "snapshot";
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
     type Other = Described;
@@ -144,8 +151,10 @@ impl Subject for Snapshot {
 
     /// One that is taken at level 1 names no ranges, and has the format of release 0.3.0.
     fn format(&self) -> u32 {
-        if self.level() > Level::FIRST {
+        if !self.cut_origins.is_empty() {
             Self::FORMAT
+        } else if self.level() > Level::FIRST {
+            3
         } else {
             1 + u32::from(!self.ranges.is_empty() || !self.shared_rows.is_empty())
         }

@@ -6,5 +6,6 @@ mod demotion;
 mod last_voter;
 mod probation;
 mod search;
+mod sources;
 mod split;
 mod stop_tokens;

@@ -223,7 +223,7 @@ impl Driver {
             tracing::info!("{from}, with {role}, asks to {wish}");
         }
         let began = is_costly.then(machine::thread_cpu);
-        if matches!(request.op, Op::Inspect) {
+        if matches!(request.op, Op::Inspect | Op::InspectAncestry) {
             self.count_permitted_pulls(now);
         }
         self.node.handle_screened_request(now, (id, self.clients.team(id)), request, screened);

@@ -270,6 +270,22 @@ impl Lineage {
             .position(|end| end.covers(position))
     }
 
+    /// The last entry of that entry's leader, unless it is forgotten.
+    pub fn end_of_reign(&self, position: Position) -> Option<Position> {
+        let at = self.ends.binary_search_by_key(&position.term, |end| end.term).ok()?;
+        Some(self.ends[at]).filter(|end| end.reign == position.reign)
+    }
+
+    /// The index of the newest entry that both are known to hold, or 0.
+    pub(crate) fn shared_through(&self, other: &Self) -> u64 {
+        let shared = |end: &Position| Some(self.end_of_reign(*end)?.index.min(end.index));
+        other.ends.iter().rev().find_map(shared).unwrap_or(0)
+    }
+
+    pub(crate) fn first_term_after(&self, term: u64) -> Option<u64> {
+        self.ends.get(self.ends.partition_point(|end| end.term <= term)).map(|end| end.term)
+    }
+
     /// For a child: what it says of the pushes that its parent had saved. They are held unless `recover` has begun the list anew.
     pub fn judge_heritage(&self, history: &History) -> Verdict {
         match self.ends.first() {

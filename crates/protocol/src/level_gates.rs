@@ -116,6 +116,7 @@ impl Op {
     /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
     pub fn adapt_to(&mut self, levels: Levels) {
         match self {
+            Self::InspectAncestry if levels.newest < Level::THIRD => *self = Self::Inspect,
             _ if levels.newest >= Level::SECOND => {}
             Self::Scan { then, .. } => then.clear(),
             Self::Changes { queries, .. } => queries.truncate(1),
@@ -139,6 +140,7 @@ impl Op {
         match self {
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
+            Self::CutOrigin { .. } => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),
@@ -173,6 +175,7 @@ impl Answer {
             Self::Writers(page) | Self::CutWriters(page) => {
                 Layout::second_if(page.births.iter().any(|born| *born > 0))
             }
+            Self::Report(report) if report.has_ancestry() => Layout::Third,
             Self::Report(report) => Layout::of(report.folder_levels.active),
             _ => Layout::First,
         }

@@ -4,6 +4,7 @@
 
 mod access;
 mod activity;
+mod ancestry;
 pub mod codec;
 pub mod disk;
 pub mod disk_need;
@@ -38,6 +39,7 @@ mod zones;
 
 pub use access::{Access, Admission, Prefix, Role, Team, copies};
 pub use activity::{Activity, Event, HotId, Load};
+pub use ancestry::{Ancestry, CutOrigin};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use former_nodes::FormerNodes;
 pub use history::{

@@ -41,7 +41,8 @@ pub struct Order {
     pub given_up: Vec<Address>,
     /// Without this it is refused if the group still serves, or if a node that is given up runs and holds a part of it.
     pub force: bool,
-    /// The last entries of the whole replicas and checkpoints that other nodes have.
+    /// The last entries of the whole replicas and checkpoints that other nodes have. For [`Source::Snapshot`] also this
+    /// node's, which the snapshot may then take the place of.
     pub survivors: Vec<Position>,
 }
 
@@ -111,4 +112,6 @@ pub enum FillContent {
     Writers(Vec<WriterState>),
     /// Nothing more follows.
     End,
+    /// What the rows so far are all of. The shard's lineage goes on from there. Since level 3.
+    Origin(crate::CutOrigin),
 }

@@ -7,8 +7,8 @@ use embedps_table::{Table, TableId, TableSet, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Address, Claim, ClusterId, FolderLevels, History, Level, Levels, Loss, Member, Membership,
-    Position, ReplicaId, ShardId, Shortfall, Tenancy, layout,
+    Activity, Address, Ancestry, Claim, ClusterId, FolderLevels, History, Level, Levels, Loss, Member,
+    Membership, Position, ReplicaId, ShardId, Shortfall, Tenancy, layout,
 };
 
 /// One node, now.
@@ -56,6 +56,13 @@ pub struct NodeReport {
     pub split_hold_up: Option<String>,
     /// Filled in by the node's driver.
     pub activity: Activity,
+}
+
+impl NodeReport {
+    pub(crate) fn has_ancestry(&self) -> bool {
+        let all = self.replicas.iter().map(|it| &it.ancestry);
+        all.chain(self.relics.iter().map(|it| &it.ancestry)).any(|it| *it != Ancestry::default())
+    }
 }
 
 /// Totals since the node started.
@@ -164,6 +171,9 @@ pub struct ReplicaReport {
     /// Completed since the node started.
     pub checkpoints: u64,
     pub gauges: Gauges,
+    /// Of a whole one, for [`crate::Op::InspectAncestry`].
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub ancestry: Ancestry,
 }
 
 impl ReplicaReport {
@@ -260,6 +270,9 @@ pub struct Relic {
     /// The version of its tables. A node that has a whole replica does not say.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tables_version: Option<u64>,
+    /// For [`crate::Op::InspectAncestry`], likewise.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub ancestry: Ancestry,
 }
 
 /// The room that a node has on its disk.

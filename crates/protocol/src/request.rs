@@ -165,6 +165,11 @@ pub enum Op {
     DiskSize,
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::WriterForgotten`].
     WriterForgotten { name: Arc<str> },
+    /// As [`Op::Inspect`], with the [ancestry](crate::Ancestry) of all that `embedps recover` could start from. A program of level 3
+    /// answers it at every level.
+    InspectAncestry,
+    /// As [`Op::CutWriters`], for [`Answer::CutOrigin`]. Since level 3.
+    CutOrigin { shard: ShardId, key: u64, index: u64 },
 }
 
 impl Request {
@@ -200,6 +205,7 @@ impl Op {
             | Self::Scan { shard, .. }
             | Self::Cut { shard, .. }
             | Self::CutWriters { shard, .. }
+            | Self::CutOrigin { shard, .. }
             | Self::AwaitTables { shard, .. }
             | Self::Changes { shard, .. }
             | Self::Split { shard, .. }
@@ -342,6 +348,7 @@ pub enum Answer {
     Edited {
         is_applied: bool,
     },
+    CutOrigin(Box<crate::CutOrigin>),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

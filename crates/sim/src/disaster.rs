@@ -244,6 +244,7 @@ impl World {
             plan.keep_tables(map, &held, &self.reports(), options);
             plan
         };
+        let options = &choose_sources(draw(options), options);
         let names =
             draw(options).names.into_iter().filter_map(|mut it| Some((it.table, it.names.pop_first()?)));
         let options = &RecoveryOptions { names: names.collect(), ..options.clone() };
@@ -269,6 +270,11 @@ impl World {
                 .ok_or(format!("recover names the wrong groups: {named:?}, not {doomed:?}"))
         });
         let (plan, map) = drawn.expect("the check has passed");
+        for restart in plan.restarts.iter().filter(|it| it.offer.keep.is_some()) {
+            self.count("disaster: the operator names a source");
+            let may_have_forked = self.has_rolled_back || self.was_recovered(restart.shard);
+            assert!(may_have_forked, "recover asks needlessly: {:?}", restart.remains);
+        }
         let problems = self.status().expect("a node has the map").problems;
         for shard in self.referee.doomed.keys() {
             let is_advised = problems.iter().any(|problem| advises_recover(problem, *shard));
@@ -291,6 +297,17 @@ impl World {
         }
         plan.dead.into_iter().for_each(|node| self.give_up(node));
     }
+}
+
+/// Where the plan asks, the operator keeps the source for which it shows the most pushes.
+fn choose_sources(plan: RecoveryPlan, options: &RecoveryOptions) -> RecoveryOptions {
+    let pushes = |what: &str| what.split(' ').find_map(|word| word.parse::<u64>().ok());
+    let chosen = plan.forks.into_iter().filter_map(|fork| {
+        info!("{fork}");
+        let (name, _) = fork.sources.into_iter().rev().max_by_key(|(_, what)| pushes(what))?;
+        Some((fork.shard, name))
+    });
+    RecoveryOptions { keep: options.keep.clone().into_iter().chain(chosen).collect(), ..options.clone() }
 }
 
 /// A problem opens with the groups that have it, as in "the catalog and shards 0, 1: ".

@@ -194,7 +194,7 @@ impl World {
     /// What the node would answer to `embedps status` now. `None` if it is down.
     pub fn report(&self, node: usize) -> Option<NodeReport> {
         let process = self.machines[node].process.as_ref()?;
-        Some(process.node.report(process.clock.read(self.now)))
+        Some(process.node.report_with_ancestry(process.clock.read(self.now)))
     }
 
     /// Tells a running node how much more its whole process may take, as the kernel would. It holds until the next call.

@@ -95,7 +95,9 @@ impl Prefix {
             | Op::WorkerMap { .. }
             | Op::LatestWorkerMap { .. }
             | Op::Inspect
+            | Op::InspectAncestry
             | Op::CutWriters { .. }
+            | Op::CutOrigin { .. }
             | Op::Barrier { .. } => Continue(()),
             // These concern no table, or need a key that only their owner knows.
             Op::Cut { step: CutStep::Advance { .. }, .. }

@@ -51,6 +51,7 @@ impl Prefix {
             | Answer::Granted { .. }
             | Answer::OfferAgain
             | Answer::Tenancy(_)
+            | Answer::CutOrigin(_)
             | Answer::DiskSize(_)
             | Answer::Edited { .. }
             | Answer::Turn(_) => {}

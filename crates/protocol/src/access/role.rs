@@ -68,9 +68,11 @@ impl Op {
             | Self::CreateTable { .. }
             | Self::Cut { .. }
             | Self::CutWriters { .. }
+            | Self::CutOrigin { .. }
             | Self::SetRate { .. } => Kind::Work(Role::Train),
             // A digest covers the sessions' keys, with a hash that is not made to hide them.
             Self::StartDigest { .. }
+            | Self::InspectAncestry
             | Self::ReadDigest { .. }
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }

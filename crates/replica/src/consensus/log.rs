@@ -77,6 +77,18 @@ impl Log {
         })
     }
 
+    /// The last entry of each leader, from the base on.
+    pub(crate) fn ends_of_reigns(&self) -> impl Iterator<Item = Position> {
+        let firsts = [&self.base].into_iter().chain(&self.term_starts);
+        let lasts = self.term_starts.iter().map(|next| next.index - 1).chain([self.last.index]);
+        firsts.zip(lasts).map(|(first, index)| Position { index, ..*first })
+    }
+
+    /// No later entry is an [update](Command::is_update).
+    pub(crate) fn last_update(&self) -> u64 {
+        self.last_update
+    }
+
     pub(crate) fn holds(&self, position: Position) -> bool {
         self.position(position.index) == Some(position)
     }

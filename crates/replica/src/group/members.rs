@@ -274,7 +274,7 @@ impl Replica {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
             cx.cover("replica retires");
             if self.takeover.is_none() {
-                self.machine.note_committed_updates(self.machine.state().updates);
+                self.machine.note_retiring(self.view(cx).proven_position().index);
             }
             self.step_out(cx);
             self.meta.origin = Origin::Retiring(self.meta.origin.position());

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use embedps_protocol::peer::Headway;
 use embedps_protocol::{
-    Address, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, LeaderHint, Membership, Phase, Progress,
-    ReplicaReport, Response, ShardId, SignedClaim, Time,
+    Address, Ancestry, Answer, Claims, ClusterMap, Decline, Gauges, Impasse, LeaderHint, Membership, Phase,
+    Progress, ReplicaReport, Response, ShardId, SignedClaim, Time,
 };
 use embedps_table::{Cursor, Portion, TableId};
 
@@ -168,6 +168,18 @@ impl Replica {
         );
     }
 
+    pub(crate) fn read_cut_origin(&self, cx: &mut Context, asker: Asker, (key, index): (u64, u64)) {
+        let why_not =
+            |fate| if self.machine.applied() < index { Decline::Behind } else { Decline::NoCut(fate) };
+        let origin = self.machine.cuts().origin(key, index).map_err(why_not);
+        self.respond(cx, asker, origin.map(|it| Answer::CutOrigin(it.clone().into())));
+    }
+
+    /// Of its state and its log.
+    pub(crate) fn ancestry(&self, cx: &Context) -> Ancestry {
+        self.machine.ancestry(self.log(), self.view(cx).proven_position().index)
+    }
+
     /// Declines if the last change may not be shown, and a voter is missed that would have to take it.
     fn check_showing(&self, cx: &Context) -> Result<(), Decline> {
         if !self.view(cx).may_show(self.machine.last_visible()) && self.view(cx).has_too_few_replicas() {
@@ -287,6 +299,7 @@ impl Replica {
             sessions: self.machine.state().sessions.len() as u64,
             checkpoints: self.checkpoints.count(),
             gauges: self.gauges(cx.now),
+            ancestry: Ancestry::default(),
         }
     }
 

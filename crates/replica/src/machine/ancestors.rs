@@ -35,6 +35,10 @@ impl Ancestors {
         self.0.iter().map(|it| it.shard)
     }
 
+    pub(super) fn lineages(&self) -> impl Iterator<Item = &Lineage> {
+        self.0.iter().map(|it| &it.lineage)
+    }
+
     pub(crate) fn know_history_of(&self, claim: &Claim) -> bool {
         self.0.iter().any(|it| it.history.includes(claim.history))
     }

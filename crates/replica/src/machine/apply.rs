@@ -91,6 +91,7 @@ impl Machine {
         let previous = self.state.lineage.last();
         let before = self.state.last_update.unwrap_or(previous);
         self.state.last_update = Some(if self.is_update(&entry.command) { entry.position } else { before });
+        self.state.note_entry(entry.position.index, entry.command.is_update());
         self.state.lineage.extend(entry.position, self.max_reigns(&env.limits));
         if self.shard != ShardId::CATALOG && entry.command.is_update() {
             self.state.updated_reign = Some(self.state.lineage.start_of_last_reign());

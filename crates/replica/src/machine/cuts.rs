@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{CutFate, Position, Team, Time, WriterPage, WriterState};
+use embedps_protocol::{CutFate, CutOrigin, Position, Team, Time, WriterPage, WriterState};
 use embedps_table::{Charge, Cursor, Spool, TableId, mix};
 
 /// Each adds to the work of a push to its tables.
@@ -31,6 +31,7 @@ struct Cut {
     silence: Duration,
     counted_to: Time,
     writers: Vec<WriterState>,
+    origin: CutOrigin,
     spool: Arc<Spool>,
     /// For its writers and its list of tables, until it is known to be lost.
     charge: Option<Charge>,
@@ -46,7 +47,7 @@ impl Cuts {
         &mut self,
         now: Time,
         (team, key): (Team, u64),
-        position: Position,
+        (position, origin): (Position, CutOrigin),
         tables: &[TableId],
         writers: Vec<WriterState>,
         spool: Arc<Spool>,
@@ -66,6 +67,7 @@ impl Cuts {
             silence: Duration::ZERO,
             counted_to: now,
             writers,
+            origin,
             spool,
             charge,
         });
@@ -114,13 +116,18 @@ impl Cuts {
         self.0.is_empty()
     }
 
+    fn readable(&self, key: u64, index: u64) -> Result<&Cut, CutFate> {
+        let cut = self.0.iter().find(|cut| (cut.key, cut.position.index) == (key, index));
+        let cut = cut.ok_or(CutFate::Unknown)?;
+        self.check(index, cut.from).map(|()| cut)
+    }
+
+    pub(crate) fn origin(&self, key: u64, index: u64) -> Result<&CutOrigin, CutFate> {
+        self.readable(key, index).map(|cut| &cut.origin)
+    }
+
     pub(crate) fn writers(&self, key: u64, index: u64, skip: usize) -> Result<WriterPage, CutFate> {
-        let cut = self
-            .0
-            .iter()
-            .find(|cut| (cut.key, cut.position.index) == (key, index))
-            .ok_or(CutFate::Unknown)?;
-        self.check(index, cut.from)?;
+        let cut = self.readable(key, index)?;
         let (mut rest, mut writers, mut bytes) = (cut.writers.iter().skip(skip), Vec::new(), 0);
         while bytes < PAGE_BYTES
             && let Some(writer) = rest.next()
@@ -156,7 +163,7 @@ mod tests {
             cuts.take(
                 Time::default(),
                 (team, index),
-                position,
+                (position, CutOrigin::default()),
                 &[TableId(table)],
                 Vec::new(),
                 embedps_table::Spools::default().open(),

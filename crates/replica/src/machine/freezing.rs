@@ -24,9 +24,9 @@ impl Machine {
                     writer.positions.iter().any(|(id, _)| tables.binary_search(id).is_ok())
                 };
                 let writers = self.state.writers.for_snapshot().filter(has_batches).collect();
-                let spool = step.memory.spools.open();
+                let (spool, at) = (step.memory.spools.open(), (position, self.state.cut_origin()));
                 if let Some(ended) =
-                    self.cuts.take(step.env.now, (team, key), position, tables, writers, spool.clone())
+                    self.cuts.take(step.env.now, (team, key), at, tables, writers, spool.clone())
                 {
                     self.thaw(step.out, ended, Cursor::END);
                 }

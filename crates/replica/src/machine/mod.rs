@@ -5,6 +5,7 @@
 
 mod additions;
 mod ancestors;
+mod ancestry;
 mod apply;
 mod cuts;
 mod expiry;
@@ -32,7 +33,7 @@ use self::cuts::Cuts;
 pub(crate) use self::room::Weight;
 use self::row_work::RowWork;
 pub(crate) use self::state::{
-    State, describe_checkpoint, map_in, may_hold_other_pushes, proof_of_pushes, tables_in,
+    State, ancestry_in, describe_checkpoint, map_in, may_hold_other_pushes, proof_of_pushes, tables_in,
 };
 use crate::consensus::Log;
 use crate::context::{Env, Outbox};
@@ -159,6 +160,7 @@ impl Machine {
         self.state.swaps = swaps::Swaps::default();
         map.iter().for_each(|map| self.state.former_nodes.catch_up_with(map));
         self.state.map = map.or(self.state.map.take());
+        self.state.note_founding(position.index);
         self.state.lineage.extend(position, self.max_reigns(limits));
         (self.state.last_update, self.state.updated_reign) = (None, None);
         (self.state.members, self.applied) = (members, position.index);

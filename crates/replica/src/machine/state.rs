@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy};
+use embedps_protocol::{
+    Ancestry, Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy,
+};
 use embedps_table::{Shrinkings, Table, TableSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
+use super::ancestry::Bounds;
 use super::expiry::Holds;
 use super::swaps::Swaps;
 use crate::catalog::{FormerNodes, Records};
@@ -22,7 +25,7 @@ use crate::push::writers::{Additions, Writers};
 pub(crate) struct State {
     pub(crate) members: Membership,
     pub(crate) lineage: Lineage,
-    /// Pushes applied, or changes to the map. Where two branches of a log exist, `recover` keeps that with more.
+    /// Pushes applied, or changes to the map. `recover` shows them to the operator.
     pub(crate) updates: u64,
     pub(crate) sessions: Sessions,
     pub(crate) writers: Writers,
@@ -48,6 +51,9 @@ pub(crate) struct State {
     /// In a shard, the first entry of the leader that logged the last update, and so had committed that entry. It is encoded last.
     #[serde(skip)]
     pub(crate) updated_reign: Option<Position>,
+    /// They are encoded before that, from level 3 on.
+    #[serde(skip)]
+    pub(super) bounds: Bounds,
     /// Of a shard. See [`Self::level`].
     #[serde(skip)]
     pub(super) level: Level,
@@ -127,8 +133,10 @@ impl State {
 
     pub(crate) fn encode(&self) -> Bytes {
         let mut bytes = self.encode_agreed();
-        if !self.former_nodes.is_empty() || self.updated_reign.is_some() {
-            bytes.extend(postcard::to_stdvec(&self.former_nodes).expect("a Vec accepts every list"));
+        let bounds = (self.level() >= Level::THIRD).then_some(self.bounds);
+        if !self.former_nodes.is_empty() || bounds.is_some() || self.updated_reign.is_some() {
+            let tail = (&self.former_nodes, marked(bounds));
+            bytes.extend(postcard::to_stdvec(&tail).expect("a Vec accepts every list"));
         }
         if let Some(reign) = &self.updated_reign {
             bytes.extend(postcard::to_stdvec(reign).expect("a Vec accepts every position"));
@@ -137,7 +145,7 @@ impl State {
         bytes.into_boxed_slice().into()
     }
 
-    /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
+    /// Without the last fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     pub(super) fn encode_agreed(&self) -> Vec<u8> {
         let (shrinkings, holds, additions) =
             (self.shrinkings.clone(), self.holds.clone(), self.writers.additions());
@@ -197,6 +205,8 @@ impl State {
         if !rest.is_empty() {
             (state.former_nodes, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        let (bounds, rest) = take_marked(rest)?;
+        state.bounds = bounds.unwrap_or_default();
         if !rest.is_empty() {
             let (reign, []) = postcard::take_from_bytes(rest).ok()? else { return None };
             state.updated_reign = Some(reign);
@@ -226,6 +236,11 @@ pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim
     State::decode(&head.state).map(|state| (Arc::unwrap_or_clone(state.tables), state.tables_claim))
 }
 
+/// That of a checkpoint. It is the default if the checkpoint cannot be read.
+pub(crate) fn ancestry_in(head: &CheckpointHead) -> Ancestry {
+    State::decode(&head.state).map(|state| state.ancestry(Ancestry::MAX_REIGNS)).unwrap_or_default()
+}
+
 /// Reads only the first fields of the [`State`], since the others may be large.
 pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
     let (tenancy, rest) = take_tenancy(&head.state)?;
@@ -241,6 +256,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         committed_updates: head.committed_updates,
         tenancy,
         tables_version: None,
+        ancestry: Ancestry::default(),
     })
 }
 

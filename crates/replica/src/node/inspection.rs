@@ -8,7 +8,7 @@ use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport,
 use super::Node;
 use crate::catalog::Steward;
 use crate::group::Replica;
-use crate::machine::tables_in;
+use crate::machine::{ancestry_in, tables_in};
 
 impl Node {
     /// The node's copy of the map, once it belongs to a cluster.
@@ -69,6 +69,20 @@ impl Node {
                 is_source.then(|| tables_in(head)).flatten().map(|(tables, _)| tables.version);
             Some(Relic { tables_version, ..self.relic(*shard)? })
         })
+    }
+
+    /// As [`Self::report`], with what `embedps recover` compares its sources by.
+    pub fn report_with_ancestry(&self, now: Time) -> NodeReport {
+        let mut report = self.report(now);
+        for replica in report.replicas.iter_mut().filter(|it| it.whole) {
+            replica.ancestry = self.replicas[&replica.shard].ancestry(&self.cx);
+        }
+        for relic in &mut report.relics {
+            if !self.replicas.get(&relic.shard).is_some_and(Replica::is_whole) {
+                relic.ancestry = self.checkpoints.get(&relic.shard).map(ancestry_in).unwrap_or_default();
+            }
+        }
+        report
     }
 
     /// The node as of its last input.

@@ -129,17 +129,14 @@ impl Node {
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
-            let report = replica.report(&self.cx);
-            let lacks_rows = |range| report.tenancy.is_some_and(|it| !it.has_rows_of(range));
-            let lacks_tables = |version| order.map.loaded_after(version).next().is_some();
-            if order.source == Source::Snapshot
-                && order.step != OrderStep::Begin
-                && (order.range.is_some_and(lacks_rows) || report.tables_version.is_some_and(lacks_tables))
-            {
-                return Ok(());
-            }
-            let is_named =
-                matches!(order.source, Source::Replica(last) if replica.view(&self.cx).has_entry(last));
+            let is_named = match order.source {
+                Source::Replica(last) => replica.view(&self.cx).has_entry(last),
+                // A replica that takes no part in its group stays where the operator has seen it.
+                Source::Snapshot if order.step != OrderStep::Begin => {
+                    order.force || order.survivors.contains(&replica.report(&self.cx).last)
+                }
+                _ => false,
+            };
             return is_named.then_some(()).ok_or(CHANGED);
         }
         if order.source == Source::Snapshot {

@@ -76,6 +76,7 @@ impl Node {
                 Some(Err(Decline::WrongCluster(map.cluster)))
             }
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
+            (_, Op::InspectAncestry) => Some(Ok(Answer::Report(Box::new(self.report_with_ancestry(now))))),
             (_, Op::DiskSize) => Some(Ok(Answer::DiskSize(self.disk_capacity.size(&self.cx.limits)))),
             (_, Op::Init { cluster, nodes, settings }) => {
                 Some(self.discovery.init(&mut self.cx, cluster, nodes, settings))
@@ -172,6 +173,9 @@ impl Node {
                 return self
                     .hand_to(shard, |replica, cx| replica.read_cut_writers(cx, asker, (key, index), skip));
             }
+            Op::CutOrigin { shard, key, index } => {
+                return self.hand_to(shard, |replica, cx| replica.read_cut_origin(cx, asker, (key, index)));
+            }
             Op::Barrier { shard } => {
                 return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker, Have::Map(0)));
             }
@@ -206,7 +210,9 @@ impl Node {
             Op::RaiseFloor(level) => {
                 return Some(self.cx.raise_floor(level).then_some(Answer::Done).ok_or(Decline::DiskTrouble));
             }
-            Op::Inspect | Op::DiskSize | Op::Init { .. } => unreachable!("answered without a map"),
+            Op::Inspect | Op::InspectAncestry | Op::DiskSize | Op::Init { .. } => {
+                unreachable!("answered without a map")
+            }
 
             Op::Push { shard, tag, writer, claims, tables_version, batch } => {
                 self.submit_or_relay(

@@ -19,6 +19,8 @@ const LEASE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Filling {
     next_number: u64,
+    /// That of the history which is to begin.
+    first_index: u64,
     has_ended: bool,
     until: Time,
 }
@@ -32,8 +34,8 @@ impl Filling {
         state
     }
 
-    pub(crate) fn new(now: Time) -> Self {
-        Self { next_number: 0, has_ended: false, until: now + LEASE }
+    pub(crate) fn new(now: Time, first_index: u64) -> Self {
+        Self { next_number: 0, first_index, has_ended: false, until: now + LEASE }
     }
 
     pub(crate) fn has_ended(&self) -> bool {
@@ -73,6 +75,7 @@ impl Filling {
             )
             .map(|()| machine.fill_rows(env, out, memory, batch)),
             FillContent::Writers(writers) => machine.fill_writers(writers, session_bytes).map(|()| true),
+            FillContent::Origin(origin) => machine.continue_from(origin, self.first_index).map(|()| true),
             FillContent::End => Ok(true),
         };
         Some(match is_taken {
@@ -96,7 +99,7 @@ mod tests {
     #[test]
     fn parcels_count_once_and_in_order() {
         let Scene { env, mut out, mut memory, mut machine, meta, .. } = Scene::new();
-        let mut filling = Filling::new(env.now);
+        let mut filling = Filling::new(env.now, 0);
         let results = [1, 0, 0, 1].map(|number| {
             let end = Fill { shard: SHARD, replica: meta.id, number, content: FillContent::End };
             (filling.fill(&env, &mut out, &mut memory, &mut machine, end, 0).is_some(), filling.has_ended())

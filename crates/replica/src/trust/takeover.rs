@@ -135,6 +135,7 @@ impl Takeover {
         let has_all = |last: &&Position| last.index >= view.machine.last_visible() && view.has_entry(**last);
         let needed = view.env.majority() - 1;
         view.shard() != ShardId::CATALOG
+            && self.order.source != Source::Snapshot
             && survivors.len() >= needed
             && survivors.iter().filter(has_all).count() < needed
     }

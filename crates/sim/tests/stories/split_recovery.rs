@@ -198,7 +198,7 @@ fn a_child_that_goes_back_to_its_fill_stays_closed_until_a_snapshot_is_given() {
         world.run_for(ms(8000));
         assert_eq!(Vec::from_iter(plan(world).closed.iter().map(|it| it.shard)), [CHILD]);
 
-        let options = RecoveryOptions { from_snapshot: true, ..RecoveryOptions::default() };
+        let options = RecoveryOptions { snapshot: Some(Default::default()), ..RecoveryOptions::default() };
         let (plan, map) = world.watch_and_plan(&options).unwrap();
         let mut restart = plan.restarts.into_iter().find(|it| it.shard == CHILD).unwrap();
         // There the snapshot must take the place of a replica.

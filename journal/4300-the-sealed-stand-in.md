@@ -56,7 +56,7 @@ call by which PyTorch invalidates the outputs of a CUDA graph, and give it back 
 now also in a list of one. `clip_grad_norm_(collection.parameters())` is taken to mean all of its tables.
 
 **Sizes.** `numel()` cannot raise, since every framework counts parameters. Refusing all scaling after any count would refuse `grad /= steps` in most programs. So an unknown size is an
-`int` that notes when it enters a formula, and scaling by hand raises from then on. This does not close the gap: Python evaluates `0.1 * size` without asking it, and a sum of sizes is a plain number.
+`int` that raises as a divisor or under a power. If it becomes a float, scaling by hand raises from then on. This does not close the gap: Python evaluates `0.1 * size` without asking it, and a sum of sizes is a plain number.
 
 **The pipeline.** The prototype waited for the last push before the step, which covers an outage, but not another error after the dense layers have stepped. Every optimizer now reports the end of
 its step to the pipeline, which repeats a step only if nothing has moved, or if `CombinedOptimizer` will leave those parts out.

@@ -96,10 +96,7 @@ def test_a_view_of_a_gradient_is_not_read_after_a_change(counter: Embedding) -> 
 FORMULAS: dict[str, Callable[[Any], Any]] = {
     "numel": lambda it: it.numel(),
     "a root": lambda it: math.sqrt(it.numel()),
-    "a power": lambda it: 0.1 * it.shape[0] ** 0.5,
     "a fraction": lambda it: it.numel() * 0.5,
-    "a tensor's quotient": lambda it: torch.ones(()) / it.shape[0],
-    "an inverse": lambda it: 1 / it.size(0),
 }
 
 
@@ -116,6 +113,18 @@ def test_a_factor_from_the_size_before_the_pass_is_refused(
         with pytest.raises(RuntimeError, match="no number of rows"):
             refused()
     assert row(counter) == 0
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [lambda it: it.shape[0] ** 0.5, lambda it: 1 / it.size(0), lambda it: it.grad.norm() / it.grad.numel()],
+)
+def test_no_mean_or_root_is_taken_with_a_size_that_is_unknown(counter: Embedding, formula: Any) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    counter(IDS).backward()
+    for refused in lambda: formula(counter.stand_in), optimizer.step:
+        with pytest.raises(RuntimeError, match="no number of rows"):
+            refused()
 
 
 def test_a_count_of_the_parameters_does_not_hinder_scaling(counter: Embedding) -> None:

@@ -18,6 +18,7 @@ from embedps.torch._held import Held
 from embedps.torch._sealed import (
     ALIASES,
     LIKES,
+    NO_SIZE,
     SHAPES,
     WAY_OUT,
     Sealed,
@@ -185,7 +186,8 @@ def _are_one(first: Any, second: Any) -> bool:
 def _norm(name: str, func: Any, given: Any, rest: list[Any], kwargs: Any) -> Any:
     order: Any = next((it for it in (*rest[:1], kwargs.get("ord"), kwargs.get("p")) if it is not None), "fro")
     # Those would be norms of each row, or of the matrix as an operator.
-    if rest[1:] or kwargs.get("dim") is not None or (name == "linalg_norm" and order != "fro"):
+    has_dims = rest[1:] or kwargs.get("dim") is not None or kwargs.get("keepdim")
+    if has_dims or (name == "linalg_norm" and order != "fro"):
         return NotImplemented
     if order == "nuc" or (order := 2.0 if order == "fro" else float(order)) <= 0:
         return NotImplemented
@@ -200,7 +202,11 @@ def _norm(name: str, func: Any, given: Any, rest: list[Any], kwargs: Any) -> Any
 def _change(name: str, func: Any, args: Any, kwargs: Any) -> Any:
     """The parameter's own gradient takes the place of ours in the call, and so passes an overflow on."""
     name = name.removeprefix("_foreach_")
-    if name == "__setitem__" and _is_all(args[1]) and isinstance(args[2], int | float) and args[2] == 0:
+    # The second half of `grad.data /= 2`.
+    if name == "data=" and args[0] is args[1]:
+        return None
+    is_fill = name == "fill_" or (name == "__setitem__" and _is_all(args[1]))
+    if is_fill and isinstance(args[-1], int | float) and args[-1] == 0:
         name, func, args = "zero_", Tensor.zero_, args[:1]
     if name not in _CHANGES or find(Sealed, (args[1:], kwargs)) is not None:
         return NotImplemented
@@ -244,10 +250,7 @@ def _scale(held: Held, factor: float | Tensor, divides: bool) -> None:
     if isinstance(factor, UnknownSize):
         factor.note_use()
     if held.is_size_used and not _norms.is_clipping_all():
-        held.refuse(
-            "were scaled by a factor that may come from the size of their stand_in, but a table has no "
-            "number of rows; leave out the parameters named stand_in where you compute with sizes"
-        )
+        held.refuse(f"were scaled by a factor that may come from the size of their stand_in, but {NO_SIZE}")
     held.scale(factor, divides)
 
 

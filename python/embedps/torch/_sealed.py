@@ -16,6 +16,9 @@ WAY_OUT = (
     "they can be clipped with torch.nn.utils, scaled by mul_ and div_, and cleared; for anything else leave "
     "out the parameters named stand_in, and work on the module's output"
 )
+NO_SIZE = (
+    "a table has no number of rows; leave out the parameters named stand_in where you compute with sizes"
+)
 _NO_MEMORY = (
     "a stand_in and its gradient have no memory, since the rows are on the servers; leave out the parameters "
     "named stand_in"
@@ -87,20 +90,12 @@ def read_shape(held: Held, name: str, func: Any, args: Any, kwargs: Any) -> Any:
     return torch.Size(sizes) if isinstance(answer, torch.Size) else sizes[(*args[1:], *kwargs.values())[0]]
 
 
-def _noting_use(method: Callable[..., Any], kinds: Any = object) -> Callable[..., Any]:
-    def noting(size: "UnknownSize", *others: Any) -> Any:
-        if all(isinstance(it, kinds) for it in others):
-            size.note_use()
-        return method(size, *others)
-
-    return noting
-
-
 class UnknownSize(int):
     """A number of rows or of elements. It may be shown, compared, added up and multiplied by whole numbers.
 
-    Once it has been in any other formula, the module's gradients cannot be scaled by a factor of their own,
-    however much later that is. Python does not ask it if a float stands to its left.
+    It cannot be a divisor, the base of a power or a tensor's factor. It may become a float, as for a count in
+    millions, but then the module's gradients cannot be scaled by a factor of their own, however much later
+    that is. Python does not ask it if a float stands to its left.
     """
 
     _held: Held
@@ -115,21 +110,28 @@ class UnknownSize(int):
     def note_use(self) -> None:
         self._held.is_size_used = True
 
+    def _refuse(self, *_: Any) -> NoReturn:
+        refuse_use(
+            self._held, f"the size of the stand_in of {self._held.names} is in a formula, but {NO_SIZE}"
+        )
+
+    __pow__ = __rtruediv__ = _refuse
+
+    def __float__(self) -> float:
+        self.note_use()
+        return float(int(self))
+
+    def __mul__(self, other: Any) -> Any:
+        if isinstance(other, float):
+            self.note_use()
+        return super().__mul__(other)
+
     @classmethod
     @torch.compiler.disable
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        def plain(size: UnknownSize) -> int:
-            if any(it in name_of(func) for it in ("mul", "div", "pow")):
-                size.note_use()
-            return int(size)
-
-        args, kwargs = _replace_sizes((args, kwargs or {}), plain)
+        is_formula = any(it in name_of(func) for it in ("mul", "div", "pow"))
+        args, kwargs = _replace_sizes((args, kwargs or {}), cls._refuse if is_formula else int)
         return func(*args, **kwargs)
-
-    __float__ = _noting_use(int.__float__)
-    __pow__ = _noting_use(int.__pow__)
-    __rtruediv__ = _noting_use(int.__rtruediv__)
-    __mul__ = _noting_use(int.__mul__, float)
 
 
 def _replace_sizes(value: Any, plain: Callable[[UnknownSize], int]) -> Any:

@@ -48,7 +48,18 @@ What has only a part of the rows, such as a damaged checkpoint, competes with no
 `crates/model/src/sources` calls the product's `Ancestry`. It adds what the first model left out: uncommitted ends, a split,
 snapshots that lack a table, pushes between the plan and the stop, and a crash of the command after any step.
 
-Eight simpler rules fail in it, among them counts, indexes without reigns, and no second look after the stop.
+| Besides two pushes, a snapshot and lost disks | States | Result |
+|---|---|---|
+| Three runs | 225,140 | Holds. |
+| Two runs, an election, an uncommitted end and a crash | 1,129,396 | Holds. |
+| Two runs, a split and a crash | 306,610 | Holds. |
+| Two runs, a rollback of two disks and a crash | 175,041 | Holds. |
+
+Counts, indexes without reigns, trust in a snapshot that lacks a table, and no second look after the stop each lose a push. Leaving out
+Raft's rule, the retiring replica's commit, the last update or the child's ancestors each asks needlessly.
+
+The second check failed at first, by a fault of the model: two followers went on in the reign of a leader that had been stopped, and
+gave its uncommitted entry's position to another push.
 
 ## What it costs
 

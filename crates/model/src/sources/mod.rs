@@ -117,10 +117,9 @@ impl Rules {
         let push = 1 << left.pushes;
         let pushed = state.head.with(Entry { is_update: true, ..state.head.last() }, push);
         // A leader with an entry under way has to be deposed before the others go on.
-        let is_calm = !state
-            .nodes
-            .iter()
-            .any(|it| it.votes && it.copy.as_ref().is_some_and(|it| it.log.len() > state.head.log.len()));
+        let is_under_way =
+            |it: &Replica| it.last().reign == state.head.last().reign && it.log.len() > state.head.log.len();
+        let is_calm = !state.nodes.iter().flat_map(|it| &it.copy).any(is_under_way);
         for pair in pairs {
             if left.pushes > 0 && is_calm {
                 let next = state.after(|it| {

@@ -4,6 +4,7 @@
 
 mod demotion;
 mod last_voter;
+mod parking;
 mod probation;
 mod search;
 mod sources;

@@ -37,5 +37,5 @@ def test_recover_keeps_the_replica_that_its_plan_starts_from(start_cluster: Star
             node.start()
         eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     force = ["--force", "all"] if case in ("forced", "every_disk") else []
-    print(cluster.run("recover", "--yes", *force))
+    print(cluster.run("recover", "--yes", *force, f"--keep=catalog={next(iter(old_disks))}"))
     assert values(cluster) == {5}

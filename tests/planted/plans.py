@@ -14,6 +14,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "other-lines-table-dropped",
+        "A shard drops a table that the kept line of maps has never known.",
+        [Edit(f"{REPLICA}/leader/tables.rs", "map.judge(&claim) != Verdict::Replaced", "@ || true")],
+        story(
+            "tables",
+            "a_shard_parks_a_table_if_the_operator_keeps_the_other_line",
+            "recover has dropped a table",
+        ),
+    ),
+    Bug(
         "half-loaded-shard-opens",
         "`recover --from` begins a shard whose rows have not all arrived.",
         [Edit(f"{REPLICA}/node/orders.rs", "replica.is_filled()", "(@ || true)")],

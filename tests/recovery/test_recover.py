@@ -61,7 +61,7 @@ def test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know(start_clus
     done = cluster.run("recover", "--yes", "--force", "catalog", check=False)
     assert done.returncode == 1 and "cannot recover 0: it still serves" in done.stderr, done
     network.heal()
-    plan = cluster.run("recover", "--yes").stdout
+    plan = cluster.run("recover", "--yes", f"--keep=catalog={others[0]}").stdout
     assert "counts" in [table["name"] for table in cluster.status()["tables"]], f"a table is lost. {plan}"
     assert values(cluster) == {3}
 

@@ -1,5 +1,6 @@
 """`recover` decides nothing that is the operator's to decide, and by itself loses no acknowledged push."""
 
+import re
 import time
 from pathlib import Path
 
@@ -123,20 +124,12 @@ def test_the_operator_chooses_between_two_learning_rates(start_cluster: StartClu
         node.start()
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
 
-    for arguments, complaint in [
-        ([], "--lr counts=RATE"),
-        (["--lr", "count=1"], 'no rate of a table "count"'),
-        (["--lr", "counts=-1"], "not negative"),
-        (["--lr", "counts=nan"], "finite"),
-        (["--lr", "counts"], "users=0.05"),
-        (["--lr", "counts=1", "--lr", "counts=2"], "twice"),
-    ]:
-        done = cluster.run("recover", "--yes", *arguments, check=False)
-        assert done.returncode and complaint in done.stderr, done
-        assert arguments or "0.25 and 0.5" in done.stdout
+    done = cluster.run("recover", "--yes", check=False)
+    assert done.returncode and "--keep catalog=" in done.stderr, done
     assert cluster.status()["catalog"]["halted"]
 
-    cluster.run("recover", "--yes", "--lr", f"counts={chosen}")
+    (node,) = re.findall(rf"the map on ([^, ]+).*lr {chosen}", done.stdout)
+    cluster.run("recover", "--yes", "--keep", f"catalog={node}")
     with cluster.connect() as client:
         table = client.table("counts", timeout=PATIENCE_S)
         ids = IDS[table.shard_of(IDS) == sound]

@@ -536,7 +536,7 @@ def test_recover_of_the_catalog_prefers_a_committed_map_to_a_deposed_leaders_log
 
 def test_recover_keeps_the_tables_of_a_map_with_a_lower_version(start_cluster: StartCluster) -> None:
     """The catalog returns on old disks, and makes so many changes that its map passes the true one.
-    The true map's table has rows in sound shards, so `recover` must keep it, and the new table too."""
+    The true map's table has rows in sound shards, so `recover` must ask, and lose neither table."""
     cluster = start_cluster(6, shards=4)
     others, sound = roll_the_catalog_back(cluster, changes=0)
     with cluster.connect() as client:
@@ -549,7 +549,9 @@ def test_recover_keeps_the_tables_of_a_map_with_a_lower_version(start_cluster: S
     eventually(lambda: all(cluster.status()["shards"][it]["healthy"] for it in sound), "the sound shards")
     before = [cluster.status()["shards"][it]["rows"] for it in sound]
 
-    plan = cluster.run("recover", "--yes").stdout
+    assert cluster.run("recover", "--yes", check=False).returncode
+    plan = cluster.run("recover", "--yes", f"--keep=catalog={others[0]}").stdout
+    cluster.run("tables", "adopt", "new", "--empty")
     assert {table["name"] for table in cluster.status()["tables"]} == {"counts", "other", "new"}, plan
     with cluster.connect() as client:
         assert all(before) and (counts(client).pull(IDS, PATIENCE_S) == 3).sum() == sum(before), plan

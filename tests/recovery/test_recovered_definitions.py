@@ -1,6 +1,5 @@
-"""`recover` of the catalog undoes no change to a table that some node remembers, unless its plan says so."""
+"""`recover` of the catalog keeps one line's definitions, and no shard deletes rows for them unconfirmed."""
 
-import re
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,7 +8,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 from test_rollbacks import save
 
@@ -17,8 +16,9 @@ IDS = np.arange(20_000)
 Change = Callable[[embedps.Client], object]
 
 
-def fork(cluster: Cluster, forgotten: Change, later: Change) -> None:
-    """The catalog's nodes forget one change, and make another before the other nodes are back."""
+def fork(cluster: Cluster, forgotten: Change, later: Change) -> tuple[str, str]:
+    """The catalog's nodes forget one change, and make another before the other nodes are back.
+    Returns the options that keep the forgotten line, and the later one."""
     others = cluster.replicas(sound := shard_apart_from_the_catalog(cluster))
     old_disks = save([node for node in cluster.nodes if node not in others])
     with cluster.connect() as client:
@@ -33,6 +33,15 @@ def fork(cluster: Cluster, forgotten: Change, later: Change) -> None:
         node.start()
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     eventually(lambda: cluster.status()["shards"][sound]["healthy"], "the sound shard")
+    return keep(others[0]), keep(next(iter(old_disks)))
+
+
+def keep(node: Node) -> str:
+    return f"--keep=catalog={node}"
+
+
+def rows(cluster: Cluster, shard: int) -> int:
+    return int(cluster.status()["shards"][shard]["rows"])
 
 
 def warm_up(table: embedps.Table) -> None:
@@ -51,7 +60,10 @@ def values(table: embedps.Table, shard: int) -> set[float]:
 
 
 @pytest.mark.parametrize("alters_too", [False, True], ids=["one line alters", "both lines alter"])
-def test_a_lifetime_that_was_lifted_deletes_no_rows(start_cluster: StartCluster, alters_too: bool) -> None:
+@pytest.mark.parametrize("keeps_lifted", [False, True], ids=["other line kept", "its line kept"])
+def test_a_lifetime_that_was_lifted_deletes_no_rows(
+    start_cluster: StartCluster, alters_too: bool, keeps_lifted: bool
+) -> None:
     sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
     with cluster.connect() as client:
         client.table("t", 1, lifetime=embedps.Lifetime(max_rows=2000, expire_after=2))
@@ -74,12 +86,23 @@ def test_a_lifetime_that_was_lifted_deletes_no_rows(start_cluster: StartCluster,
         if alters_too:
             eventually(alter, "the catalog to take the new lifetime")
 
-    fork(cluster, lift, later)
-    plan = cluster.run("recover", "--yes").stdout
-    assert ('"t" has several lifetimes' in plan) == alters_too
+    lifted, other = fork(cluster, lift, later)
+    plan = cluster.run("recover", "--yes", lifted if keeps_lifted else other).stdout
+    assert ('UNCONFIRMED: "t"' in plan) != keeps_lifted, plan
     with cluster.connect() as client:
         table = client.table("t", timeout=PATIENCE_S)
-        assert (table.lifetime, table.optimizer.lr, values(table, sound)) == (embedps.Lifetime(), 1, {1})
+        assert (table.lifetime == embedps.Lifetime()) == keeps_lifted
+        # A job that sets its rate confirms nothing. The new table shows when the expiry has passed.
+        table.set_lr(0.5, timeout=PATIENCE_S)
+        fill(clock := client.table("clock", 1, lifetime=embedps.Lifetime(expire_after=3)), sound)
+        eventually(lambda: values(clock, sound) == {0}, "younger rows to expire")
+        assert values(table, sound) == {1}
+    assert cluster.status()["unconfirmed"] == ([] if keeps_lifted else ["t"])
+    if not keeps_lifted:
+        assert "tables confirm" in cluster.run("status", check=False).stdout
+        cluster.run("tables", "confirm", "t")
+        eventually(lambda: rows(cluster, sound) <= 1500, "the lifetime to hold")
+        assert cluster.status()["unconfirmed"] == []
 
 
 @pytest.mark.parametrize("sets_rate", [False, True], ids=["as created", "with a rate"])
@@ -99,17 +122,22 @@ def test_a_bound_that_the_rollback_undid_deletes_no_later_rows(
         warm_up(client.table("t" if sets_rate else "other", 1, timeout=PATIENCE_S))
         fill(client.table("t", timeout=PATIENCE_S), near)
 
-    fork(cluster, bound, train)
-    plan = cluster.run("recover", "--yes").stdout
+    bounded, _ = fork(cluster, bound, train)
+    plan = cluster.run("recover", "--yes", bounded).stdout
     cluster.wait_healthy()
+    for node in cluster.replicas(near):
+        node.restart()
+        cluster.wait_healthy()
     cluster.verify()
     with cluster.connect() as client:
         table = client.table("t", timeout=PATIENCE_S)
-        assert (values(table, near), table.lifetime) == ({1}, embedps.Lifetime())
-    assert '"t" has several lifetimes' in plan
+        assert values(table, near) == {1} and 'UNCONFIRMED: "t"' in plan
+        table.alter(lifetime=embedps.Lifetime(max_rows=4000), timeout=PATIENCE_S)
+    eventually(lambda: rows(cluster, near) <= 2000, "an alter to count as a confirmation")
+    assert cluster.status()["unconfirmed"] == []
 
 
-def test_a_chosen_name_is_taken_from_a_namesake_with_more_rows(start_cluster: StartCluster) -> None:
+def test_a_namesake_with_more_rows_does_not_take_the_kept_lines_name(start_cluster: StartCluster) -> None:
     """The rollback undoes a rename, so a job that restarts creates the new name anew."""
     sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
     with cluster.connect() as client:
@@ -120,9 +148,11 @@ def test_a_chosen_name_is_taken_from_a_namesake_with_more_rows(start_cluster: St
         ids = IDS[table.shard_of(IDS) == sound][:50]
         table.assign(ids, np.full((len(ids), 1), 2, np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
 
-    fork(cluster, rename, lambda client: fill(client.table("live", 1, timeout=PATIENCE_S), 1 - sound))
-    (table_id,) = re.findall(r"--name (\d+)=NAME", cluster.run("recover", "--yes", check=False).stdout)
-    assert 'It gets "live"' in cluster.run("recover", "--yes", f"--name={table_id}=live").stdout
+    renamed, _ = fork(cluster, rename, lambda it: fill(it.table("live", 1, timeout=PATIENCE_S), 1 - sound))
+    assert 'PARKED: "live"' in cluster.run("recover", "--yes", renamed).stdout
+    refused = cluster.run("tables", "adopt", "live", "--empty", check=False)
+    assert refused.returncode and "there is a table of that name" in refused.stderr, refused
+    cluster.run("tables", "adopt", "live", "other", "--empty")
     with cluster.connect() as client:
         tables = dict(client.tables(PATIENCE_S))
         assert 2 in values(tables.pop("live"), sound)
@@ -139,8 +169,10 @@ def test_a_table_stays_with_its_new_team_and_under_its_quota(start_cluster: Star
         cluster.run("quota", "feed.", "1GiB")
         fill(client.rename_table("ads.t", "feed.t", timeout=PATIENCE_S), sound)
 
-    fork(cluster, hand_over, lambda client: warm_up(client.table("other", timeout=PATIENCE_S)))
-    cluster.run("recover", "--yes")
+    handed_over, _ = fork(cluster, hand_over, lambda it: warm_up(it.table("other", timeout=PATIENCE_S)))
+    refused = cluster.run("recover", "--yes", check=False)
+    assert refused.returncode and all(it in refused.stdout for it in ("ads.t", "feed.t", "quota")), refused
+    cluster.run("recover", "--yes", handed_over)
     with cluster.connect() as client:
         assert set(client.tables(PATIENCE_S)) == {"other", "feed.t"}
         assert values(client.table("feed.t"), sound) == {1}
@@ -157,21 +189,21 @@ def test_the_operator_chooses_between_two_names(start_cluster: StartCluster, kee
     def swap(client: embedps.Client) -> None:
         fill(client.rename_table("trial", "live", swap=True, timeout=PATIENCE_S), sound, 2)
 
-    fork(cluster, swap, lambda client: [warm_up(it) for it in client.tables(PATIENCE_S).values()])
-    refused = cluster.run("recover", "--yes", check=False)
-    first, second = re.findall(r"--name (\d+)=NAME", refused.stdout)
-    assert refused.returncode and '"live" and "trial"' in refused.stdout
+    swapped, other = fork(
+        cluster, swap, lambda client: [warm_up(it) for it in client.tables(PATIENCE_S).values()]
+    )
     for choices, complaint in [
-        ([f"{first}=live", f"{second}=live"], "two tables"),
-        ([f"{first}=live", f"{second}=third"], "choose one"),
-        ([f"{first}=live", f"{first}=trial"], "twice"),
-        (["0=live"], "no name of a table"),
-        (["live"], "1234=users"),
+        ([], "--keep catalog="),
+        (["--keep=catalog=nowhere:1"], "--keep catalog="),
+        ([swapped, other], "two sources"),
     ]:
-        refused = cluster.run("recover", "--yes", *(f"--name={it}" for it in choices), check=False)
+        refused = cluster.run("recover", "--yes", *choices, check=False)
         assert refused.returncode and complaint in refused.stderr, refused
+    assert cluster.status()["catalog"]["halted"]
+    assert (
+        'CHECK: "live", "trial"' in cluster.run("recover", "--yes", swapped if keeps_swap else other).stdout
+    )
     names = ["trial", "live"] if keeps_swap else ["live", "trial"]
-    cluster.run("recover", "--yes", f"--name={first}={names[0]}", f"--name={second}={names[1]}")
     with cluster.connect() as client:
         assert [values(client.table(name, timeout=PATIENCE_S), sound) for name in names] == [{1}, {2}]
 

@@ -1,4 +1,4 @@
-"""A table that `recover` of the catalog brings back can be used as soon as it is listed."""
+"""A table of the line that `recover` keeps can be used on every shard as soon as it is listed."""
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +13,7 @@ from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from slow_disks import slow_syncs
 from tallies import count, tally
 from test_recover_plans import IDS, counts, reboot_onto, roll_the_catalog_back, shard_apart_from_the_catalog
+from test_recovered_definitions import keep
 from test_rollbacks import save
 from test_tombstones import forget, position, train, use_three_names
 
@@ -30,7 +31,7 @@ def test_recover_waits_until_the_shards_have_its_tables(start_cluster: StartClus
     with ExitStack() as slow:
         for node in others:
             slow.enter_context(slow_syncs(node, 0.4))
-        cluster.run("recover", "--yes")
+        cluster.run("recover", "--yes", keep(next(it for it in cluster.nodes if it not in others)))
         with cluster.connect() as client:
             assert not client.table("new").pull(IDS, PATIENCE_S).any()
 
@@ -68,14 +69,14 @@ def test_a_table_is_never_called_dropped_while_recover_runs(start_cluster: Start
                 tables = {}
                 with suppress(embedps.ShardUnavailable):
                     tables = worker.tables(timeout=0.1 if recovering.running() else PATIENCE_S)
-                if len(tables) == 9 and call == "pull":
+                if "new" in tables and call == "pull":
                     assert not tables["new"].pull(ids, PATIENCE_S).any()
-                elif len(tables) == 9:
+                elif "new" in tables:
                     tables["new"].push(ids, np.ones((len(ids), table.dim), np.float32)).result(PATIENCE_S)
-                return len(tables) == 9
+                return "new" in tables
 
         with ThreadPoolExecutor(1) as pool:
-            recovering = pool.submit(cluster.run, "recover", "--yes")
+            recovering = pool.submit(cluster.run, "recover", "--yes", keep(next(iter(old_disks))))
             while not recovering.done():
                 start_a_worker()
             recovering.result()
@@ -89,7 +90,8 @@ def recover_two_lines(
     new_tables: int,
     force: Sequence[str] = ("--force", "all"),
 ) -> None:
-    """The catalog goes back to these disks, and creates tables before the sound shard's nodes return."""
+    """The catalog goes back to these disks, and creates tables before the sound shard's nodes return.
+    If it has created any, its line is kept."""
     cluster.verify()
     others = cluster.replicas(shard)
     for node in others:
@@ -102,7 +104,7 @@ def recover_two_lines(
         node.start()
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     eventually(lambda: cluster.status()["shards"][shard]["healthy"], "the sound shard")
-    cluster.run("recover", *force, "--yes")
+    cluster.run("recover", *force, "--yes", keep(next(iter(old_disks)) if new_tables else others[0]))
 
 
 @pytest.mark.filterwarnings("ignore::embedps.PushesLost")
@@ -119,12 +121,14 @@ def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
         cluster.run("snapshot", str(tmp_path / "snapshot"))
         old_disks = save([node for node in cluster.nodes if node not in others])
         cluster.run("restore", str(tmp_path / "snapshot"))
+        table = reader.table("counts", timeout=PATIENCE_S)
         # The other shard goes back to before the restore.
         recover_two_lines(cluster, old_disks, shard, new_tables=1, force=["--force", "all", "--empty"])
-        (aside,) = (it for name, it in reader.tables(PATIENCE_S).items() if name.startswith("counts."))
-        assert [set(it.pull(ids, PATIENCE_S).flat) for it in (table, aside)] == [{1}, {0}]
-        with pytest.raises(embedps.TableRestored):
-            table.push(ids, minus_ones)
+        assert set(reader.tables(PATIENCE_S)["counts"].pull(ids, PATIENCE_S).flat) == {0}
+        with pytest.raises(embedps.Error, match="dropped"):
+            table.pull(ids, PATIENCE_S)
+        cluster.run("tables", "adopt", "counts", "restored", "--empty")
+        assert set(reader.table("restored", timeout=PATIENCE_S).pull(ids, PATIENCE_S).flat) == {1}
 
 
 def test_a_writer_stays_forgotten_though_the_newest_map_is_of_another_line(

@@ -88,16 +88,10 @@ impl Orders<'_> {
         for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest, Wave::Refilled] {
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
             let mut rewound = Rewound::default();
-            if let (Wave::Refilled, Some(first), Some(backup)) = (wave, restarts.first(), self.backup) {
-                rewound = Rewound::find(
-                    self.admin,
-                    self.map,
-                    self.settled,
-                    &first.all_tables(self.map),
-                    backup,
-                    &restarts,
-                )
-                .await?;
+            if let (Wave::Refilled, Some(_), Some(backup)) = (wave, restarts.first(), self.backup) {
+                rewound =
+                    Rewound::find(self.admin, self.map, self.settled, &self.map.tables, backup, &restarts)
+                        .await?;
                 rewound.text().iter().for_each(|text| progress(text));
                 progress("loading the snapshot");
             }

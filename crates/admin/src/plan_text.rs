@@ -141,9 +141,9 @@ impl Restart {
         }
         match self.source {
             _ if self.shard == ShardId::CATALOG => format!(
-                "start anew on {node}, from the newest map that a node holds.\n    \
-                 MAY LOSE: tables created, restored or dropped since that map, with their rows.\n    \
-                 A later `alter` or rename that no node knows of is undone, and the old lifetime then deletes rows."
+                "start anew on {node}, from the newest map of the line that is kept.\n    \
+                 MAY LOSE: later changes of tables. A shard parks the tables that this map lacks.\n    \
+                 A later `alter` that no shard knows of is undone, and the old lifetime then deletes rows."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
@@ -207,6 +207,9 @@ impl Restart {
 
 impl fmt::Display for RecoveryPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.lines.is_undecided {
+            return self.lines.fmt(f);
+        }
         if !self.forks.is_empty() {
             return self.forks.iter().try_for_each(|fork| write!(f, "{fork}"));
         }
@@ -231,22 +234,7 @@ impl fmt::Display for RecoveryPlan {
             {
                 writeln!(f, "ALSO LOSES: the restored or cloned rows of {tables}, however old.")?;
             }
-            if !self.kept_tables.is_empty() {
-                let names = self.kept_tables.join(", ");
-                writeln!(
-                    f,
-                    "The nodes' maps and checkpoints differ in their tables, so those of all are kept. Look at: {names}."
-                )?;
-            }
-            self.names.iter().try_for_each(|name| writeln!(f, "{name}"))?;
-            self.merged_settings.iter().try_for_each(|setting| writeln!(f, "{setting}"))?;
-            for (prefix, bytes) in &self.quotas {
-                writeln!(
-                    f,
-                    "The maps differ in the quota of {prefix}, so it gets the lowest: {bytes} bytes."
-                )?;
-            }
-            self.rates.iter().try_for_each(|rate| writeln!(f, "{rate}"))?;
+            write!(f, "{}", self.lines)?;
             let mut counted = self.restarts.iter().filter(|it| {
                 it.shard != ShardId::CATALOG && it.source != Source::Snapshot && !it.remains.is_empty()
             });

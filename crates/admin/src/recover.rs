@@ -22,7 +22,7 @@ use crate::restart::STURDY_VOTERS;
 use crate::text::group_names;
 use crate::{
     Admin, Backup, Error, Force, GroupStatus, PARALLEL_REQUESTS, RETRY_PAUSE, RecoveryOptions, RecoveryPlan,
-    Restart, Silences, Status, Survey, rival_maps, without_repeats,
+    Restart, Silences, Status, Survey, without_repeats,
 };
 
 /// Together, several times the longest election.
@@ -60,9 +60,10 @@ impl Admin {
         let mut watch = Vec::new();
         loop {
             watch.push(survey.reports.clone());
-            let mut plan = RecoveryPlan::draw_with(&survey.map, &watch, options);
+            let plan = RecoveryPlan::draw_with(&survey.map, &watch, options);
             if watch.len() == WATCH_SURVEYS || plan == RecoveryPlan::default() {
-                self.complete(&mut plan, options, &survey).await?;
+                let (plan, _) = self.draw_among_maps(&survey, &watch, options).await?;
+                check_plan(&plan, options, &survey.silences)?;
                 return Ok(plan);
             }
             sleep(WATCH_PAUSE).await;
@@ -70,35 +71,18 @@ impl Admin {
         }
     }
 
-    /// Adds what only the nodes' maps tell, and fails if the plan must not be carried out. Returns the map for its orders.
-    async fn complete(
+    /// Fetches the maps of other lines. Returns the plan, and the map for its orders.
+    async fn draw_among_maps(
         &self,
-        plan: &mut RecoveryPlan,
+        Survey { map, reports, .. }: &Survey,
+        watch: &[crate::Reports],
         options: &RecoveryOptions,
-        survey: &Survey,
-    ) -> Result<Arc<ClusterMap>, Error> {
-        let Survey { map, reports, silences } = survey;
-        spare_the_living(plan, silences)?;
-        let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| options.force.covers(*id)).collect();
-        if !loading.is_empty() {
-            return Err(Error::Invalid(format!(
-                "nothing was changed: a replica of {} is still loading, and may be the best. Wait until `embedps \
-                 status` shows none that is, and {AGAIN}",
-                group_names(&loading)
-            )));
+    ) -> Result<(RecoveryPlan, Arc<ClusterMap>), Error> {
+        let mut others = Vec::new();
+        for node in RecoveryPlan::holders_of_other_maps(map, reports) {
+            others.push(self.map_of(node, Callee::Member(Some(map.cluster))).await?);
         }
-        let mut merged = map.clone();
-        if plan.restarts.iter().any(|restart| restart.shard == ShardId::CATALOG) {
-            let mut others = Vec::new();
-            for node in rival_maps::holders(map, reports) {
-                others.push(self.map_of(node, Callee::Member(Some(map.cluster))).await?);
-            }
-            plan.keep_tables(map, &others, reports, options);
-            for rival in rival_maps::open_rivals(map, &others) {
-                Arc::make_mut(&mut merged).keep_forgotten_writers(rival);
-            }
-        }
-        Ok(merged)
+        Ok(RecoveryPlan::draw_among(map, &others, watch, options))
     }
 
     /// Starts the plan's groups anew, and waits until they serve and the map says so. **It may lose acknowledged pushes.**
@@ -112,8 +96,8 @@ impl Admin {
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
+        plan.lines.check(options)?;
         plan.check_forks()?;
-        plan.check_choices(options)?;
         let mut progress = without_repeats(progress);
         let deadline = Cell::new(Instant::now() + timeout);
         let leap_at = (options.force == Force::All).then(|| UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -132,14 +116,7 @@ impl Admin {
             |node: &&Address| run.restarts.iter().any(|restart| restart.given_up.contains(node));
         let dead =
             plan.dead.iter().filter(is_given_up).filter(|node| run.map.nodes.contains_key(node)).collect();
-        let result = self.see_through(run, dead, &plan.waiting, &deadline, &mut progress).await;
-        // Even after a failure, since the map that had them may be gone by the next run.
-        for (prefix, bytes) in &plan.quotas {
-            if let Err(error) = self.set_quota(prefix.clone(), Some(*bytes)).await {
-                progress(&format!("a quota is NOT SET ({error}); run `embedps quota {prefix} {bytes}`"));
-            }
-        }
-        result
+        self.see_through(run, dead, &plan.waiting, &deadline, &mut progress).await
     }
 
     /// Fails if none was given. Otherwise it also returns whether all were carried out.
@@ -175,18 +152,20 @@ impl Admin {
         let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
         let (leaps, options) = (options.force == Force::All, RecoveryOptions { force, ..options.clone() });
         let mut survey = self.survey_by(Op::InspectAncestry).await?;
-        let mut present =
-            RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &options);
+        let (mut present, map) =
+            self.draw_among_maps(&survey, std::slice::from_ref(&survey.reports), &options).await?;
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
         spare_the_living(plan, &survey.silences)?;
-        survey.map = self.complete(&mut present, &options, &survey).await?;
+        check_plan(&present, &options, &survey.silences)?;
+        present.lines.check(&options)?;
+        survey.map = map;
         // Any node can take a snapshot's rows, so the one that has been chosen stays.
         for (now, accepted) in present.restarts.iter_mut().zip(&plan.restarts) {
             if now.source == Source::Snapshot && survey.reports.contains_key(&accepted.node) {
                 now.node.clone_from(&accepted.node);
             }
         }
-        if (&present.rates, &present.names) != (&plan.rates, &plan.names)
+        if !present.lines.emptied.is_subset(&plan.lines.emptied)
             || present.restarts.len() < plan.restarts.len()
             || !present
                 .restarts
@@ -219,10 +198,7 @@ impl Admin {
             let before = failed(it.shard).zip(map.placement(it.shard));
             before.is_some_and(|(failed, placement)| it.repeats(failed, &placement.target))
         };
-        let is_plain = plan.closed.is_empty()
-            && plan.forks.is_empty()
-            && plan.kept_tables.is_empty()
-            && plan.quotas.is_empty();
+        let is_plain = plan.closed.is_empty() && plan.forks.is_empty() && plan.lines == Default::default();
         if plan.restarts.is_empty() || !is_plain || !plan.restarts.iter().all(is_repeat) {
             return Ok(false);
         }
@@ -330,9 +306,9 @@ impl Admin {
         }
     }
 
-    /// Until a shard has saved the recovered tables, it takes those that have come back for dropped.
+    /// Until a shard has saved the recovered tables, it takes those that it lacks for dropped.
     /// One that can save nothing now is no reason to fail: it takes them before its next push.
-    async fn spread_tables(&self, map: &Arc<ClusterMap>, status: &Status) {
+    pub(crate) async fn spread_tables(&self, map: &Arc<ClusterMap>, status: &Status) {
         let shards = status.shards.iter().filter(|it| it.takes_pushes || it.healthy);
         let Some(routes) = WorkerMap::of(map) else { return };
         let ask = async |shard: &GroupStatus| {
@@ -363,6 +339,20 @@ impl Admin {
         }
         Ok(())
     }
+}
+
+/// Fails if the plan must not be carried out.
+fn check_plan(plan: &RecoveryPlan, options: &RecoveryOptions, silences: &Silences) -> Result<(), Error> {
+    spare_the_living(plan, silences)?;
+    let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| options.force.covers(*id)).collect();
+    if !loading.is_empty() {
+        return Err(Error::Invalid(format!(
+            "nothing was changed: a replica of {} is still loading, and may be the best. Wait until `embedps \
+             status` shows none that is, and {AGAIN}",
+            group_names(&loading)
+        )));
+    }
+    Ok(())
 }
 
 /// The groups check for themselves too, but a node with the wrong secret is turned away just as this command is.

@@ -42,15 +42,6 @@ pub trait Backup {
     ) -> LocalBoxStream<'a, Result<FillContent, String>>;
 }
 
-impl Restart {
-    /// Those of the map, and those that the restart keeps.
-    pub(crate) fn all_tables(&self, map: &ClusterMap) -> TableSet {
-        let mut all = map.tables.clone();
-        self.tables.iter().for_each(|table| all.keep(table.clone()));
-        all
-    }
-}
-
 /// Spreads the shards that come from a snapshot by the nodes' memory. All those of a lost replica set may not fit on one.
 pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Reports) {
     let is_active = |node| map.nodes.get(node).is_some_and(|info| info.state == NodeState::Active);
@@ -77,7 +68,7 @@ pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Repor
 impl Orders<'_> {
     /// Sends the shard to its node, which has taken the step `Stop`.
     pub(crate) async fn refill(&self, restart: &Restart, rewound: &Rewound) -> Result<(), Error> {
-        let (shard, tables) = (restart.shard, restart.all_tables(self.map));
+        let (shard, tables) = (restart.shard, self.map.tables.clone());
         let fail = |why| {
             Error::Invalid(format!(
                 "cannot load shard {shard}, which stays closed: {why}. Mend that, and {AGAIN}"

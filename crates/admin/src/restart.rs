@@ -39,7 +39,7 @@ pub struct Restart {
     pub offer: Offer,
     /// Whether the operator has yet to name the source, so that it must not be carried out.
     pub is_undecided: bool,
-    /// For the catalog, and a shard that comes from a snapshot: the tables that are kept from other maps.
+    /// For the catalog: the tables that shards will park.
     pub tables: Vec<Table>,
     /// The highest index of the group that anyone reports.
     pub above: u64,

@@ -12,7 +12,10 @@ use serde::{Serialize, Serializer};
 use crate::group::{Group, groups};
 use crate::split::{SplitStatus, decided_ranges};
 use crate::upgrade::active_level;
-use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, placement, problems};
+use crate::{
+    EventStatus, HotIdStatus, ParkedTable, Reports, Silences, Times, lately, outliers, parked, placement,
+    problems,
+};
 
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -45,6 +48,10 @@ pub struct Status {
     pub split: Option<SplitStatus>,
     pub catalog: GroupStatus,
     pub tables: Vec<TableStatus>,
+    /// The tables that shards hold and the map lacks, since a `recover` of the catalog.
+    pub parked: Vec<ParkedTable>,
+    /// The names of those whose lifetimes some shard does not apply, since then.
+    pub unconfirmed: Vec<String>,
     /// The hottest first. `None` for a reader who may not see IDs.
     pub hot_ids: Option<Vec<HotIdStatus>>,
     /// The newest first.
@@ -211,6 +218,10 @@ impl Status {
         let shortfall = catalog.leader.as_ref().and_then(|leader| reports.get(leader)?.shortfall.clone());
         let mut problems = problems::list(map, &nodes, &groups);
         problems.extend(placement::problems(shortfall.as_ref()));
+        let parked = ParkedTable::list(map, reports, &groups);
+        let unconfirmed = parked::unconfirmed(map, reports);
+        problems.extend(parked::problems(&parked, &unconfirmed));
+        warnings.extend(parked::warning(&parked));
 
         let usage = ReplicaReport::sum_tables(groups.values().filter_map(Group::foremost));
         let tables = map
@@ -238,6 +249,8 @@ impl Status {
             split,
             catalog,
             tables: tables.collect(),
+            parked,
+            unconfirmed,
             hot_ids: Some(lately::hot_ids(map, reports)),
             events: lately::events(reports),
         }

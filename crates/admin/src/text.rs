@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use embedps_protocol::{Durability, NodeState, Phase, ShardId};
 
 use crate::lately::keep_newest;
-use crate::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
+use crate::{GroupStatus, NodeStatus, ParkedTable, ReplicaStatus, Status, TableStatus};
 
 /// Of a longer list, only this many are named.
 const MAX_NAMED: usize = 8;
@@ -64,6 +64,7 @@ impl Display for Status {
         if !self.tables.is_empty() {
             write!(f, "\n{}", tables_text(&self.tables))?;
         }
+        write!(f, "{}", parked_text(&self.parked))?;
         self.fmt_lately(f)
     }
 }
@@ -154,6 +155,28 @@ pub fn tables_text(tables: &[TableStatus]) -> String {
         ]
     });
     columns(["TABLE", "DIM", "ROWS", "MEMORY", "ADMITTED", "EVICTED", "OPTIMIZER"], lines)
+}
+
+/// As [`tables_text`], after an empty line. It is empty if there are none.
+pub fn parked_text(parked: &[ParkedTable]) -> String {
+    let lines = parked.iter().map(|it| {
+        let remarks = [
+            it.was_dropped.then(|| "the kept line has dropped it".into()),
+            (!it.lacking_shards.is_empty()).then(|| format!("not on {}", group_names(&it.lacking_shards))),
+            it.blocks.as_ref().map(|name| format!("has the ID of {name:?}")),
+        ];
+        let remarks = Vec::from_iter(remarks.into_iter().flatten()).join("; ");
+        [
+            it.id.clone(),
+            it.last_name.clone(),
+            it.dim.to_string(),
+            it.rows.to_string(),
+            ByteSize(it.bytes).to_string(),
+            remarks,
+        ]
+    });
+    let head = ["PARKED ID", "LAST NAME", "DIM", "ROWS", "MEMORY", "REMARKS"];
+    if parked.is_empty() { String::new() } else { format!("\n{}", columns(head, lines)) }
 }
 
 fn node_line(node: &NodeStatus) -> [String; 11] {

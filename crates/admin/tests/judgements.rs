@@ -4,10 +4,10 @@ mod fixtures;
 
 use std::sync::Arc;
 
-use embedps_admin::{RecoveryOptions, RecoveryPlan, Reports, Source, Status};
+use embedps_admin::{Force, RecoveryOptions, RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
-    Address, History, HistoryId, Lineage, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
-    ReplicaReport, ShardId, TableLoad,
+    Address, Change, ClusterMap, History, HistoryId, Level, Lineage, Member, NodeReport, Phase, Position,
+    Reign, Relic, ReplicaId, ReplicaReport, ShardId, TableLoad,
 };
 use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 use fixtures::{SHARD, at, map, well};
@@ -165,7 +165,7 @@ fn a_snapshot_replaces_a_half_restored_replica_unless_it_has_another_table() {
     let is_refilled = |ids: &[u64], tables_version| {
         let (mut map, mut reports) = (map(NODES), stalled(&["a"]));
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-        ids.iter().for_each(|id| map.tables.keep(Table::new(TableId(*id), format!("t{id}"), spec)));
+        ids.iter().for_each(|id| map.tables.put(Table::new(TableId(*id), format!("t{id}"), spec)));
         map.loads.insert(TableId(5), TableLoad { version: 8, restored_as: None });
         node(&mut reports, "a").replicas.iter_mut().for_each(|it| it.tables_version = Some(tables_version));
         let options = RecoveryOptions { snapshot: Some(Default::default()), ..RecoveryOptions::default() };
@@ -243,22 +243,66 @@ fn a_damaged_checkpoint_is_taken_only_if_no_sound_one_has_a_push() {
     assert_eq!(best(relic(1, 0)), ("b".into(), Source::DamagedRelic(at(300))));
 }
 
+/// A map that has gone on to `index` in its own reign. Its last decision is at `decided`.
+fn branch(reign: u32, (decided, index): (u64, u64), tables: &[(u64, &str)]) -> Arc<ClusterMap> {
+    let (mut map, spec) = (map(NODES), TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));
+    let own = |index| Position { reign: Reign(if index > 200 { reign } else { 1 }), ..at(index) };
+    [200, index].into_iter().for_each(|index| map.advance_to(own(index)));
+    map.last_decision = Some(own(decided));
+    tables.iter().for_each(|&(id, name)| map.tables.put(Table::new(TableId(id), name.into(), spec)));
+    Arc::new(map)
+}
+
+/// The nodes a, b and c hold these maps. Returns the plan, and the version of the map that it goes by.
+fn plan_among(maps: [&Arc<ClusterMap>; 3], options: &RecoveryOptions) -> (RecoveryPlan, u64) {
+    let mut reports = stalled(&["a", "b", "c"]);
+    for (report, map) in reports.values_mut().zip(maps) {
+        (report.map_version, report.map_claim) = (map.version, map.claim());
+    }
+    let options = RecoveryOptions { force: Force::Groups(vec![ShardId::CATALOG]), ..options.clone() };
+    let (plan, map) = RecoveryPlan::draw_among(maps[0], &maps.map(Arc::clone), &[reports], &options);
+    (plan, map.version)
+}
+
+fn keeping(node: &str) -> RecoveryOptions {
+    RecoveryOptions { keep: [(ShardId::CATALOG, node.into())].into(), ..RecoveryOptions::default() }
+}
+
 #[test]
-fn the_tables_of_contradicting_maps_are_all_kept_and_a_name_goes_with_the_rows() {
-    let branch = |reign, index, tables: &[(u64, &str)]| {
-        let (mut map, spec) = (map(NODES), TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));
-        map.advance_to(Position { reign: Reign(reign), ..at(index) });
-        tables.iter().for_each(|&(id, name)| map.tables.keep(Table::new(TableId(id), name.into(), spec)));
-        Arc::new(map)
+fn of_two_lines_with_decisions_the_operator_keeps_one_and_the_others_tables_are_parked() {
+    let (newest, rival) =
+        (branch(7, (450, 500), &[(5, "both")]), branch(8, (350, 400), &[(1, "both"), (3, "one")]));
+    let older = branch(8, (250, 300), &[(4, "dropped")]);
+    for options in [RecoveryOptions::default(), keeping("nobody")] {
+        let (plan, _) = plan_among([&newest, &rival, &older], &options);
+        assert!(plan.lines.check(&options).is_err(), "a line is given up unasked");
+    }
+    for (node, version, parked) in [("a", 500, &[1, 3][..]), ("b", 400, &[5]), ("c", 400, &[5])] {
+        let (plan, kept) = plan_among([&newest, &rival, &older], &keeping(node));
+        plan.lines.check(&keeping(node)).unwrap();
+        assert_eq!((kept, &Vec::from_iter(plan.lines.parked.keys().map(|id| id.0))[..]), (version, parked));
+    }
+}
+
+#[test]
+fn a_line_that_has_only_moved_replicas_gives_way_whatever_its_version() {
+    let (busy, decided) = (branch(7, (150, 500), &[]), branch(8, (350, 400), &[(1, "t")]));
+    let (plan, kept) = plan_among([&busy, &decided, &busy], &RecoveryOptions::default());
+    assert_eq!((kept, plan.lines), (400, Default::default()));
+}
+
+#[test]
+fn a_table_that_the_other_line_has_dropped_returns_only_with_consent() {
+    let (stale, mut dropping) = (branch(7, (450, 500), &[(1, "t")]), branch(8, (350, 400), &[(1, "t")]));
+    Arc::make_mut(&mut dropping).level = Level::THIRD;
+    Arc::make_mut(&mut dropping).edit(&Change::DropTable(TableId(1)));
+    let is_accepted = |options: RecoveryOptions| {
+        plan_among([&stale, &dropping, &stale], &options).0.lines.check(&options).is_ok()
     };
-    // Only table 1 has rows.
-    let newest = branch(7, 500, &[(5, "both"), (6, "empty")]);
-    let rival = branch(8, 400, &[(1, "both"), (2, "empty"), (3, "one")]);
-    let older = [branch(7, 300, &[(4, "dropped")]), branch(8, 300, &[(4, "dropped")])];
-    let reports = stalled(&["a"]);
-    let mut plan = RecoveryPlan::draw(&newest, std::slice::from_ref(&reports));
-    plan.keep_tables(&newest, &[&older[..], &[rival]].concat(), &reports, &RecoveryOptions::default());
-    assert_eq!(plan.kept_tables, ["both", "empty.2", "one", "both.5"], "a table is given up");
+    assert_eq!(
+        [keeping("a"), RecoveryOptions { empty: true, ..keeping("a") }, keeping("b")].map(is_accepted),
+        [false, true, true]
+    );
 }
 
 /// A `recover` on d has ended before the map heard of it. Then a came back, which knows only of b and c.

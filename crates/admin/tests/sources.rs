@@ -35,7 +35,7 @@ fn recovered(id: u64) -> (History, u64) {
 fn map() -> ClusterMap {
     let mut map = fixtures::map(NODES);
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-    map.tables.keep(Table::new(TableId(1), "t".into(), spec));
+    map.tables.put(Table::new(TableId(1), "t".into(), spec));
     map
 }
 

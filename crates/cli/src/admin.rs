@@ -116,18 +116,6 @@ pub(crate) async fn upgrade(args: args::Upgrade) -> Outcome {
 
 pub(crate) async fn recover(args: args::Recover) -> Outcome {
     Credentials::from_env()?.require_owner()?;
-    let mut rates = BTreeMap::new();
-    for (table, rate) in args.lr {
-        if rates.insert(table.clone(), rate).is_some() {
-            return Err(format!("--lr names the table {table:?} twice; give it one rate").into());
-        }
-    }
-    let mut names = BTreeMap::new();
-    for (id, name) in args.name {
-        if names.insert(embedps_table::TableId(id), name).is_some() {
-            return Err(format!("--name has the ID {id} twice; give that table one name").into());
-        }
-    }
     let mut keep = BTreeMap::new();
     for (group, source) in args.keep.iter().flat_map(|(groups, it)| groups.iter().map(move |id| (*id, it))) {
         if keep.insert(group, source.clone()).is_some_and(|other| other != *source) {
@@ -148,14 +136,12 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         empty: args.empty,
         snapshot: snapshot.as_ref().map(|it| it.cuts().into()),
         keep,
-        rates,
-        names,
     };
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery(&options).await?;
     show(&plan)?;
+    plan.lines.check(&options)?;
     plan.check_forks()?;
-    plan.check_choices(&options)?;
     if let Some((snapshot, map)) = snapshot.as_ref().zip(plan.refilled_map.as_ref()) {
         for name in snapshot.check(map, &plan.refilled_tables).map_err(unchanged)? {
             show(format_args!("The snapshot has no table {name:?}, which will be EMPTY on its shards.\n"))?;

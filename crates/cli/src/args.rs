@@ -342,12 +342,6 @@ pub(crate) struct Recover {
     /// Put initial values in the place of rows that neither a node nor --from has, instead of leaving their shards closed
     #[arg(long)]
     pub(crate) empty: bool,
-    /// The learning rate of a table for which the plan shows several; may be repeated
-    #[arg(long, value_name = "TABLE=RATE", value_parser = table_rate)]
-    pub(crate) lr: Vec<(String, f32)>,
-    /// The name of a table for which the plan shows several, by the ID in the plan; may be repeated
-    #[arg(long, value_name = "ID=NAME", value_parser = table_name)]
-    pub(crate) name: Vec<(u64, String)>,
     /// How long to wait for the shards to serve again
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = duration)]
     pub(crate) timeout: Duration,
@@ -403,16 +397,6 @@ impl Shape {
         };
         Settings { shards: self.shards.unwrap_or(1), ..settings }.check(nodes).map(|()| settings)
     }
-}
-
-fn table_name(text: &str) -> Result<(u64, String), String> {
-    let parsed = text.split_once('=').and_then(|(id, name)| Some((id.parse().ok()?, name.into())));
-    parsed.ok_or_else(|| "give a table's ID from the plan and one of its names, as in 1234=users".into())
-}
-
-fn table_rate(text: &str) -> Result<(String, f32), String> {
-    let parsed = text.rsplit_once('=').and_then(|(table, rate)| Some((table.into(), rate.parse().ok()?)));
-    parsed.ok_or_else(|| "give a table's name and a learning rate, as in users=0.05".into())
 }
 
 fn forced(text: &str) -> Result<Force, String> {

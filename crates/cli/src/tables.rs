@@ -4,10 +4,12 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
+use embedps_admin::{Admin, ParkedTable, Status, parked_text, tables_text};
 use embedps_export::{Cloned, Job, Target};
+use embedps_net::Credentials;
 use embedps_table::{
-    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, StateStorage, Storage, Table, TableSpec,
-    Wire,
+    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, Rate, StateStorage, Storage, Table,
+    TableSpec, Wire,
 };
 
 use crate::options::{Cluster, duration};
@@ -34,6 +36,26 @@ enum Action {
     List,
     /// Delete a table and all its rows for good, or free a name that a table has given up
     Drop {
+        /// The table's name
+        name: String,
+        /// Delete the parked table that has this ID or last name instead
+        #[arg(long)]
+        parked: bool,
+    },
+    /// Give a table that `recover` has parked a name again; it has no expiry or max_rows unless they are given
+    Adopt {
+        /// Its ID, or the name that it last had
+        parked: String,
+        /// A name that no table has; by default its last one
+        new_name: Option<String>,
+        /// Accept initial values on the shards that do not hold it
+        #[arg(long)]
+        empty: bool,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Let all shards apply a table's expiry and max_rows, where `recover` has kept stricter ones than they had
+    Confirm {
         /// The table's name
         name: String,
     },
@@ -112,8 +134,38 @@ struct Settings {
 pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome {
     let connection = Connection { timeout, cluster };
     match action.unwrap_or(Action::List) {
-        Action::List => show(embedps_admin::tables_text(&connection.cluster.admin()?.status().await?.tables)),
-        Action::Drop { name } => {
+        Action::List => {
+            let Status { tables, parked, .. } = connection.cluster.admin()?.status().await?;
+            show(tables_text(&tables) + &parked_text(&parked))
+        }
+        Action::Drop { name, parked: true } => {
+            let ParkedTable { id, last_name, .. } = owner(connection.cluster)?.discard(&name).await?;
+            show(format_args!("The parked table {id}, which was {last_name:?}, has been dropped.\n"))
+        }
+        Action::Adopt { parked, new_name, empty, settings } => {
+            let admin = owner(connection.cluster)?;
+            let (map, parked) = admin.find_parked(&parked).await?;
+            let mut table = parked.table.clone();
+            let alteration =
+                Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? };
+            table.spec = alteration.apply(&table.spec)?;
+            table.rate = settings.lr.map_or(table.rate, Rate::chosen);
+            table.name = new_name.unwrap_or(table.name);
+            let lasts = table.spec.expire_after_s.is_none() && table.spec.capacity.is_none();
+            let remark = if lasts {
+                " It has no expiry and no max_rows; `embedps tables alter` sets them."
+            } else {
+                ""
+            };
+            let done = format!("The parked table {} is now {:?}.{remark}\n", parked.id, table.name);
+            admin.rule(map, &parked.adoption(table, empty)?).await?;
+            show(done)
+        }
+        Action::Confirm { name } => {
+            owner(connection.cluster)?.confirm(&name).await?;
+            show(format_args!("The lifetime of {name:?} has been confirmed.\n"))
+        }
+        Action::Drop { name, parked: false } => {
             let done = |()| format!("The table {name:?} has been dropped.");
             connection.run(async |job| job.client.drop_table(&name, timeout).await.map(done)).await
         }
@@ -138,6 +190,11 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             connection.run(async |job| rename(job, &name, &new_name, swap).await).await
         }
     }
+}
+
+fn owner(cluster: Cluster) -> Outcome<Admin> {
+    Credentials::from_env()?.require_owner()?;
+    cluster.admin()
 }
 
 async fn alter(Job { client, patience, .. }: &Job<'_>, name: &str, settings: &Settings) -> Outcome<String> {

@@ -223,6 +223,7 @@ impl<'a> Attack<'a> {
                 Op::SetNodeState { .. }
                 | Op::SetRepairs { .. }
                 | Op::SetQuota { .. }
+                | Op::Rule { .. }
                 | Op::SetShards { .. }
                 | Op::Split { .. }
                 | Op::Recover(_),

@@ -48,6 +48,7 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::RaiseLevel { level, .. } => format!("raise the level to {level}"),
         Op::SetShards { shards: 0 } => "cancel a split".into(),
         Op::SetShards { shards } => format!("split into {shards} shards"),
+        Op::Rule { .. } => "adopt, drop or confirm a table after `recover`".into(),
         Op::SetQuota { .. } => "change a quota".into(),
         _ => return None,
     })

@@ -92,6 +92,7 @@ impl Change {
     pub fn level(&self) -> Level {
         match self {
             Self::Level(level) => *level,
+            Self::Rule { .. } => Level::THIRD,
             Self::Split(_) | Self::WriterForgotten(..) => Level::SECOND,
             Self::CreateTable(_, spec) => Level::of_specs([spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
@@ -138,6 +139,7 @@ impl Op {
     #[inline]
     pub fn level(&self) -> Level {
         match self {
+            Self::Rule { .. } => Level::THIRD,
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } => Level::THIRD,

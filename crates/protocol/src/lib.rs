@@ -19,6 +19,7 @@ mod map;
 mod map_encoding;
 mod names;
 mod order;
+mod parking;
 pub mod peer;
 mod position;
 mod quota;
@@ -53,6 +54,7 @@ pub use map::{
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use order::{Fill, FillContent, FoundShards, Order, OrderStep, Source, TURN_LEASE};
+pub use parking::{Ruling, Rulings};
 pub use position::{Position, Reign};
 pub use quota::{MAX_TABLES, Reserved};
 pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};

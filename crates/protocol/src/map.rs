@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::snapshot::restores_crossed_by_renames;
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
-    RestoreStep, Routing, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones, Verdict,
+    RestoreStep, Routing, Ruling, Rulings, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones,
+    Verdict,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
@@ -281,6 +282,9 @@ pub struct ClusterMap {
     pub vacated: Vec<Table>,
     /// Of the tables that have come by a restore or a clone.
     pub loads: BTreeMap<TableId, TableLoad>,
+    /// Of the last change that was not [of placement](Change::is_of_placement), or of the last `recover`. Since level 3.
+    pub last_decision: Option<Position>,
+    pub rulings: Rulings,
 }
 
 /// One edit of the map.
@@ -320,6 +324,11 @@ pub enum Change {
     Split(SplitChange),
     /// Every shard has forgotten the writer, at this team's request. It gives the tables a new version. Since level 2.
     WriterForgotten(Team, Arc<str>),
+    /// Ignored unless the tables still have this version. Since level 3.
+    Rule {
+        tables_version: u64,
+        ruling: Ruling,
+    },
 }
 
 impl Change {
@@ -374,6 +383,8 @@ impl ClusterMap {
             tombstones: Arc::default(),
             vacated: Vec::new(),
             loads: BTreeMap::new(),
+            last_decision: None,
+            rulings: Rulings::default(),
             nodes: BTreeMap::new(),
             routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
@@ -455,6 +466,9 @@ impl ClusterMap {
 
     /// Makes one change, and leaves the version alone.
     pub fn edit(&mut self, change: &Change) {
+        if self.level.max(change.level()) >= Level::THIRD && !change.is_of_placement() {
+            self.last_decision = Some(self.lineage.last());
+        }
         if self.level == Level::FIRST {
             return self.carry_out(change);
         }
@@ -510,6 +524,7 @@ impl ClusterMap {
             Change::EditTable { id, version, edit } => {
                 let before = self.tables.clone();
                 drop(self.tables.edit(*id, *version, edit));
+                self.confirm_altered(&before, *id, edit);
                 for key in restores_crossed_by_renames(&before, &self.tables) {
                     self.carry_out(&Change::Restore(RestoreStep::Abandon { key }));
                 }
@@ -526,6 +541,10 @@ impl ClusterMap {
             Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
             Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),
             Change::Split(change) => self.edit_split(change),
+            Change::Rule { tables_version, ruling } if *tables_version == self.tables.version => {
+                self.rule(ruling)
+            }
+            Change::Rule { .. } => {}
             Change::Level(level) => self.level = self.level.max(*level),
             Change::Repairs { paused, grace } => {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);

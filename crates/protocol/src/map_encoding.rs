@@ -13,8 +13,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Prefix, Ranges, Routing, Settings,
-    Splitting, TableLoad, Tombstones,
+    Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Position, Prefix, Ranges, Routing,
+    Rulings, Settings, Splitting, TableLoad, Tombstones,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +48,8 @@ enum Addition {
     Tombstones(Arc<Tombstones>),
     Vacated(Vec<Table>),
     Loads(BTreeMap<TableId, TableLoad>),
+    LastDecision(Position),
+    Rulings(Rulings),
 }
 
 impl Serialize for ClusterMap {
@@ -64,6 +66,8 @@ impl Serialize for ClusterMap {
             tombstones,
             vacated,
             loads,
+            last_decision,
+            rulings,
             nodes,
             shards,
             routing: Routing { seed, ranges },
@@ -79,6 +83,8 @@ impl Serialize for ClusterMap {
             (**tombstones != Tombstones::default()).then(|| Addition::Tombstones(tombstones.clone())),
             (!vacated.is_empty()).then(|| Addition::Vacated(vacated.clone())),
             (!loads.is_empty()).then(|| Addition::Loads(loads.clone())),
+            last_decision.map(Addition::LastDecision),
+            (*rulings != Rulings::default()).then(|| Addition::Rulings(rulings.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -123,6 +129,8 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::Tombstones(tombstones) => map.tombstones = tombstones,
                 Addition::Vacated(tables) => map.vacated = tables,
                 Addition::Loads(loads) => map.loads = loads,
+                Addition::LastDecision(position) => map.last_decision = Some(position),
+                Addition::Rulings(rulings) => map.rulings = rulings,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

@@ -33,7 +33,7 @@ pub struct Order {
     pub found: Option<FoundShards>,
     /// The newest that any node holds.
     pub map: Arc<ClusterMap>,
-    /// For the catalog, and for [`Source::Snapshot`]: tables to keep besides those of `map`, from maps that contradict it.
+    /// For the catalog: the tables that shards will park, whose last names it reserves.
     pub tables: Vec<Table>,
     /// The nodes of the newest voters that the asker has seen. The node that gets the order may know only earlier ones.
     pub voters: Vec<Address>,

@@ -25,7 +25,7 @@ pub struct NodeReport {
     pub map_version: u64,
     /// Tells its map from another of that version.
     pub map_claim: Claim,
-    /// The tables that its shards have and its map is behind on, each with the map that it is from, unless its own is known to follow that.
+    /// The tables that its shards have in doubt, or have otherwise than its map without that being known to follow theirs. Each comes with the map that it is from.
     pub stray_tables: Vec<(Claim, Table)>,
     /// The tables of its checkpoints, if its log is lost and they come after its map.
     pub later_tables: Option<TableSet>,
@@ -163,7 +163,7 @@ pub struct ReplicaReport {
     pub halted: Option<Loss>,
     /// The pushes, or in the catalog the changes to the map, that its state holds.
     pub updates: u64,
-    /// Those that have had rows, or have memory reserved.
+    /// Those that have had rows, have memory reserved, or are parked.
     pub tables: Vec<(TableId, Usage)>,
     /// With what is reserved.
     pub row_bytes: u64,

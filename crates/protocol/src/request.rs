@@ -170,6 +170,8 @@ pub enum Op {
     InspectAncestry,
     /// As [`Op::CutWriters`], for [`Answer::CutOrigin`]. Since level 3.
     CutOrigin { shard: ShardId, key: u64, index: u64 },
+    /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]. See [`crate::Change::Rule`].
+    Rule { tables_version: u64, ruling: crate::Ruling },
 }
 
 impl Request {
@@ -244,6 +246,7 @@ impl Op {
             | Self::LatestWorkerMap { .. }
             | Self::DropTable { .. }
             | Self::SetRate { .. }
+            | Self::Rule { .. }
             | Self::WriterForgotten { .. }
             | Self::Restore(RestoreStep::Release { .. })
             | Self::EditTable { .. } => Some(ShardId::CATALOG),

@@ -50,7 +50,7 @@ impl ForgottenWriters {
 }
 
 impl Tombstones {
-    /// Whether the table is known to have been dropped, or replaced by a restore.
+    /// Whether a table with this ID is known to have been dropped, or replaced by a restore. No shard deletes rows for that.
     pub fn has_table(&self, id: TableId) -> bool {
         self.tables.contains(&id)
     }

@@ -108,9 +108,10 @@ impl WorkerMapUpdate {
                 Change::CreateTable(..)
                 | Change::SetRate { .. }
                 | Change::EditTable { edit: TableEdit::Alter(_), .. } => {}
-                Change::DropTable(_) | Change::Restore(_) | Change::EditTable { .. } => {
-                    lists_all_tables = true
-                }
+                Change::DropTable(_)
+                | Change::Restore(_)
+                | Change::EditTable { .. }
+                | Change::Rule { .. } => lists_all_tables = true,
                 Change::Repairs { .. }
                 | Change::Level(_)
                 | Change::Quota(..)

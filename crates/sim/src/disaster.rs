@@ -227,30 +227,38 @@ impl World {
             self.reports()
         };
         let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
-        self.map().map(|map| (self.plan_recovery(&map, &surveys, options), map))
+        self.map().map(|map| self.plan_recovery(&map, &surveys, options))
     }
 
-    /// Of the rates or names that it shows for a table, the operator takes the lowest.
+    /// Of several lines of maps, the operator keeps [the one that a story names](Self::kept_line), or else any.
     fn plan_recovery(
         &self,
-        map: &ClusterMap,
+        map: &Arc<ClusterMap>,
         surveys: &[Reports],
         options: &RecoveryOptions,
-    ) -> RecoveryPlan {
+    ) -> (RecoveryPlan, Arc<ClusterMap>) {
         let held = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
         let held: Vec<_> = held.cloned().collect();
-        let draw = |options: &RecoveryOptions| {
-            let mut plan = RecoveryPlan::draw_with(map, surveys, options);
-            plan.keep_tables(map, &held, &self.reports(), options);
-            plan
-        };
-        let options = &choose_sources(draw(options), options);
-        let names =
-            draw(options).names.into_iter().filter_map(|mut it| Some((it.table, it.names.pop_first()?)));
-        let options = &RecoveryOptions { names: names.collect(), ..options.clone() };
-        let disputes = draw(options).rates;
-        let rates = disputes.into_iter().map(|it| (it.table.name, it.rates[0])).collect();
-        draw(&RecoveryOptions { rates, ..options.clone() })
+        let draw = |options: &RecoveryOptions| RecoveryPlan::draw_among(map, &held, surveys, options);
+        let (lines, mut options) = (draw(options).0.lines, options.clone());
+        if lines.is_undecided {
+            info!("{lines}");
+            assert!(
+                self.has_rolled_back || self.was_recovered(ShardId::CATALOG),
+                "recover asks needlessly: {lines}"
+            );
+            let nodes = Vec::from_iter(lines.rivals.iter().flat_map(|line| &line.nodes));
+            let keeping = |node: &embedps_protocol::Address| {
+                let mut options = options.clone();
+                options.keep.insert(ShardId::CATALOG, node.to_string());
+                options
+            };
+            let named = nodes.iter().find(|node| Some(self.numbers[**node]) == self.kept_line);
+            let mut any = nodes.iter().cycle().skip(map.version as usize % nodes.len()).take(nodes.len());
+            let allowed = || any.find(|node| draw(&keeping(node)).0.lines.check(&keeping(node)).is_ok());
+            options = keeping(named.or_else(allowed).unwrap_or(&nodes[0]));
+        }
+        draw(&choose_sources(draw(&options).0, &options))
     }
 
     fn start_anew(&mut self, may_lose: bool) {

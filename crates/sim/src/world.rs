@@ -87,6 +87,8 @@ pub struct World {
     pub(crate) alterations_end: Duration,
     /// Whether a majority has ever gone back to old disks.
     pub(crate) has_rolled_back: bool,
+    /// The node whose line of maps the operator keeps, if `recover` asks.
+    pub kept_line: Option<usize>,
     pub(crate) signatures: Signatures,
     pub(crate) coverage: Coverage,
     /// The operator's latest request, and its response.
@@ -129,6 +131,7 @@ impl World {
             recovered: BTreeSet::new(),
             alterations_end: Duration::MAX,
             has_rolled_back: false,
+            kept_line: None,
             signatures: Signatures::default(),
             coverage: Coverage::new(),
             question: (0, None),

@@ -334,7 +334,8 @@ pub struct Table {
     /// Its own ID, unless a restore has put it in the place of a table with the same definition. Then that one's origin.
     pub origin: TableId,
     /// Those that it had before it was renamed, the latest first. No table can be created under them.
-    /// A staged table holds those of a namesake that was dropped meanwhile, and that name itself.
+    /// A staged table holds those of a namesake that was dropped meanwhile, and that name itself. A shard may note a
+    /// [doubt](Self::doubt) here.
     pub former_names: Vec<String>,
 }
 
@@ -345,11 +346,6 @@ impl Table {
         Self { id, name, spec, rate, version: id.0, staged: None, origin: id, former_names: Vec::new() }
     }
 
-    /// The same table, under a name that no other has.
-    pub fn set_aside(&self) -> Self {
-        Self { name: format!("{}.{}", self.name, self.id.0), ..self.clone() }
-    }
-
     /// Its definition with the present learning rate. The [encoding](Rate) drops the sign of a zero, which a leader must do too.
     pub fn present_spec(&self) -> TableSpec {
         self.spec.with_lr(self.rate.lr + 0.0)
@@ -357,7 +353,7 @@ impl Table {
 
     /// Whether anybody has altered its optimizer or set its rate, even if that was taken back.
     pub fn is_retuned(&self) -> bool {
-        self.spec.altered.optimizer || self.has_set_rate()
+        self.spec.altered.optimizer || self.rate.is_chosen || self.has_old_rate()
     }
 
     /// Whether release 0.2.0 has changed its rate, perhaps for a schedule, and nobody has set one since.
@@ -382,17 +378,19 @@ pub struct TableChanges {
     pub version: u64,
     /// The tables that are new or different.
     pub defined: Vec<Table>,
-    /// Those that are gone.
+    /// Those that are gone. One that is also defined has given its ID to a [rival](Table::is_rival_of).
     pub dropped: Vec<TableId>,
 }
 
 impl TableSet {
     /// What [`Self::apply`] needs to make `later` of this set.
     pub fn changes_to(&self, later: &Self) -> TableChanges {
+        let is_gone =
+            |old: &&Table| later.get(old.id).is_none_or(|new| !new.is_parked() && old.is_rival_of(new));
         TableChanges {
             version: later.version,
             defined: later.tables.iter().filter(|table| self.get(table.id) != Some(table)).cloned().collect(),
-            dropped: self.tables.iter().map(|table| table.id).filter(|id| later.get(*id).is_none()).collect(),
+            dropped: self.tables.iter().filter(is_gone).map(|table| table.id).collect(),
         }
     }
 
@@ -400,23 +398,15 @@ impl TableSet {
     pub fn apply(&mut self, changes: &TableChanges) {
         self.version = changes.version;
         self.tables.retain(|table| !changes.dropped.contains(&table.id));
-        for table in &changes.defined {
-            match self.tables.binary_search_by_key(&table.id, |table| table.id) {
-                Ok(at) => self.tables[at].clone_from(table),
-                Err(at) => self.tables.insert(at, table.clone()),
-            }
-        }
+        changes.defined.iter().for_each(|table| self.put(table.clone()));
     }
 
-    /// Takes in a table from a set that has gone another way. One that has its name is [set aside](Table::set_aside).
-    pub fn keep(&mut self, table: Table) {
-        let namesake = self.named(&table.name).filter(|other| other.id != table.id).map(Table::set_aside);
-        let (version, dropped) = (self.version.max(table.version), Vec::new());
-        self.apply(&TableChanges {
-            version,
-            defined: namesake.into_iter().chain([table]).collect(),
-            dropped,
-        });
+    /// Adds the table, or replaces the one with its ID. The set's version stays.
+    pub fn put(&mut self, table: Table) {
+        match self.tables.binary_search_by_key(&table.id, |table| table.id) {
+            Ok(at) => self.tables[at] = table,
+            Err(at) => self.tables.insert(at, table),
+        }
     }
 
     /// Whether it has this table, and not just staged. One that stays staged is dropped.
@@ -474,16 +464,11 @@ impl TableSet {
     }
 
     /// The table that restores have put in the place of this one.
-    ///
-    /// It stays so if `embedps recover` brings the old one back and [sets it aside](Table::set_aside), since shards have freed its rows.
     pub fn successor(&self, old: &Table) -> Option<&Table> {
-        if let Some(now) = self.get(old.id) {
-            let is_set_aside = now.name != old.name && now.name == old.set_aside().name;
-            let holder = is_set_aside.then(|| self.named(&old.name))?;
-            return holder.filter(|new| new.origin == old.origin && new.id > old.id);
-        }
-        let heirs = self.has_dropped(old.id).then(|| self.visible())?.filter(|new| new.origin == old.origin);
-        // It may have been renamed. Only `embedps recover` can leave two.
-        heirs.max_by_key(|new| new.name == old.name)
+        // `embedps recover` may have kept a line of maps that still has the table which this one has replaced.
+        self.has_dropped(old.id)
+            .then(|| self.visible())?
+            .filter(|new| new.origin == old.origin && new.id > old.id)
+            .last()
     }
 }

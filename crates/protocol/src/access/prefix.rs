@@ -112,6 +112,7 @@ impl Prefix {
             | Op::SetNodeState { .. }
             | Op::SetRepairs { .. }
             | Op::SetQuota { .. }
+            | Op::Rule { .. }
             | Op::SetShards { .. }
             | Op::Split { .. }
             | Op::Init { .. }

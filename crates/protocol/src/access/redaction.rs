@@ -24,6 +24,7 @@ impl Prefix {
                 map.vacated.retain_mut(|table| self.shows(table));
                 map.tombstones = Arc::default();
                 map.loads.clear();
+                map.rulings = Default::default();
             }
             Answer::Table { table, .. } => _ = self.shows(table),
             Answer::Report(report) => self.redact_report(report, &map.tables),
@@ -83,7 +84,7 @@ impl Prefix {
             activity: Activity { hot_ids, events, .. },
             ..
         } = report;
-        stray_tables.retain_mut(|(_, table)| self.shows(table));
+        stray_tables.retain_mut(|(_, table)| table.doubt().is_none() && self.shows(table));
         later_tables.iter_mut().for_each(|set| self.redact_tables(set));
         replicas.iter_mut().for_each(|replica| replica.tables.retain(|(id, _)| self.has(*id, tables)));
         hot_ids.retain(|hot| self.has(hot.table, tables));

@@ -77,6 +77,7 @@ impl Op {
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
             | Self::SetQuota { .. }
+            | Self::Rule { .. }
             | Self::SetShards { .. }
             | Self::Split { .. }
             | Self::Init { .. }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
     Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeState, Prefix, Refusal, RestoreStep,
-    SplitChange, Team,
+    Ruling, SplitChange, Team,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
 
@@ -74,6 +74,21 @@ impl Requests<'_> {
     pub(crate) fn set_quota(self, prefix: Prefix, max_bytes: Option<u64>) -> Checked {
         let change = Change::Quota(prefix, max_bytes);
         self.check_bounds(&change)?;
+        add(change)
+    }
+
+    pub(crate) fn rule(self, tables_version: u64, ruling: Ruling) -> Checked {
+        // It would pass the checks for having no effect, and might have one by the time that it is applied.
+        if self.applied_map.is_some_and(|map| tables_version > map.tables.version) {
+            return Break(Err(Decline::Behind));
+        }
+        let change = Change::Rule { tables_version, ruling: ruling.clone() };
+        if let Ruling::Adopt(table) = &ruling {
+            let (name, spec) = (&table.name, &table.spec);
+            require(check_table(name, spec).and_then(|()| check_table(name, &table.present_spec())))?;
+            self.check_bounds(&change)?;
+            self.reserve(&format!("adopt table {name:?}"), |all, case| all.define(case, name, spec))?;
+        }
         add(change)
     }
 

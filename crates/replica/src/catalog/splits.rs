@@ -209,6 +209,12 @@ impl Splits {
             self.hold_up = Some("a restore or a clone must end first".into());
             return changes;
         }
+        // A catalog that was rolled back halts once it hears of a shard that has followed a later map. Until then, it could give
+        // the number of that shard's child to another, and no one map could list both.
+        if let Some(shard) = map.shard_ids().find(|shard| facts.leaderless.contains(shard)) {
+            self.hold_up = Some(format!("shard {shard} has no leader, and every shard needs one"));
+            return changes;
+        }
         let (mut splits, mut why_not) =
             (next_splits(&map.ranges, shards), "the shards' numbers are used up".into());
         splits.truncate(Settings::MAX_SHARDS as usize - map.shards.len());

@@ -39,6 +39,12 @@ pub(crate) fn check_room(map: &ClusterMap, change: &Change) -> Result<(), String
             check_alteration(map, old, &new.spec)
                 .map_err(|why| format!("cannot alter table {:?}: {why}", old.name))
         }
+        Change::Rule { tables_version, ruling: embedps_protocol::Ruling::Adopt(table) }
+            if *tables_version == map.tables.version =>
+        {
+            check_adoption(map, table)
+                .map_err(|why| format!("cannot adopt a table as {:?}: {why}", table.name))
+        }
         Change::Restore(
             RestoreStep::Begin { tables_version, tables, .. }
             | RestoreStep::BeginAlone { tables_version, tables, .. },
@@ -56,12 +62,28 @@ pub(super) fn check_staging(map: &ClusterMap, tables: &[(String, TableSpec, Rate
     check_empty_tables(map, kept.map(|table| &table.spec).chain(tables.iter().map(|(_, spec, _)| spec)))
 }
 
+fn check_adoption(map: &ClusterMap, Table { id, name, spec, .. }: &Table) -> Result<(), String> {
+    if map.tables.tables.iter().any(|table| table.name == *name) {
+        return Err("there is a table of that name; give another, or drop or rename that one".into());
+    } else if map.tables.get(*id).is_some() {
+        return Err("the map has a table with its ID, which a restore or a clone may still be loading".into());
+    } else if id.0 >= u64::MAX / 2 {
+        return Err("no catalog gives out such an ID".into());
+    }
+    check_definition(map, name, spec)
+}
+
 fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     if map.tables.formerly_named(name).is_some() {
         // The new name may be outside the prefix of the caller's token.
         return Err(format!("it was renamed; open it by its new name, or drop {name:?} to free the old one"));
     }
-    if map.vacancy(name).is_some() {
+    if map.vacancy(name).is_some_and(Table::is_parked) {
+        return Err(format!(
+            "`embedps recover` has parked a table of that name; run `embedps tables adopt`, or drop {name:?} to start with \
+             an empty table beside it"
+        ));
+    } else if map.vacancy(name).is_some() {
         return Err(format!(
             "a restore has dropped it to make room, and has yet to put it back; run the restore again if it has \
              failed, or drop {name:?} to start with an empty table"

@@ -287,14 +287,9 @@ impl Replica {
             rolled_back: self.trust.is_rolled_back(view!(self, cx)),
             halted: self.meta.halted.clone().filter(|_| self.takeover.is_none()),
             updates: self.machine.state().updates,
-            tables: Vec::from_iter(
-                self.machine
-                    .rows()
-                    .usage()
-                    .iter()
-                    .copied()
-                    .filter(|(_, it)| it.admitted().max(it.reserved_bytes) > 0),
-            ),
+            tables: Vec::from_iter(self.machine.rows().usage().iter().copied().filter(|(id, it)| {
+                it.admitted().max(it.reserved_bytes) > 0 || self.machine.state().tables.is_parked(*id)
+            })),
             row_bytes: self.machine.rows().bytes() + self.machine.rows().reserved_bytes(),
             sessions: self.machine.state().sessions.len() as u64,
             checkpoints: self.checkpoints.count(),

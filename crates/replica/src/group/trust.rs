@@ -360,7 +360,6 @@ impl Replica {
     }
 
     pub(super) fn continue_takeover(&mut self, cx: &mut Context) {
-        self.takeover.iter_mut().for_each(|takeover| takeover.note_committed(self.machine.state()));
         // The lost replicas may have committed and acknowledged any entry that is here.
         self.meta.commit = self.log().last().index;
         self.apply_committed(cx);

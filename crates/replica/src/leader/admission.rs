@@ -153,8 +153,8 @@ impl Leader {
         let (state, map) = (view.machine.state(), view.env.map.as_ref());
         let is_idle = !self.has_requests();
         let map = map.filter(|map| !self.tables.gathers(view.env.now, map, is_idle));
-        let earlier_map = self.tables.proposed_map.clone();
-        let old = earlier_map.as_ref().map_or(&*state.tables, |map| &map.tables);
+        let earlier = self.tables.proposed.clone();
+        let old = earlier.as_ref().map_or(&*state.tables, |it| it.tables());
         let change = map.and_then(|map| self.tables.follow(state, map));
         let mut commands = match &change {
             Some(Command::TablesOf(_, changes)) => self.shrinker.hold(view, old, &changes.defined),

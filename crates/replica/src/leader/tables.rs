@@ -1,14 +1,16 @@
 //! How a shard's tables follow the catalog's.
 //!
-//! A table that a map lacks is dropped with all its rows, and a catalog that was rolled back makes maps that lack
-//! tables. So the state keeps the claim of the map that gave it its tables, and a leader takes others only from
+//! A catalog that was rolled back makes maps that lack tables. So the state keeps the claim of the map that gave it its tables,
+//! and a leader takes others only from
 //!
-//! - a map that descends from that one, or
-//! - a map of a history that has replaced that one's. The operator has then accepted what the catalog lost.
+//! - a map that descends from that one. A table that it lacks has been dropped, and goes with all its rows.
+//! - a map of a history that has replaced that one's. The operator has then kept another line, and the shard
+//!   [parks](ClusterMap::tables_for_shard) what that lacks.
 //!
 //! In any other case the shard serves the tables that it has, and shows its claim to the catalog. If that lacks the
 //! entry, it halts. If it has it, it says so, which settles the matter for a map that has forgotten so old a claim.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,9 +42,23 @@ struct Descent {
     to: Claim,
 }
 
+/// The tables that a leader has put into the log.
+#[derive(Clone)]
+pub(super) struct Proposed {
+    map: Arc<ClusterMap>,
+    /// Unless they are the map's.
+    own: Option<Arc<TableSet>>,
+}
+
+impl Proposed {
+    pub(super) fn tables(&self) -> &TableSet {
+        self.own.as_deref().unwrap_or(&self.map.tables)
+    }
+}
+
 pub(crate) struct Tables {
-    /// The last map whose tables this leader has put into the log.
-    pub(super) proposed_map: Option<Arc<ClusterMap>>,
+    /// The last ones.
+    pub(super) proposed: Option<Proposed>,
     descent: Option<Descent>,
     burst: Burst,
     /// Whether any of the [writers](crate::push::writers) may have become a stray since it last looked.
@@ -51,7 +67,7 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub(super) fn new() -> Self {
-        Self { proposed_map: None, descent: None, burst: Burst::default(), may_have_strays: true }
+        Self { proposed: None, descent: None, burst: Burst::default(), may_have_strays: true }
     }
 
     /// Whether to put [`Self::follow`] off, for more changes to come. That is only while no request could need them.
@@ -79,13 +95,23 @@ impl Tables {
         // A malformed map can be forgetting its own claim, and to take that again would never end.
         let is_fading = |claim: Claim| claim != map.claim() && map.is_forgetting(&claim);
         let needs_claim = claim.map_or(!tables.tables.is_empty(), is_fading);
-        let is_due = map.tables.version > tables.version || (needs_claim && map.tables == *tables);
+        let is_due = map.tables.version > tables.version
+            || (needs_claim
+                && map.tables.version == tables.version
+                && *map.tables_for_shard(tables, true) == *tables);
         // Without a claim it has no tables yet, or has them from release 0.2.0 and has not been led since.
         if !is_due || claim.is_some_and(|claim| !self.may_follow(map, claim)) {
             return None;
         }
-        let command = Command::TablesOf(map.claim().into(), tables.changes_to(&map.tables));
-        self.proposed_map = Some(map.clone());
+        let descends = claim.is_none_or(|claim| map.judge(&claim) != Verdict::Replaced);
+        let next = map.tables_for_shard(tables, descends);
+        let changes = tables.changes_to(&next);
+        let own = match next {
+            Cow::Borrowed(_) => None,
+            Cow::Owned(own) => Some(Arc::new(own)),
+        };
+        let command = Command::TablesOf(map.claim().into(), changes);
+        self.proposed = Some(Proposed { map: map.clone(), own });
         Some(command)
     }
 
@@ -117,11 +143,11 @@ impl Tables {
 
     /// As they will be at the end of the log.
     pub(super) fn at_end<'a>(&'a self, state: &'a State) -> &'a TableSet {
-        self.proposed_map.as_ref().map_or(&state.tables, |map| &map.tables)
+        self.proposed.as_ref().map_or(&state.tables, Proposed::tables)
     }
 
     fn claim_at_end(&self, state: &State) -> Option<Claim> {
-        self.proposed_map.as_deref().map(ClusterMap::claim).or(state.tables_claim)
+        self.proposed.as_ref().map(|it| it.map.claim()).or(state.tables_claim)
     }
 
     /// Whether the log has the tables of this map, or later ones.

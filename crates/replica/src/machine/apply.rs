@@ -262,6 +262,11 @@ impl Machine {
         changes: &TableChanges,
         claim: Option<Claim>,
     ) {
+        if changes.defined.iter().any(|new| changes.dropped.contains(&new.id)) {
+            // The table that takes a rival's ID must not get its writers' positions.
+            Arc::make_mut(&mut self.state.tables).tables.retain(|old| !changes.dropped.contains(&old.id));
+            self.state.writers.follow_tables(&self.state.tables);
+        }
         let known = &self.state.tables;
         let has_new_layout =
             |new: &&Table| known.get(new.id).is_some_and(|old| !new.spec.has_layout_of(&old.spec));

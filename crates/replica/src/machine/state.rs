@@ -214,15 +214,16 @@ impl State {
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
 
-    /// Those that the node's map lacks or has otherwise, unless it is known to be the later. `recover` merges them with the map's.
+    /// Those in doubt, and those that the node's map lacks or has otherwise, unless it is known to be the later.
     pub(crate) fn stray_tables<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
-        let claim = self.tables_claim.filter(|claim| !map.succeeds(claim));
-        let differs = |table: &&Table| map.tables.get(table.id) != Some(*table);
-        let lacking = move || self.tables.visible().filter(differs);
-        claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
+        let is_open = self.tables_claim.is_some_and(|claim| !map.succeeds(&claim));
+        let is_stray = move |table: &&Table| {
+            table.doubt().is_some() || (is_open && map.tables.get(table.id) != Some(*table))
+        };
+        self.tables.visible().filter(is_stray).map(|table| (self.tables_claim.unwrap_or_default(), table))
     }
 }
 

@@ -41,6 +41,9 @@ impl Node {
         if !is_sound(&order, ours) {
             return refuse("there is no such cluster, shard or position");
         }
+        if !order.tables.iter().all(|table| table.is_parked()) {
+            return refuse("this release merges no tables, so use its own `embedps recover`");
+        }
         if order.level() > self.cx.limits.levels.newest {
             return refuse("its node runs a release that is too old for the cluster's level");
         } else if !self.cx.enter_level(order.level()) {

@@ -284,6 +284,9 @@ impl Node {
                 }
                 _ => return refuse("only a shard's leader takes that step of a split".into()),
             },
+            Op::Rule { tables_version, ruling } => {
+                return self.ask_catalog(map, asker, |it| it.rule(tables_version, ruling));
+            }
             Op::SetQuota { prefix, max_bytes } => {
                 return self.ask_catalog(map, asker, |it| it.set_quota(prefix, max_bytes));
             }

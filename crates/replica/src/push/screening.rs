@@ -88,7 +88,8 @@ pub(crate) fn check(
         if packed_bytes > MAX_PACKED_BYTES {
             return invalid("a deletion has too many IDs for one shard; split it".into());
         }
-        let table = find(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        let table =
+            find(section.table).filter(|it| !it.is_parked()).ok_or(Refusal::TableDropped(section.table))?;
         let (name, spec) = (&table.name, &table.spec);
         // A worker refuses this by itself, unless the map from which it has opened the table lacked that rate.
         if section.rate_factor.is_some() && table.has_old_rate() {
@@ -144,7 +145,7 @@ pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refus
     if !batch.is_sound() {
         return Err(Refusal::Invalid("the batch's number or its list of tables is malformed".into()));
     }
-    let dropped = batch.tables.iter().find(|(table, _)| tables.get(*table).is_none());
+    let dropped = batch.tables.iter().find(|(table, _)| tables.served(*table).is_none());
     dropped.map_or(Ok(()), |(table, _)| Err(Refusal::TableDropped(*table)))
 }
 

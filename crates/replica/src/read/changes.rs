@@ -47,7 +47,7 @@ pub(crate) fn answer_bytes(limits: &Limits) -> usize {
 pub(super) fn measure(queries: &[ChangeQuery], tables: &TableSet, limits: &Limits) -> Result<usize, Refusal> {
     let (mut wanted_bytes, mut over_bytes, mut checked_bytes) = (0, 0, 0);
     for query in queries {
-        let table = tables.get(query.table).ok_or(Refusal::TableDropped(query.table))?;
+        let table = tables.served(query.table).ok_or(Refusal::TableDropped(query.table))?;
         checked_bytes += query.to_check.len();
         if checked_bytes > Op::MAX_CHECKED_BYTES || codec::left_out(&query.to_check).is_some() {
             return Err(Refusal::TooLarge { max_bytes: Op::MAX_CHECKED_BYTES as u64 });

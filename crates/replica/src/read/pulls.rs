@@ -64,7 +64,7 @@ impl Pull {
                 )));
             }
             let crowd_bytes = ids.into_iter().try_fold(0, |most_bytes, id| {
-                let spec = &tables.get(id).ok_or(Refusal::TableDropped(id))?.spec;
+                let spec = &tables.served(id).ok_or(Refusal::TableDropped(id))?.spec;
                 Ok(crowd_bytes(largest_crowd, spec, limits.row_bytes).max(most_bytes))
             })?;
             Ok((0, bytes.saturating_add(crowd_bytes.saturating_sub(USUAL_CROWD_BYTES) as usize)))
@@ -192,7 +192,8 @@ pub(super) fn measure_keys(
     let (mut rows, mut bytes, mut find) = (0, 0, tables.finder());
     for section in batch::sections(keys) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let table = find(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        let table =
+            find(section.table).filter(|it| !it.is_parked()).ok_or(Refusal::TableDropped(section.table))?;
         if section.dim != 0 {
             return Err(Refusal::Invalid("a pull carries IDs and no values".into()));
         }

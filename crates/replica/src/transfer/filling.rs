@@ -3,8 +3,6 @@
 //! Its rows arrive before its history begins. Until then the replica is in no group, answers no client and has written nothing
 //! to the disk. So whatever fails meanwhile, the shard stays closed, and nobody can take a part of its rows for all of them.
 
-use std::sync::Arc;
-
 use std::time::Duration;
 
 use embedps_protocol::{Answer, Decline, Fill, FillContent, Order, Refusal, Time};
@@ -30,7 +28,6 @@ impl Filling {
     pub(crate) fn first_state(order: &Order) -> State {
         let mut state = State::default();
         (state.tables, state.tables_claim) = (order.map.tables.clone().into(), Some(order.map.claim()));
-        order.tables.iter().for_each(|table| Arc::make_mut(&mut state.tables).keep(table.clone()));
         state
     }
 

@@ -7,7 +7,6 @@ use embedps_protocol::{
     Splitting, Tenancy,
 };
 
-use crate::machine::State;
 use crate::view::View;
 
 /// After `recover`, the tables' version is this many times the index at least. Each new table takes a long step.
@@ -16,13 +15,11 @@ const TABLE_VERSIONS_PER_INDEX: u64 = 1 << 12;
 /// An operator's order to start the group anew from this replica alone.
 pub(crate) struct Takeover {
     order: Order,
-    /// The catalog's map as it was before the end of the log, which may never have been committed, was applied.
-    committed_map: Option<Arc<ClusterMap>>,
 }
 
 impl Takeover {
     pub(crate) fn new(order: Order) -> Self {
-        Self { order, committed_map: None }
+        Self { order }
     }
 
     pub(crate) fn accepts_damage(&self) -> bool {
@@ -37,14 +34,18 @@ impl Takeover {
     ) -> &'a ClusterMap {
         let mut newest = &self.order.map;
         for map in held.into_iter().chain(logged) {
-            if map.version > newest.version && map.comes_from(&newest.claim()) {
+            // The order's map may have later tables than its version says, from shards.
+            if map.version > newest.version
+                && map.comes_from(&newest.claim())
+                && map.tables.version >= newest.tables.version
+            {
                 newest = map;
             }
         }
         newest
     }
 
-    /// The map that the catalog goes on from, with the tables of all maps that are known to have been committed.
+    /// The map that the catalog goes on from. It takes no table from another line, since the shards park those.
     fn map(&self, held: Option<&Arc<ClusterMap>>, logged: Option<&Arc<ClusterMap>>) -> ClusterMap {
         let newest = self.newest(held, logged);
         let mut map = newest.clone();
@@ -62,35 +63,6 @@ impl Takeover {
             (map.ranges, map.splitting) = (ranges.clone(), Splitting::default());
             map.shards.extend_from_slice(placements);
         }
-        for kept in &self.order.tables {
-            // The plan knew nothing of what a later map has done to its tables.
-            match (self.order.map.tables.in_place(kept.id), newest.tables.in_place(kept.id)) {
-                (Some(_), None) => {}
-                (planned, Some(later)) if planned != Some(later) => {
-                    let mut later = later.clone();
-                    if planned.is_some_and(|it| it.name == later.name) {
-                        (later.name, later.former_names) = (kept.name.clone(), kept.former_names.clone());
-                    }
-                    if planned.is_some_and(|it| it.rate == later.rate) {
-                        later.rate = kept.rate;
-                    }
-                    map.tables.keep(later.merged_with(kept));
-                }
-                _ => map.tables.keep(kept.clone()),
-            }
-        }
-        let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
-        for rival in rivals {
-            for table in rival.tables.visible() {
-                map.tables.keep(match map.tables.in_place(table.id) {
-                    Some(_) if newest.succeeds(&rival.claim()) => continue,
-                    Some(known) => known.merged_with_rival(table),
-                    None if map.tables.named(&table.name).is_some() => table.set_aside(),
-                    None => table.clone(),
-                });
-            }
-        }
-        map.tables.free_taken_names();
         map
     }
 
@@ -115,13 +87,6 @@ impl Takeover {
     /// The identity that the replica is to take.
     pub(crate) fn replica(&self) -> ReplicaId {
         self.order.replica
-    }
-
-    /// Call it before the end of the log is applied.
-    pub(crate) fn note_committed(&mut self, state: &State) {
-        if self.committed_map.is_none() {
-            self.committed_map.clone_from(&state.map);
-        }
     }
 
     /// Whether the loss of a minority could take back a push that has been applied here. If no majority has survived, there may be
@@ -162,6 +127,7 @@ impl Takeover {
             let mut map = self.map(held, logged);
             map.advance_to(position);
             map.catalog.members = members.clone();
+            map.begin_line(&self.order.tables);
             // Shards and clients may know of tables that lost entries made, and must take them for dropped.
             let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
             map.tables.version = map.tables.version.max(least);
@@ -177,33 +143,10 @@ impl Takeover {
 #[cfg(test)]
 mod tests {
     use embedps_protocol::{
-        Change, ClusterMap, History, Level, MapDelta, Membership, Order, OrderStep, Placement, Position,
-        Reign, ReplicaId, ShardId, Team,
+        Change, ClusterMap, Level, MapDelta, Membership, Placement, Position, Reign, Team,
     };
-    use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSpec};
 
-    use super::*;
     use crate::node::map_with;
-
-    const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-
-    fn order(map: ClusterMap, tables: Vec<Table>) -> Order {
-        Order {
-            shard: ShardId::CATALOG,
-            step: OrderStep::Begin,
-            replica: ReplicaId(1),
-            history: History::default(),
-            source: Source::Nothing,
-            range: None,
-            found: None,
-            map: map.into(),
-            tables,
-            voters: Vec::new(),
-            given_up: Vec::new(),
-            force: false,
-            survivors: Vec::new(),
-        }
-    }
 
     fn map_at_level_2() -> ClusterMap {
         let placement = Placement { members: Membership::default(), target: Vec::new() };
@@ -271,48 +214,5 @@ mod tests {
         assert_eq!(stopped(&map, map.tables.version), None);
         forget(&mut map, "late");
         assert_eq!(stopped(&map, version), Some([false; 3]));
-    }
-
-    #[test]
-    fn a_table_that_a_rival_map_has_in_place_does_not_stay_staged() {
-        let mut ours = map_with(Placement { members: Membership::default(), target: Vec::new() });
-        let (table, mut rival) = (Table::new(TableId(1), "t".into(), SPEC), ours.clone());
-        ours.tables.keep(Table { staged: Some(7), ..table.clone() });
-        rival.tables.keep(table);
-        ours.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
-        rival.advance_to(Position { index: 2, term: 1, reign: Reign(2) });
-        let order = order(ours, Vec::new());
-        let map = Takeover { order, committed_map: Some(rival.into()) }.map(None, None);
-        assert!(map.tables.named("t").is_some(), "it stays staged, and will be dropped");
-    }
-
-    #[test]
-    fn a_rate_that_the_plan_keeps_undoes_nothing_that_the_log_has_done_since() {
-        let table = |id| Table::new(TableId(id), format!("t{id}"), SPEC);
-        let with_rate = |id, version| Table { rate: Rate::chosen(version as f32), version, ..table(id) };
-        let mut planned = map_with(Placement { members: Membership::default(), target: Vec::new() });
-        planned.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
-        let mut logged = planned.clone();
-        logged.advance_to(Position { index: 3, term: 1, reign: Reign(1) });
-        (1..=3).for_each(|id| planned.tables.keep(table(id)));
-        [with_rate(1, 7), table(2)].into_iter().for_each(|it| logged.tables.keep(it));
-        let order = order(planned, (1..=3).map(|id| with_rate(id, 3 + id)).collect());
-        let map = Takeover::new(order).map(None, Some(&logged.into()));
-        assert_eq!(map.tables.tables, [with_rate(1, 7), with_rate(2, 5)]);
-    }
-
-    #[test]
-    fn a_rate_that_the_log_has_set_since_the_plan_undoes_neither_its_name_nor_its_lifetime() {
-        let first = Table::new(TableId(1), "ads.t".into(), TableSpec { expire_after_s: Some(1), ..SPEC });
-        let mut kept = Table { name: "feed.t".into(), spec: SPEC, version: 3, ..first.clone() };
-        kept.spec.altered.lifetime = true;
-        let mut planned = map_with(Placement { members: Membership::default(), target: Vec::new() });
-        planned.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
-        planned.tables.keep(first.clone());
-        let (mut logged, rate) = (planned.clone(), Rate::chosen(0.5));
-        logged.advance_to(Position { index: 3, term: 1, reign: Reign(1) });
-        logged.tables.keep(Table { rate, version: 9, ..first });
-        let map = Takeover::new(order(planned, vec![kept.clone()])).map(None, Some(&logged.into()));
-        assert_eq!(map.tables.tables, [Table { rate, version: 10, ..kept }]);
     }
 }

@@ -241,3 +241,55 @@ fn a_child_of_a_parent_that_went_back_serves_nobody_who_lost_a_push() {
         world.see_rollback_through();
     });
 }
+
+/// These groups go back to before a split into `shards`, while all other nodes are down. Returns the latter.
+fn forget_a_split(world: &mut World, groups: &[ShardId], shards: u32) -> Vec<usize> {
+    let mut old = Vec::from_iter(groups.iter().flat_map(|group| save_disks(world, *group)));
+    old.sort_by_key(|(node, _)| *node);
+    old.dedup_by_key(|(node, _)| *node);
+    split_into(world, shards);
+    let mut others = world.running();
+    others.retain(|node| old.iter().all(|(went_back, _)| node != went_back));
+    crate::rollbacks::hide_from_workers(world, &world.running());
+    others.iter().for_each(|node| world.crash(*node));
+    go_back(world, &old);
+    others
+}
+
+#[test]
+fn a_catalog_that_has_gone_back_splits_nothing_while_a_shard_is_silent() {
+    let stage = |plan: &mut Plan| {
+        one_shard_on(6)(plan);
+        plan.settings.shards = 2;
+    };
+    tell(stage, |world| {
+        let others = forget_a_split(world, &[ShardId::CATALOG], 3);
+        world.want_shards(4);
+        world.run_for(ms(6000));
+        assert_eq!(world.map().unwrap().shards.len(), 2, "a child's number is given out again");
+        world.kept_line = Some(others[0]);
+        world.see_rollback_through();
+    });
+}
+
+/// The first child is left behind with the pushes that the rollback has undone.
+#[test]
+fn of_two_lines_that_have_split_differently_only_that_of_the_parent_can_be_kept() {
+    tell(one_shard_on(9), |world| {
+        let others = forget_a_split(world, &[ShardId::CATALOG, PARENT], 2);
+        world.want_shards(3);
+        world.run_for(ms(30_000));
+        let (map, went_back) = (world.map().unwrap(), world.running()[0]);
+        assert_eq!(map.shard_ids().count(), 3);
+        others.iter().for_each(|node| world.start(*node));
+        world.run_for(ms(5000));
+        let verdicts = [others[0], went_back].map(|node| {
+            world.kept_line = Some(node);
+            let options = RecoveryOptions::emptying();
+            world.watch_and_plan(&options).unwrap().0.lines.check(&options).is_ok()
+        });
+        assert_eq!(verdicts, [false, true], "a line is kept that strands the rows of a child");
+        world.see_rollback_through();
+        assert_eq!(world.ranges(), map.ranges);
+    });
+}

@@ -1,7 +1,7 @@
 //! A shard takes its tables only from a map that descends from the one that gave it those that it has.
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan};
-use embedps_protocol::{Answer, Levels, Op, PushTag, RestoreStep, ShardId};
+use embedps_protocol::{Answer, Levels, Op, PushTag, RestoreStep, Ruling, ShardId};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Rate, Table, TableSpec, batch};
 
@@ -85,14 +85,25 @@ fn begin_restore(world: &mut World, name: &str) -> Op {
 
 /// The catalog goes back to before a table, and goes its own way for so many reigns.
 fn go_another_way(world: &mut World, reigns: usize) {
-    forget_table(world, reigns, |world| create(world, "forgotten"));
+    let apart = apart_from_the_catalog(world);
+    forget_table(world, reigns, |world| {
+        let table = create(world, "forgotten");
+        fill(world, &table, 3);
+        table
+    });
+    let table = world.map().unwrap().tables.named("forgotten").unwrap().id;
+    for shard in apart.1 {
+        let replica = world.leader(shard).and_then(|leader| world.replica(leader, shard)).unwrap();
+        assert!(replica.rows_of(table) == 3, "recover has dropped rows that shard {shard} held");
+    }
 }
 
 fn forget_table(world: &mut World, reigns: usize, make: impl FnOnce(&mut World) -> Table) {
     forget_table_and(world, make, |_| (), reigns);
 }
 
-/// The catalog does `first` as soon as it has gone back.
+/// The catalog does `first` as soon as it has gone back. The operator keeps the true line if a node has it, unless the story
+/// names another, and otherwise adopts the table.
 fn forget_table_and(
     world: &mut World,
     make: impl FnOnce(&mut World) -> Table,
@@ -104,6 +115,7 @@ fn forget_table_and(
     let table = make(world);
     sound.iter().for_each(|shard| await_tables(world, *shard));
     let true_map = world.map().unwrap();
+    world.kept_line.get_or_insert(others[1]);
 
     hide_from_workers(world, &[0, 1, 2, 3, 4]);
     world.expect_rollback(false);
@@ -132,6 +144,10 @@ fn forget_table_and(
     assert!(has_halted(world, ShardId::CATALOG), "the loss goes unnoticed");
 
     world.see_rollback_through();
+    if !world.map().unwrap().tables.has_in_place(table.id) {
+        assert!(sound.iter().all(|shard| !has_table(world, *shard, &table)), "a parked table is served");
+        adopt(world, &table);
+    }
     let later = create(world, "later");
     for shard in sound {
         await_tables(world, shard);
@@ -145,9 +161,38 @@ fn forget_table_and(
     );
 }
 
+/// It waits until the catalog has given up a restore of that table, if it takes it for staged.
+fn adopt(world: &mut World, table: &Table) {
+    if let Some(key) = world.map().unwrap().tables.get(table.id).and_then(|it| it.staged) {
+        insist(world, ShardId::CATALOG, &Op::Restore(RestoreStep::Abandon { key }));
+    }
+    create(world, "meanwhile");
+    world.shards().into_iter().for_each(|shard| await_tables(world, shard));
+    let parked = world.status().unwrap().parked.into_iter().find(|it| it.table.id == table.id);
+    let parked = parked.expect("recover has dropped a table that a shard held");
+    let is_taken = world.map().unwrap().tables.named(&table.name).is_some();
+    let name = if is_taken { "adopted".into() } else { table.name.clone() };
+    let ruling = parked.adoption(Table { name, ..parked.table.clone() }, true).unwrap();
+    rule(world, ruling);
+}
+
+fn rule(world: &mut World, ruling: Ruling) {
+    let tables_version = world.map().unwrap().tables.version;
+    assert_eq!(insist(world, ShardId::CATALOG, &Op::Rule { tables_version, ruling }), Answer::Done);
+    world.shards().into_iter().for_each(|shard| await_tables(world, shard));
+}
+
 #[test]
 fn a_shard_drops_no_table_for_a_catalog_that_has_gone_another_way() {
     tell(five_nodes, |world| go_another_way(world, 0));
+}
+
+#[test]
+fn a_shard_parks_a_table_if_the_operator_keeps_the_other_line() {
+    tell(five_nodes, |world| {
+        world.kept_line = Some(world.voters(ShardId::CATALOG)[0]);
+        go_another_way(world, 0);
+    });
 }
 
 #[test]
@@ -192,25 +237,11 @@ fn a_restored_table_does_not_lose_its_name_to_what_is_left_of_the_old_one() {
     });
 }
 
-#[test]
-fn recover_keeps_a_learning_rate_that_only_the_shards_know() {
-    for reigns in [0, MANY_REIGNS] {
-        tell(five_nodes, |world| {
-            let (table, rate) = (create(world, "slowed"), Rate::chosen(0.25));
-            forget_table(world, reigns, |world| {
-                insist(world, ShardId::CATALOG, &Op::SetRate { id: table.id, version: table.version, rate });
-                table.clone()
-            });
-            let kept = world.map().unwrap().tables.named("slowed").map(|table| table.rate);
-            assert_eq!(kept, Some(rate), "the rate has gone back");
-        });
-    }
-}
-
-/// The line of maps that sets `0.5` gives it the higher version. The operator is shown both rates, and takes `0.25`.
+/// The line of maps that sets `0.5` gives it the higher version. The operator keeps the other.
 fn set_a_rate_on_each_side_of_a_rollback(earlier: f32, later: f32) {
     tell(five_nodes, |world| {
         let table = create(world, "slowed");
+        world.kept_line = (later == 0.25).then(|| world.voters(ShardId::CATALOG)[0]);
         let set = |world: &mut World, lr| {
             if lr == 0.5 {
                 create(world, "between");
@@ -312,21 +343,24 @@ fn recover_from_a_replica_that_has_missed_a_drop(newest_level: u16) {
         let (map, reports, options) =
             (world.map().unwrap(), world.reports(), RecoveryOptions::forcing(ShardId::CATALOG));
         assert!(reports.values().any(|it| !it.stray_tables.is_empty()));
-        let mut plan = RecoveryPlan::draw_with(&map, std::slice::from_ref(&reports), &options);
-        plan.keep_tables(&map, &[], &reports, &options);
-        assert!(plan.kept_tables.is_empty(), "a dropped table returns");
+        let (plan, map) = RecoveryPlan::draw_among(&map, &[], std::slice::from_ref(&reports), &options);
+        assert!(plan.lines.parked.contains_key(&table.id), "the plan does not name the table");
+        world.allow_halts();
+        world.restart_group(plan.restarts[0].clone(), &map);
+        world.run_for(ms(3000));
+        let recovered = world.map().unwrap();
+        assert!(recovered.claim().history != map.claim().history);
+        assert!(recovered.tables.get(table.id).is_none(), "a dropped table returns");
         lost.iter().for_each(|node| world.start(*node));
     });
 }
 
 #[test]
 fn recover_brings_back_no_table_that_has_a_tombstone() {
-    recover_from_a_replica_that_has_missed_a_drop(2);
+    recover_from_a_replica_that_has_missed_a_drop(Levels::OURS.newest.0);
 }
 
-/// Open bug: `recover` of the catalog can bring back a table that was dropped long ago.
 #[test]
-#[should_panic(expected = "a dropped table returns")]
 fn recover_brings_back_no_table_whose_drop_has_left_no_tombstone() {
     recover_from_a_replica_that_has_missed_a_drop(1);
 }

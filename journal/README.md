@@ -165,6 +165,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2310: A split needs room on the disks](2310-a-split-needs-disk-room.md)
 - [2401: The first real level](2401-the-first-real-level.md)
 - [3190: Two layouts of a message's head](3190-two-layouts-of-a-head.md)
+- [4383: The program of level 3 still speaks level 1](4383-level-3-keeps-level-1.md)
 
 ## The client and PyTorch
 
@@ -286,6 +287,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1461: The catalog's work leaves `Node`](1461-the-catalog-leaves-the-node.md)
 - [1540: What a new reader stumbled over](1540-a-new-reader.md)
 - [3222: A CI that does not depend on luck](3222-a-ci-that-does-not-depend-on-luck.md)
+- [4382: Each pytest worker gets a sandbox](4382-sandboxes-for-tests.md)
 
 ## Checks and reviews
 

@@ -203,6 +203,7 @@ def limit_memory(node: Node, groups: list[Path]) -> None:
     node.arguments += ["--memory-limit", str(MEMORY_LIMIT_BYTES)]
 
 
+@pytest.mark.heavy
 def test_memory_runs_out(
     control_groups: list[Path], start_cluster: StartCluster, start_load: StartLoad
 ) -> None:

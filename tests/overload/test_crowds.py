@@ -26,6 +26,8 @@ IDLE_BYTES_PER_S = 48_000
 BURST_STEPS = 4
 WAIT_S = 10 * PATIENCE_S
 
+pytestmark = pytest.mark.heavy
+
 
 @pytest.mark.timeout(1200)
 def test_a_node_gains_on_a_burst_of_three_thousand_workers(start_cluster: StartCluster) -> None:

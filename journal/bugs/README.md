@@ -76,7 +76,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3920: `recover` served a restored or cloned table as initial values](3920-recover-serves-a-restored-table-as-initial-values.md)
 - [3921: `recover --from` missed a writer's name that was reused before `upgrade finalize`](3921-a-name-that-was-reused-before-the-upgrade.md)
 - [3922: After a restore and a swap, `recover --from` loaded each table with the other's rows](3922-restored-and-swapped-tables-get-each-others-rows.md)
-- [3923: `recover` gives a writer's name back to a fenced process (open)](3923-recover-gives-a-name-back-to-a-fenced-process.md)
+- [3923: `recover` gives a writer's name back to a fenced process](3923-recover-gives-a-name-back-to-a-fenced-process.md)
 - [3980: A forgotten writer came back on a shard that went back with the catalog](3980-a-forgotten-writer-went-back-with-the-catalog.md)
 - [3985: A clone made `recover --from` take sound shards back to the snapshot](3985-a-clone-makes-recover-take-sound-shards-back.md)
 - [3986: A failed `recover --from` hid the last whole replica](3986-a-failed-load-hides-the-last-replica.md)

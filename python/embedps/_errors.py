@@ -82,7 +82,8 @@ class PushError(Error):
 class Fenced(PushError):
     """This client no longer holds its writer's name: a newer process has taken it, or it was forgotten.
 
-    No later push of the client is applied, so the process should end.
+    `embedps recover` fences every writer too. No later push of the client is applied, so the process
+    should end.
     """
 
     __module__ = "embedps"

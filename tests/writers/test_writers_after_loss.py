@@ -10,6 +10,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from snapshots import tear
+from tallies import connected
 from test_deleting import flip_a_byte
 from test_recover_plans import IN_MEMORY, counts
 
@@ -86,7 +87,7 @@ def test_a_writer_is_warned_and_stopped_after_recover_from_a_damaged_checkpoint(
 ) -> None:
     cluster = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
     (node,) = cluster.nodes
-    with as_writer(cluster) as client:
+    with connected(cluster, writer="w") as client:
         table = counts(client, dim=DIM)
         table.load(np.zeros((20_000, DIM), np.float32))
         push(table, 0)
@@ -101,10 +102,11 @@ def test_a_writer_is_warned_and_stopped_after_recover_from_a_damaged_checkpoint(
         cluster.run("recover", "--yes", check=False)
         cluster.run("recover", "--yes", "--empty")
         with pytest.warns(embedps.PushesLost):
-            table.assign([0], np.zeros((1, DIM), np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
+            with pytest.raises(embedps.Fenced):
+                table.assign([0], np.zeros((1, DIM), np.float32), timeout=PATIENCE_S).result(PATIENCE_S)
             held(table)
-        with pytest.raises(embedps.Error, match="forget_writer"):
-            client.resume(table, timeout=PATIENCE_S)
+    with as_writer(cluster) as client, pytest.raises(embedps.Error, match="forget_writer"):
+        client.resume(counts(client, dim=DIM), timeout=PATIENCE_S)
 
 
 def test_a_writer_that_only_opens_a_restored_table_passes_none_of_its_own_batches(

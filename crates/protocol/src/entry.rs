@@ -52,7 +52,8 @@ pub enum Refusal {
     )]
     TooLarge { max_bytes: u64 },
     #[error(
-        "this process no longer holds its writer's name: a newer one has taken it, or the name was forgotten"
+        "this process no longer holds its writer's name: a newer one has taken it, the name was forgotten, or \
+         `embedps recover` has restarted a shard"
     )]
     Fenced,
     #[error("an earlier batch was not saved there; call resume(), and push again from where it says")]

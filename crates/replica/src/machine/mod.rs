@@ -156,6 +156,7 @@ impl Machine {
     ) {
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
+        self.state.writers.fence_all(position.index);
         // The new map may have undone any swap.
         self.state.swaps = swaps::Swaps::default();
         map.iter().for_each(|map| self.state.former_nodes.catch_up_with(map));

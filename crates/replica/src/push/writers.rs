@@ -1,7 +1,7 @@
 //! Exactly once across a worker's restart: a shard skips a writer's batches below its position.
 //!
 //! A position never passes a batch that the shard lacks, because each batch names the position that it follows. Only the
-//! process that last took a name may push under it, and no answer gives its key away.
+//! process that last took a name may push under it, and no answer gives its key away. After `embedps recover` no process does.
 //!
 //! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
 //! So when their room is full, new names are refused. What a restore brings is let in beyond that room. A name that it has
@@ -375,6 +375,12 @@ impl Writers {
         let positions = self.by_name.values_mut().flat_map(|writer| &mut writer.positions);
         positions.filter(|(table, _)| is_lost(*table)).for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
         self.stairs.remove(|table, _| is_lost(table));
+    }
+
+    /// Takes every name from its holder, as a history begins at `index`. The entries that were lost may have fenced any of them.
+    pub(crate) fn fence_all(&mut self, index: u64) {
+        self.by_name.values_mut().for_each(|writer| (writer.holder, writer.taken) = (None, index));
+        self.bytes = self.bytes.saturating_sub(self.reserved.remove_tables(|_| true) * POSITION_BYTES);
     }
 
     /// Makes all positions of these writers unknown.

@@ -16,3 +16,11 @@ A restarted shard cannot know whether a lost entry gave a name to a newer proces
 [Bug 3923](bugs/3923-recover-gives-a-name-back-to-a-fenced-process.md) tried this for checkpoints, and rejected it because every named writer must restart. It also lists the two other ways.
 We now accept that price, since `recover` is rare and a right answer comes first. The rule covers replicas too, so it has no exception. It needs no new bytes, and holds at every level.
 `embedps follow` already takes its names again after a `recover`.
+
+## `--from` pairs tables by ID
+
+The command used to try the ID, then the name under which a table was restored, then its present name. The second guess outlived its meaning once the name had gone to another table.
+Now only an ID makes a pair, and the operator spells out any other as `--same-table TABLE=NAME`.
+
+The first plan was to delete the map's record of the restored name. But a swap leaves no trace in a table. A script that restores two tables, swaps them and gives both plain names
+was right before, and would then have crossed their rows in silence. So the record stays, and can only refuse the short form.

@@ -47,6 +47,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3842: Four limits of old disks that stay](3842-four-limits-of-old-disks.md)
 - [4220: `recover` orders its sources by ancestry, or asks](4220-order-or-ask.md)
 - [4260: Catalogs are never merged, and shards park what the kept one lacks](4260-catalogs-are-never-merged.md)
+- [4240: A shard believes only its own log](4240-a-shard-believes-only-its-own-log.md)
 
 ## The link, flow control and overload
 

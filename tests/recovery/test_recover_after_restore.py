@@ -174,11 +174,12 @@ def test_tables_that_were_restored_and_swapped_do_not_get_each_others_rows(
             cluster.run("snapshot", later := str(cluster.folder / "later"))
             client.restore(later)
     lose_a_shard(cluster)
+    done = cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME, check=False)
+    assert done.returncode != 0 and "may be those of either" in done.stderr, done
     if swaps_first:
-        done = cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME, check=False)
-        assert done.returncode != 0 and "may be those of either" in done.stderr, done
-        path = later
-    cluster.run("recover", "--yes", "--from", path, *BOTH_ARE_THE_SAME)
+        cluster.run("recover", "--yes", "--from", later, *BOTH_ARE_THE_SAME)
+    else:
+        cluster.run("recover", "--yes", "--from", path, "--same-table=live=trial", "--same-table=trial=live")
     assert rows(cluster, "live", "trial") == [{2}, {1}]
 
 

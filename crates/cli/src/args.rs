@@ -336,8 +336,8 @@ pub(crate) struct Recover {
     /// numbers with commas; may be repeated
     #[arg(long, value_name = "GROUP=SOURCE", value_parser = kept)]
     pub(crate) keep: Vec<(Vec<ShardId>, String)>,
-    /// Vouch that this table has gone on from the snapshot's table of that name, as after a restore or an alter; may be repeated
-    #[arg(long, value_name = "TABLE", requires = "from")]
+    /// Vouch that this table has gone on from the snapshot's table of that NAME, by default its own, as after a restore or an alter; may be repeated
+    #[arg(long, value_name = "TABLE[=NAME]", requires = "from")]
     pub(crate) same_table: Vec<String>,
     /// Put initial values in the place of rows that neither a node nor --from has, instead of leaving their shards closed
     #[arg(long)]

@@ -1,8 +1,7 @@
 //! Reads a snapshot shard by shard, for `embedps recover --from`.
 //!
-//! A table gets the rows of the snapshot's table with its name and definition. One that has none there would show initial values,
-//! so that is an error unless the operator allows it. A name may since have gone to a table that was trained anew, so the cluster and
-//! the table's ID must match too, unless the operator vouches for that table.
+//! A table gets the rows of the one that it is [paired](crate::pairing) with, which must have its definition. One that has none
+//! there would show initial values, so that is an error unless the operator allows it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::{Backup, SnapshotCuts};
 use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
-use embedps_table::{Aspects, Conversion, Table, TableId, TableSet, TableSpec, name_hash};
+use embedps_table::{Aspects, Conversion, Table, TableSet, TableSpec};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -22,6 +21,7 @@ use crate::cut::Ticket;
 use crate::finished::Finished;
 use crate::load::{Source, open};
 use crate::manifest::Listed;
+use crate::pairing::Pairing;
 use crate::reader::ColumnNames;
 use crate::subject::Described;
 
@@ -32,7 +32,7 @@ const PARCEL_BYTES: u64 = 1 << 20;
 pub struct SnapshotBackup {
     snapshot: Finished,
     may_lack_tables: bool,
-    /// The names of the tables that the operator says have gone on from the snapshot's.
+    /// The [pairs](Pairing::new) that the operator vouches for.
     same_tables: Vec<String>,
 }
 
@@ -69,35 +69,24 @@ impl SnapshotBackup {
     /// Fails unless it can stand for these tables. Returns the names of those that it lacks, if it may.
     pub fn check<'a>(&self, map: &ClusterMap, tables: &'a TableSet) -> Result<Vec<&'a str>> {
         let (mut lacking, mut unproven) = (Vec::new(), Vec::new());
-        let ids: Vec<_> = Ticket::tables_in(&self.snapshot.parts[0].source)
-            .filter(|_| self.snapshot.is_of(map.cluster))
-            .collect();
-        let origins = self.snapshot.origins(map.cluster);
-        let names_then = BTreeMap::from_iter(origins.iter().map(|(name, origin)| (origin, *name)));
-        for (Table { id, name, spec, origin, .. }, held) in self.pair(map, tables) {
-            if let Some((then, Described { table: other, .. })) = names_then.get(origin).zip(held) {
-                ensure!(
-                    *then == other || ids.contains(id),
-                    "table {name:?} was named {then:?} when the snapshot was taken, and has been restored as {other:?} \
-                     since, so its rows may be those of either. Name a later snapshot, or run `embedps recover --empty` \
-                     and then restore the table"
-                );
-            }
-            match held {
+        let pairing = Pairing::new(&self.snapshot, map, tables, &self.same_tables)?;
+        for table @ Table { name, spec, .. } in tables.visible() {
+            let source = pairing.source_of(table);
+            match source.or_else(|| pairing.lookalike_of(table)) {
                 Some(held) if !held.definition.fitted_to(spec).is_like(spec) => bail!(
                     "table {name:?} has another definition in the snapshot; name another snapshot, or drop that table"
                 ),
-                Some(_) if self.same_tables.contains(name) => {}
+                Some(_) if source.is_none() => unproven.push(name),
+                Some(_) if pairing.is_vouched(table) => {}
                 Some(held) if !trains_like(spec, &held.definition) => bail!(
                     "the optimizer, admit_after or wire of table {name:?} was altered since the snapshot, so a replay would \
                      not give the lost rows again. Name a later snapshot, or add --same-table {name} to accept that"
                 ),
-                Some(_) if ids.contains(id) => {}
-                Some(_) => unproven.push(name),
+                Some(_) => {}
                 None if self.may_lack_tables => lacking.push(&**name),
-                None if self.restored_as(map, *id).is_some() => unproven.push(name),
                 None => bail!(
-                    "the snapshot has no table {name:?}. Name another snapshot, drop that table, or add --empty to put \
+                    "the snapshot has no table {name:?}. If it has gone on from one with another name, add --same-table \
+                     {name}=NAME_IN_SNAPSHOT. Otherwise name another snapshot, drop that table, or add --empty to put \
                      initial values in the place of its lost rows"
                 ),
             }
@@ -106,7 +95,7 @@ impl SnapshotBackup {
             unproven.is_empty(),
             "the snapshot may hold other tables under the names {unproven:?}: they were restored or created again since, \
              or it is from another cluster or an earlier release. Add --same-table NAME for each that has gone on from \
-             the snapshot's rows. If one was trained anew, name another snapshot, or drop that table"
+             the snapshot's rows, or NAME=NAME_IN_SNAPSHOT if the names differ. If one was trained anew, name another snapshot, or drop that table"
         );
         Ok(lacking)
     }
@@ -118,40 +107,14 @@ impl SnapshotBackup {
         self.pair(map, tables).filter(differs).map(|(table, _)| &*table.name).collect()
     }
 
-    /// Each table, with the snapshot's that has its ID, or else the name under which it was restored, or else its present name.
-    /// After a rename, that may be another table's. One is given out again only to a table that was restored under its name,
-    /// and that the operator vouches for.
+    /// Each table, with the snapshot's whose rows it gets. None gets any if [`Self::check`] refuses a pair.
     fn pair<'a>(
         &self,
         map: &ClusterMap,
         tables: &'a TableSet,
     ) -> impl Iterator<Item = (&'a Table, Option<&Described>)> {
-        let (held, ids) = (self.snapshot.tables(), Ticket::tables_in(&self.snapshot.parts[0].source));
-        let by_id = ids
-            .zip(held)
-            .filter(|_| self.snapshot.is_of(map.cluster))
-            .map(|(id, it)| (id, name_hash(&it.table)));
-        let by_restore = map.loads.iter().rev().filter_map(|(id, load)| Some((*id, load.restored_as?)));
-        let by_name = tables.visible().map(|table| (table.id, name_hash(&table.name)));
-        let mut unclaimed = BTreeMap::from_iter(held.iter().map(|it| (name_hash(&it.table), it)));
-        let mut pairs = BTreeMap::new();
-        for (id, name) in by_id.chain(by_restore).chain(by_name) {
-            if tables.has_in_place(id) && !pairs.contains_key(&id) {
-                pairs.extend(unclaimed.remove(&name).map(|it| (id, it)));
-            }
-        }
-        for table in tables.visible().filter(|it| self.same_tables.contains(&it.name)) {
-            if let Some(held) = self.restored_as(map, table.id) {
-                pairs.entry(table.id).or_insert(held);
-            }
-        }
-        tables.visible().map(move |table| (table, pairs.get(&table.id).copied()))
-    }
-
-    /// The snapshot's table with the name under which this one was restored.
-    fn restored_as(&self, map: &ClusterMap, id: TableId) -> Option<&Described> {
-        let name = map.loads.get(&id)?.restored_as?;
-        self.snapshot.tables().iter().find(|it| name_hash(&it.table) == name)
+        let pairing = Pairing::new(&self.snapshot, map, tables, &self.same_tables).ok();
+        tables.visible().map(move |table| (table, pairing.as_ref().and_then(|it| it.source_of(table))))
     }
 
     /// Those of each of the snapshot's tables.

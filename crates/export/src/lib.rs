@@ -24,6 +24,7 @@ mod load;
 mod manifest;
 mod new_rows;
 mod notes;
+mod pairing;
 mod plain;
 mod positions;
 mod publish;

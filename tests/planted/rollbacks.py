@@ -1,6 +1,6 @@
 """Bugs in how a rollback is noticed, and in what may pass for one."""
 
-from planted.bug import GROUP, Bug, Edit, Seeds
+from planted.bug import GROUP, Bug, Edit, PythonTest, Seeds
 
 TRUST = f"{GROUP}/trust.rs"
 HISTORY = "crates/protocol/src/history.rs"
@@ -18,6 +18,16 @@ BUGS = [
         "A leader that lacks a claim only declines its holder, and serves everybody else.",
         [Edit(TRUST, "if self.view(cx).lacks_entry(&loss.claim)", "@ && false")],
         Seeds("a shard neither serves every worker nor refuses", mode="--rollbacks"),
+    ),
+    Bug(
+        "load-without-mark",
+        "A shard serves a restored or cloned table because the map has it.",
+        [Edit("crates/replica/src/machine/load_marks.rs", "!is_marked(*id)", "@ && false")],
+        PythonTest(
+            "tests/recovery/test_load_marks.py",
+            "test_a_loaded_table_is_never_served_as_initial_values",
+            "assert",
+        ),
     ),
     Bug(
         "loss-without-warning",

@@ -197,3 +197,22 @@ def test_names_are_swapped_before_and_after_the_upgrade_is_finalized(
         eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         client.rename_table(*names, swap=True)
         assert [client.table(name).dim for name in names] == [1, 2]
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["level-2"], indirect=True)
+def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
+    start_cluster: StartCluster, sample: Path
+) -> None:
+    """Level 2 has logged no mark for the clone, and has given the writer no ID."""
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        rows = client.clone_table("adam", "cloned").pull(IDS, PATIENCE_S)
+        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        client.rename_table("cloned", "renamed")
+        cluster.run("split", "--shards", str(len(cluster.status()["shards"]) + 1))
+        assert_array_equal(client.table("renamed").pull(IDS, PATIENCE_S), rows)
+        client.drop_table("renamed")
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        assert_whole(client, sample, has_writers=True)
+    cluster.verify()

@@ -43,6 +43,7 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
             group_names(&short)
         ));
     }
+    problems.extend(missing_loads(map, groups));
     let settings = &map.settings;
     let down = BTreeSet::from_iter(nodes.iter().filter(|node| !node.up).map(|node| &node.address));
     let otherwise = match map.repairs_paused {
@@ -98,6 +99,29 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         problems.push(format!("{replicas} replicas need {replicas} active nodes, not {active}. Add a node"));
     }
     problems
+}
+
+/// One for each table that shards refuse, since they have it in place without the mark of its restore or clone.
+fn missing_loads(map: &ClusterMap, groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
+    let mut shards = BTreeMap::<_, Vec<_>>::new();
+    for group in groups.values() {
+        let Some(replica) = group.foremost().filter(|it| it.fresh) else { continue };
+        let Some((version, marks)) = replica.tables_version.zip(replica.load_marks.as_ref()) else {
+            continue;
+        };
+        for table in map.loads_lacked_by(version, Some(marks)).filter(|table| table.version <= version) {
+            shards.entry(&table.name).or_default().push(group.id);
+        }
+    }
+    let describe = |(name, ids): (&String, Vec<ShardId>)| {
+        format!(
+            "{}: the rows that a restore or a clone gave table {name:?} are LOST, as after a rollback of disks, so that \
+             table is refused. Restore or clone it again, or drop it. `embedps recover --force SHARDS --empty` accepts \
+             initial values",
+            group_names(&ids)
+        )
+    };
+    shards.into_iter().map(describe).collect()
 }
 
 /// The nodes without a report that are `wanted`, listed by their reason, which is in brackets.

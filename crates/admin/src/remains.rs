@@ -188,41 +188,44 @@ fn or_last_entry(reported: &Ancestry, last: Position, may_have_updates: bool) ->
 /// Of several that contain each other, the first is preferred.
 fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
     let (map, members) = (group.map, group.members);
-    let describe = |node: &Address, source: Source, ancestry, history: &History, (own, version), pushes| {
-        let (own, version): (Option<Tenancy>, Option<u64>) = (own, version);
-        let version = version.filter(|_| group.id != ShardId::CATALOG);
-        let loaded = Vec::from_iter(version.into_iter().flat_map(|it| map.loaded_after(it)));
-        let loaded_ids = BTreeSet::from_iter(loaded.iter().map(|table| table.id));
-        let is_unmoved = |it: &&Remains| {
-            it.node == *node && it.source.whole_through().is_some_and(|it| Some(it) == source.whole_through())
+    let describe =
+        |node: &Address, source: Source, ancestry, history: &History, (own, version, marks), pushes| {
+            let (own, version): (Option<Tenancy>, Option<u64>) = (own, version);
+            let version = version.filter(|_| group.id != ShardId::CATALOG);
+            let loaded = Vec::from_iter(version.into_iter().flat_map(|it| map.loads_lacked_by(it, marks)));
+            let loaded_ids = BTreeSet::from_iter(loaded.iter().map(|table| table.id));
+            let is_unmoved = |it: &&Remains| {
+                it.node == *node
+                    && it.source.whole_through().is_some_and(|it| Some(it) == source.whole_through())
+            };
+            Remains {
+                node: node.clone(),
+                source,
+                ancestry: earlier.iter().find(is_unmoved).map_or(ancestry, |it| it.ancestry.clone()),
+                pushes,
+                is_apart: false,
+                is_partial: own.zip(group.kept_range).is_some_and(|(own, range)| !own.has_rows_of(range)),
+                lacked_tables: loaded.iter().map(|table| table.name.clone()).collect(),
+                predates_all_tables: version.is_some_and(|version| {
+                    map.tables.visible().all(|table| table.id.0 > version || loaded_ids.contains(&table.id))
+                }),
+                is_replaced: members.history.replaces(history.id) && !group.is_a_minority(),
+            }
         };
-        Remains {
-            node: node.clone(),
-            source,
-            ancestry: earlier.iter().find(is_unmoved).map_or(ancestry, |it| it.ancestry.clone()),
-            pushes,
-            is_apart: false,
-            is_partial: own.zip(group.kept_range).is_some_and(|(own, range)| !own.has_rows_of(range)),
-            lacked_tables: loaded.iter().map(|table| table.name.clone()).collect(),
-            predates_all_tables: version.is_some_and(|version| {
-                map.tables.visible().all(|table| table.id.0 > version || loaded_ids.contains(&table.id))
-            }),
-            is_replaced: members.history.replaces(history.id) && !group.is_a_minority(),
-        }
-    };
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
     let replicas = whole().map(|&(node, it)| {
         let ancestry = or_last_entry(&it.ancestry, it.last, it.updates > 0 || it.applied < it.last.index);
         let (source, history) = (Source::Replica(it.last), &it.members.history);
-        let remains = describe(node, source, ancestry, history, (it.tenancy, it.tables_version), it.updates);
+        let state = (it.tenancy, it.tables_version, it.load_marks.as_ref());
+        let remains = describe(node, source, ancestry, history, state, it.updates);
         (remains, history, (it.last, true, it.applied))
     });
     let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
     let relics = relics.map(|&(node, it)| {
         let ancestry = or_last_entry(&it.ancestry, it.position, it.updates > 0);
         let source = if it.damaged { Source::DamagedRelic(it.position) } else { Source::Relic(it.position) };
-        let remains =
-            describe(node, source, ancestry, &it.history, (it.tenancy, it.tables_version), it.updates);
+        let state = (it.tenancy, it.tables_version, it.load_marks.as_ref());
+        let remains = describe(node, source, ancestry, &it.history, state, it.updates);
         (remains, &it.history, (it.position, false, it.position.index))
     });
     let mut all = Vec::from_iter(replicas.chain(relics));

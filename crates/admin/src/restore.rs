@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    ClusterMap, HashRange, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap, WriterOp,
-    WriterState, load_limit_bytes,
+    Answer, ClusterMap, HashRange, Level, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap,
+    WriterOp, WriterState, load_limit_bytes,
 };
 use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -124,7 +124,7 @@ impl Staged<'_> {
 
     /// Whether the nodes know assignments that [spare rows](embedps_table::batch::Section::spares_rows).
     pub fn can_spare_rows(&self) -> bool {
-        self.map.level >= embedps_protocol::Level::SECOND
+        self.map.level >= Level::SECOND
     }
 
     /// The tables that these are to replace.
@@ -247,6 +247,25 @@ impl Staged<'_> {
             Ok(unlisted)
         });
         Ok(asks.await?.into_iter().flat_map(|(_, unlisted)| unlisted).collect())
+    }
+
+    /// Has every shard log that it has all its rows of the tables, without which it would refuse them once they are in place. Call
+    /// [`Self::check_histories`] afterwards, since a shard that was recovered before this is marked all the same.
+    pub async fn mark_loaded(&self) -> Result<(), Error> {
+        let (key, tables_version) = (self.key, self.map.tables.version);
+        // If the upgrade is finalized meanwhile, each shard marks the tables that it has by then.
+        if self.map.level < Level::THIRD {
+            self.await_version(tables_version).await?;
+        }
+        let mark = |Owner { map, shard, .. }| async move {
+            let op = Op::MarkLoaded { shard, key, tables_version };
+            let done = |answer| (answer == Answer::Done).then_some(());
+            Caller::new(self.admin, map, shard, self.patience).insist(op, done).await
+        };
+        if self.admin.latest_map_within(self.map.clone(), self.patience).await?.level >= Level::THIRD {
+            ask_every_shard(&self.routes, mark).await?;
+        }
+        Ok(())
     }
 
     /// Fails if a shard has been recovered since the tables were staged, and so may have lost what it was given.

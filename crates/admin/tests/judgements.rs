@@ -41,6 +41,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         committed_updates: 0,
         tables_version: None,
         ancestry: Default::default(),
+        load_marks: None,
     }
 }
 

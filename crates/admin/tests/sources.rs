@@ -49,6 +49,7 @@ fn reports(replica: Ancestry, checkpoint: Option<Ancestry>) -> Reports {
     let other = reports.get_mut(&"b".into()).unwrap();
     other.replicas.remove(0);
     other.relics.extend(checkpoint.map(|ancestry| Relic {
+        load_marks: None,
         shard: SHARD,
         position: ancestry.lineage.last(),
         cluster: None,

@@ -232,12 +232,17 @@ impl Client {
         Op::Restore(RestoreStep::Begin { key: KEY, tables_version, tables })
     }
 
+    pub(crate) fn mark_loaded(&self, tables_version: u64) -> Op {
+        Op::MarkLoaded { shard: self.shard, key: KEY, tables_version }
+    }
+
     pub(crate) fn finish_restore(&self) -> Op {
         Op::Restore(RestoreStep::Finish { key: KEY })
     }
 
     fn restore_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
-        match dice.below(9) {
+        match dice.below(10) {
+            9 => self.mark_loaded(tables_version),
             8 => Op::Restore(RestoreStep::FinishAsNew { key: KEY }),
             0..=2 => self.begin_restore(tables_version),
             3 | 4 => self.finish_restore(),

@@ -130,6 +130,7 @@ impl<'a> Attack<'a> {
     fn restore(&mut self) {
         let version = self.cluster.machines[0].node.map().map_or(0, |map| map.tables.version);
         self.until(|it| it.client.begin_restore(version), |_| true);
+        self.until(|it| it.client.mark_loaded(version + 1), |_| true);
         self.until(|it| it.client.finish_restore(), |_| true);
         self.start_client();
     }

@@ -152,6 +152,10 @@ pub enum Command {
     },
     /// As [`Command::KeepAll`], for these tables alone.
     KeepTables(Vec<TableId>),
+    /// All rows that a restore or a clone has for these staged tables come before this entry. Since level 3.
+    Loaded(Vec<TableId>),
+    /// The catalog has put these tables in place, and the log has no such entry for them. So the shard refuses them.
+    LoadsMissing(Vec<TableId>),
 }
 
 /// One entry of a log.
@@ -174,7 +178,7 @@ impl Command {
             Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
             Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
             Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) | Self::Shrink(..) => false,
-            Self::LaggingSweep { .. } => false,
+            Self::LaggingSweep { .. } | Self::LoadsMissing(_) => false,
             _ => true,
         }
     }
@@ -194,7 +198,10 @@ impl Command {
             Self::Members { history, voters, learners } => {
                 list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
             }
-            Self::Cut(CutStep::Take { tables, .. }) | Self::KeepTables(tables) => list_bytes(tables),
+            Self::Cut(CutStep::Take { tables, .. })
+            | Self::KeepTables(tables)
+            | Self::Loaded(tables)
+            | Self::LoadsMissing(tables) => list_bytes(tables),
             Self::LaggingSweep { table_lags_s, .. } => list_bytes(table_lags_s),
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),

@@ -141,6 +141,7 @@ impl Op {
         match self {
             Self::Rule { .. } => Level::THIRD,
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
+            Self::MarkLoaded { .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
@@ -155,6 +156,7 @@ impl Decline {
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
         match self {
+            Self::LoadMissing if levels.newest < Level::THIRD => *self = Self::Behind,
             _ if levels.newest >= Level::SECOND => {}
             Self::WrongEpoch(said) => said.heir = None,
             Self::NoCut(fate @ (CutFate::SlowDisk | CutFate::FullDisk | CutFate::BadDisk)) => {

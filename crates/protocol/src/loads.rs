@@ -1,7 +1,9 @@
-//! Which tables a restore or a clone has loaded, so that `embedps recover` can tell a shard's state that lacks their rows.
+//! Which tables a restore or a clone has loaded, so that a shard's state that lacks their rows can be told.
 //!
-//! Such a state would follow the catalog: it would drop the table that was replaced, and serve the new one as initial values.
-//! A table goes in place only after every shard has saved its rows, so a log that knows of that step holds them all.
+//! Such a state must not follow the catalog: it would drop the table that was replaced, and serve the new one as initial values.
+//! From level 3 on, a shard's log has a [mark](crate::Command::Loaded) for each of them.
+
+use std::collections::BTreeSet;
 
 use embedps_table::{Table, TableId, name_hash};
 use serde::{Deserialize, Serialize};
@@ -28,11 +30,22 @@ impl ClusterMap {
         }
     }
 
-    /// The tables whose loaded rows a shard may lack if it has only this version of the tables.
-    pub fn loaded_after(&self, tables_version: u64) -> impl Iterator<Item = &Table> {
-        self.tables.visible().filter(move |table| match self.loads.get(&table.id) {
-            Some(load) => load.version > tables_version,
-            None => table.origin != table.id && table.id.0 >= tables_version,
+    /// Those that are in place, and did not begin empty.
+    pub fn loaded_tables(&self) -> impl Iterator<Item = &Table> {
+        self.tables.visible().filter(|table| self.loads.contains_key(&table.id) || table.origin != table.id)
+    }
+
+    /// Those of them whose rows a shard's state may lack. One of an earlier level has no marks, and is judged by the version of
+    /// its tables, since a table goes in place only after every shard has saved its rows.
+    pub fn loads_lacked_by<'a>(
+        &'a self,
+        tables_version: u64,
+        marks: Option<&'a BTreeSet<TableId>>,
+    ) -> impl Iterator<Item = &'a Table> {
+        self.loaded_tables().filter(move |table| match (marks, self.loads.get(&table.id)) {
+            (Some(marks), _) => !marks.contains(&table.id),
+            (None, Some(load)) => load.version > tables_version,
+            (None, None) => table.id.0 >= tables_version,
         })
     }
 }

@@ -1,6 +1,6 @@
 //! What a node says about itself. `status`, `recover` and the benchmark are built on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_table::{Table, TableId, TableSet, Usage};
@@ -144,6 +144,9 @@ pub struct ReplicaReport {
     /// The newest version of the tables in its state or its log.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tables_version: Option<u64>,
+    /// The tables that its state or its log has [marked as loaded](crate::Command::Loaded), once it is at level 3.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub load_marks: Option<BTreeSet<TableId>>,
     /// The rows that it has ceded and not yet freed. They count in `row_bytes` alone.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub ceded_rows: u64,
@@ -273,6 +276,9 @@ pub struct Relic {
     /// For [`crate::Op::InspectAncestry`], likewise.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub ancestry: Ancestry,
+    /// As [`ReplicaReport::load_marks`]. Such a node does not say either.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub load_marks: Option<BTreeSet<TableId>>,
 }
 
 /// The room that a node has on its disk.

@@ -172,6 +172,8 @@ pub enum Op {
     CutOrigin { shard: ShardId, key: u64, index: u64 },
     /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]. See [`crate::Change::Rule`].
     Rule { tables_version: u64, ruling: crate::Ruling },
+    /// To the leader, for [`Answer::Done`]. It logs [`crate::Command::Loaded`] for the tables that this version has staged under the key.
+    MarkLoaded { shard: ShardId, key: u64, tables_version: u64 },
 }
 
 impl Request {
@@ -209,6 +211,7 @@ impl Op {
             | Self::CutWriters { shard, .. }
             | Self::CutOrigin { shard, .. }
             | Self::AwaitTables { shard, .. }
+            | Self::MarkLoaded { shard, .. }
             | Self::Changes { shard, .. }
             | Self::Split { shard, .. }
             | Self::Offer { shard, .. }
@@ -240,6 +243,7 @@ impl Op {
             | Self::Barrier { shard }
             | Self::Cut { shard, .. }
             | Self::AwaitTables { shard, .. }
+            | Self::MarkLoaded { shard, .. }
             | Self::OpenSession { shard, .. }
             | Self::CloseSession { shard, .. } => Some(*shard),
             Self::LatestMap { .. }
@@ -418,6 +422,11 @@ pub enum Decline {
     /// Choose the IDs anew once that is understood, or ask another replica if this one lags.
     #[error("the shard owns another range of IDs than the request was made for, since it has been split")]
     WrongEpoch(Ownership),
+    /// Since level 3.
+    #[error(
+        "the shard has lost the rows that a restore or a clone gave the table, and refuses that table; see `embedps status`"
+    )]
+    LoadMissing,
 }
 
 /// Why a claim is of no more use.

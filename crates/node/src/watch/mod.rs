@@ -244,7 +244,7 @@ fn reason(decline: &Decline) -> &'static str {
         Decline::Behind => "behind",
         Decline::NoMajority { .. } | Decline::TooFewReplicas(_) => "no_majority",
         Decline::Busy => "busy",
-        Decline::LacksPush | Decline::Halted => "rolled_back",
+        Decline::LacksPush | Decline::Halted | Decline::LoadMissing => "rolled_back",
         Decline::DiskTrouble => "disk_trouble",
         _ => "other",
     }

@@ -75,6 +75,10 @@ impl Prefix {
             Op::Push { writer, batch, .. } => within.push(writer.as_deref(), batch),
             Op::Writers { op, .. } => within.writers(op),
             Op::Restore(step) => within.restore(step),
+            Op::MarkLoaded { key, tables_version, .. } => {
+                within.await_version(*tables_version)?;
+                within.load(*key)
+            }
             Op::CreateTable { name, .. } => within.name(name),
             Op::WriterForgotten { name } => within.name(name),
             Op::SetRate { id, .. } => within.table(*id),

@@ -58,6 +58,7 @@ impl Op {
             | Self::DropTable { .. }
             | Self::EditTable { .. }
             | Self::Restore(_)
+            | Self::MarkLoaded { .. }
             | Self::AwaitTables { .. } => Kind::Manage,
             Self::Push { .. }
             | Self::Writers { .. }

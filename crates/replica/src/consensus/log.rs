@@ -4,10 +4,11 @@
 //! each entry's term and index, so no payload ever passes through the library.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use embedps_protocol::peer::{RaftKind, RaftMessage};
 use embedps_protocol::{Command, Entry, Membership, Position};
+use embedps_table::TableId;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 /// Runs read back from the disk and kept: one each for two followers, a copy, and one to spare.
@@ -29,6 +30,8 @@ pub(crate) struct Log {
     pub(crate) memberships: VecDeque<Membership>,
     /// The newest version of the tables that any entry has brought, even one that was replaced since.
     pub(crate) tables_version: u64,
+    /// The tables that any entry has [marked as loaded](Command::Loaded), and that no later one has dropped.
+    pub(crate) load_marks: BTreeSet<TableId>,
     /// No later entry is an [update](Command::is_update).
     last_update: u64,
     /// Entries up to here are as safe as this replica can make them.
@@ -141,6 +144,10 @@ impl Log {
         }
         if let Command::Tables(changes) | Command::TablesOf(_, changes) = &entry.command {
             self.tables_version = self.tables_version.max(changes.version);
+            changes.dropped.iter().for_each(|id| _ = self.load_marks.remove(id));
+        }
+        if let Command::Loaded(tables) = &entry.command {
+            self.load_marks.extend(tables);
         }
         if entry.command.is_update() {
             self.last_update = entry.position.index;

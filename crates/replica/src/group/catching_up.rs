@@ -402,9 +402,11 @@ impl Replica {
     pub(crate) fn to_fill(cx: &mut Context, order: Order) -> Self {
         let (state, range) = (Filling::first_state(&order), order.range);
         let filling = Filling::new(cx.now, order.history.first_index);
+        let map = order.map.clone();
         let mut replica = Self::salvage(cx, order.shard, None, Takeover::new(order));
         tracing::info!(shard = %replica.shard, "taking the shard's rows from a snapshot");
         replica.machine.replace(state, 0);
+        replica.machine.accept_loads(&cx.env, &map);
         replica.machine.reset_rows(&cx.env, &mut cx.out, true);
         range.into_iter().for_each(|range| replica.machine.impose_range(&cx.env, &mut cx.out, range));
         replica.filling = Some(filling);

@@ -278,6 +278,12 @@ impl Replica {
             level: self.machine.state().level(),
             tenancy: self.machine.tenancy(cx),
             tables_version: Some(self.machine.state().tables.version.max(self.log().tables_version)),
+            load_marks: self
+                .machine
+                .state()
+                .load_marks
+                .as_ref()
+                .map(|it| &it.loaded | &self.log().load_marks),
             ceded_rows: self.machine.rows().ceded_rows(),
             members: self.meta.members.clone(),
             missing: self.view(cx).missing(&self.meta.members.voters),

@@ -376,6 +376,7 @@ impl Replica {
         for map in cx.map.iter().chain([takeover.ordered_map()]) {
             self.machine.stop_forgotten_writers(map);
         }
+        self.machine.accept_loads(&cx.env, takeover.ordered_map());
         self.found(cx, id, members, position, map);
     }
 

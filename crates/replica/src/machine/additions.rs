@@ -5,15 +5,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::load_marks::LoadMarks;
 use super::state::{State, marked, take_marked};
 
 #[derive(Serialize, Deserialize)]
-enum Addition {}
+enum Addition {
+    LoadMarks(LoadMarks),
+}
 
 impl State {
     /// It has no bytes if all those fields have their defaults.
     pub(super) fn encode_additions(&self) -> impl Serialize {
-        let additions: [Option<Addition>; _] = [];
+        let additions = [self.load_marks.clone().map(Addition::LoadMarks)];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         marked((!additions.is_empty()).then_some(additions))
     }
@@ -21,9 +24,10 @@ impl State {
     /// Undoes [`Self::encode_additions`], and returns the rest.
     pub(super) fn take_additions<'a>(&mut self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (additions, rest) = take_marked::<Vec<Addition>>(bytes)?;
-        #[allow(clippy::never_loop)]
         for addition in additions.into_iter().flatten() {
-            match addition {}
+            match addition {
+                Addition::LoadMarks(marks) => self.load_marks = Some(marks),
+            }
         }
         Some(rest)
     }

@@ -153,6 +153,12 @@ impl Machine {
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
             Command::Level(level) => self.state.raise_level(*level),
+            Command::Loaded(tables) => {
+                self.state.load_marks.iter_mut().for_each(|it| it.loaded.extend(tables))
+            }
+            Command::LoadsMissing(tables) => {
+                self.state.load_marks.iter_mut().for_each(|it| it.note_missing(tables))
+            }
             Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
             Command::Tables(changes) => self.apply_tables(step, entry, changes, None),
             Command::TablesOf(claim, changes) => self.apply_tables(step, entry, changes, Some(**claim)),
@@ -279,6 +285,7 @@ impl Machine {
         Arc::make_mut(&mut self.state.tables).apply(changes);
         self.state.tables_claim = claim;
         self.state.writers.follow_tables(&self.state.tables);
+        self.state.load_marks.iter_mut().for_each(|marks| marks.forget(&changes.dropped));
         self.rows.note_changed_tables();
         let (ticket, index) = (self.begin_applying(step, entry), entry.position.index);
         let (changes, spares_rows) = (changes.clone(), self.state.level >= Level::SECOND);

@@ -13,6 +13,7 @@ mod fill;
 mod freezing;
 #[cfg(test)]
 mod golden;
+mod load_marks;
 mod room;
 mod row_work;
 mod state;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ancestors::Ancestors;
 use super::ancestry::Bounds;
 use super::expiry::Holds;
+use super::load_marks::LoadMarks;
 use super::swaps::Swaps;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
@@ -72,6 +73,9 @@ pub(crate) struct State {
     /// In the catalog's group alone, where they are encoded in the place of a shard's level.
     #[serde(skip)]
     pub(super) swaps: Swaps,
+    /// A shard has them from level 3 on.
+    #[serde(skip)]
+    pub(crate) load_marks: Option<LoadMarks>,
 }
 
 /// Comes before a tenancy, or the sessions' teams. Without those a varint follows, and none is written with a needless zero.
@@ -124,6 +128,9 @@ impl State {
             self.writers.bound_births();
         }
         self.level = self.level.max(level);
+        if self.level >= Level::THIRD {
+            self.load_marks.get_or_insert_with(|| LoadMarks::of_present(&self.tables));
+        }
     }
 
     /// What the shard owns. Of the map only the number of shards at `init` counts, which never changes.
@@ -258,6 +265,7 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         tenancy,
         tables_version: None,
         ancestry: Ancestry::default(),
+        load_marks: None,
     })
 }
 

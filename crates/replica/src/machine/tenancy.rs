@@ -38,7 +38,7 @@ impl State {
         ((level, self.sessions, self.writers, self.age_s, self.kept_until_s), rest) =
             postcard::take_from_bytes(heritage).ok()?;
         // Some stored logs have none.
-        self.holds = Default::default();
+        (self.holds, self.load_marks) = Default::default();
         if !rest.is_empty() {
             (self.holds, rest) = postcard::take_from_bytes(rest).ok()?;
         }
@@ -49,6 +49,8 @@ impl State {
             additions.into_iter().for_each(|it| self.writers.set_additions(it));
         }
         self.level = self.level.max(level);
+        // The parent may be at an earlier level.
+        self.raise_level(self.level);
         self.sessions.set_teams(teams);
         Some(())
     }

@@ -8,7 +8,7 @@ use embedps_protocol::{ClusterMap, LevelOffer, NodeReport, Relic, ReplicaReport,
 use super::Node;
 use crate::catalog::Steward;
 use crate::group::Replica;
-use crate::machine::{ancestry_in, tables_in};
+use crate::machine::{State, ancestry_in};
 
 impl Node {
     /// The node's copy of the map, once it belongs to a cluster.
@@ -65,9 +65,13 @@ impl Node {
         self.checkpoints.iter().filter_map(|(shard, head)| {
             // A state may be large, so only one that `recover` could start from is decoded.
             let is_source = !self.replicas.get(shard).is_some_and(Replica::is_whole);
-            let tables_version =
-                is_source.then(|| tables_in(head)).flatten().map(|(tables, _)| tables.version);
-            Some(Relic { tables_version, ..self.relic(*shard)? })
+            let state = is_source.then(|| State::decode(&head.state)).flatten();
+            let tables_version = state.as_ref().map(|it| it.tables.version);
+            Some(Relic {
+                tables_version,
+                load_marks: state.and_then(|it| Some(it.load_marks?.loaded)),
+                ..self.relic(*shard)?
+            })
         })
     }
 

@@ -139,6 +139,7 @@ impl Node {
             Op::Pull { shard: ShardId::CATALOG, .. }
             | Op::Push { shard: ShardId::CATALOG, .. }
             | Op::Writers { shard: ShardId::CATALOG, .. }
+            | Op::MarkLoaded { shard: ShardId::CATALOG, .. }
             | Op::Cut { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
@@ -237,10 +238,15 @@ impl Node {
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
             // A leader puts its node's tables into the log before anything else.
-            Op::AwaitTables { tables_version, .. } if tables_version > map.tables.version => {
+            Op::AwaitTables { tables_version, .. } | Op::MarkLoaded { tables_version, .. }
+                if tables_version > map.tables.version =>
+            {
                 return Some(Err(Decline::Behind));
             }
             Op::AwaitTables { shard, .. } => command(shard, Command::Noop),
+            Op::MarkLoaded { shard, key, .. } => {
+                command(shard, Command::Loaded(map.tables.staged_by(key).map(|table| table.id).collect()))
+            }
             Op::Cut { shard, mut step } => {
                 if let CutStep::Take { tables, .. } = &mut step {
                     if tables.iter().any(|id| id.0 > map.tables.version) {

@@ -1,7 +1,7 @@
 //! The pulls that a replica holds, within a bound: those that wait for entries, those whose rows are being read, and those
 //! whose rows may not be shown yet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +45,16 @@ impl Pull {
             Wanted::Changes(queries) => queries.iter().map(|it| size_of_val(it) + it.to_check.len()).sum(),
         };
         REQUEST_COST_BYTES + size_of_val(&*self.claims) + key_bytes
+    }
+
+    pub(crate) fn reads_any_of(&self, tables: &BTreeSet<TableId>) -> bool {
+        match &self.wanted {
+            Wanted::Keys(keys) => batch::sections(keys).flatten().any(|it| tables.contains(&it.table)),
+            Wanted::Pages { from, then, .. } => {
+                then.iter().chain([&from.table]).any(|id| tables.contains(id))
+            }
+            Wanted::Changes(queries) => queries.iter().any(|it| tables.contains(&it.table)),
+        }
     }
 
     /// The rows that it asks for by their keys, and the bytes of its answer. A page cannot part a crowd, so it may have

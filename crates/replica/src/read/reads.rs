@@ -140,6 +140,9 @@ impl Reads {
         if !self.is_in_use(env) || !self.is_fresh(view, env.now) || !view.may_show(u64::MAX) {
             return None;
         }
+        if state.missing_loads().is_some() {
+            return None;
+        }
         Some(ReadPermit {
             cluster: env.map.as_ref()?.cluster,
             epoch: Epoch::of(view.range()),
@@ -187,6 +190,9 @@ impl Reads {
             };
             self.pulls.hold(pull, room);
             return None;
+        }
+        if view.machine.state().missing_loads().is_some_and(|missing| pull.reads_any_of(missing)) {
+            return Some(decline_pull(out, pull.asker, Decline::LoadMissing));
         }
         let (rows, row_bytes) = match pull.measure(
             &view.machine.state().tables,

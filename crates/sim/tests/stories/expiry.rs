@@ -356,6 +356,7 @@ fn a_restore_stops_the_age_of_its_own_rows_and_of_no_others() {
             let gone = Some(Ok(Answer::Rows(vec![0; 4].into())));
             assert_eq!(pusher.row(world), gone, "it is late");
             world.run_for(TROUBLE);
+            crate::tables::mark_loaded(world);
             insist(world, catalog, &Op::Restore(RestoreStep::Finish { key: 7 }));
             world.run_for(Duration::from_secs(14));
             loader.assert_no_push_is_lost(world);

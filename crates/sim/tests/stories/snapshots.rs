@@ -213,6 +213,7 @@ fn no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore()
             let answer = world.ask(cast(world)[0], early);
             assert!(answer == Some(Err(Decline::Behind)), "a shard confirms tables that it lacks");
 
+            crate::tables::mark_loaded(world);
             insist(world, ShardId::CATALOG, &Op::Restore(RestoreStep::Finish { key: 7 }));
             let tables_version = world.map().unwrap().tables.successor(&old).unwrap().version;
             insist(world, SHARD, &Op::AwaitTables { shard: SHARD, tables_version });

@@ -80,7 +80,19 @@ fn begin_restore(world: &mut World, name: &str) -> Op {
         (world.map().unwrap().tables.version, vec![(old.name, old.spec, old.rate)]);
     let begin = RestoreStep::Begin { key: 7, tables_version, tables };
     insist(world, ShardId::CATALOG, &Op::Restore(begin));
+    mark_loaded(world);
     Op::Restore(RestoreStep::Finish { key: 7 })
+}
+
+/// The step before the last of the restore with key 7.
+pub(crate) fn mark_loaded(world: &mut World) {
+    world.eventually(|world| {
+        world.map().unwrap().tables.staged_by(7).next().map(drop).ok_or("no table is staged".into())
+    });
+    let tables_version = world.map().unwrap().tables.version;
+    for shard in world.shards() {
+        insist(world, shard, &Op::MarkLoaded { shard, key: 7, tables_version });
+    }
 }
 
 /// The catalog goes back to before a table, and goes its own way for so many reigns.

@@ -1,0 +1,67 @@
+//! The tables for which the shard's own log proves that it has the rows of their restore or clone.
+//!
+//! A shard reaches any version of the tables merely by reading the map, so a version proves nothing. A restore or a clone
+//! therefore logs a mark in every shard, behind its rows, before the catalog puts its tables in place. A shard that is given
+//! such a table without its mark has lost those rows. It refuses that table, where it would otherwise serve initial values.
+
+use std::collections::BTreeSet;
+
+use embedps_protocol::{ClusterMap, Level, ShardId};
+use embedps_table::{TableId, TableSet};
+use serde::{Deserialize, Serialize};
+
+use super::{Machine, State};
+use crate::context::Env;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LoadMarks {
+    pub(crate) loaded: BTreeSet<TableId>,
+    /// The tables that were put in place without a mark.
+    missing: BTreeSet<TableId>,
+}
+
+impl LoadMarks {
+    /// Earlier levels logged no marks, so the tables that a shard has as it reaches level 3 are taken on trust.
+    pub(super) fn of_present(tables: &TableSet) -> Self {
+        Self { loaded: tables.tables.iter().map(|table| table.id).collect(), missing: BTreeSet::new() }
+    }
+
+    pub(super) fn note_missing(&mut self, tables: &[TableId]) {
+        self.missing.extend(tables.iter().filter(|id| !self.loaded.contains(id)));
+    }
+
+    pub(super) fn forget(&mut self, dropped: &[TableId]) {
+        for id in dropped {
+            self.loaded.remove(id);
+            self.missing.remove(id);
+        }
+    }
+}
+
+impl State {
+    /// The tables that the shard refuses, if there are any.
+    pub(crate) fn missing_loads(&self) -> Option<&BTreeSet<TableId>> {
+        self.load_marks.as_ref().map(|marks| &marks.missing).filter(|missing| !missing.is_empty())
+    }
+
+    /// The map's loaded tables that have no mark here. `logged` has the tables at the end of the log.
+    pub(crate) fn unmarked_loads(&self, map: &ClusterMap, logged: &TableSet) -> Vec<TableId> {
+        // The entry that raises the level may have yet to be applied.
+        let is_marked =
+            |id| self.load_marks.as_ref().map_or(logged.get(id).is_some(), |it| it.loaded.contains(&id));
+        let loaded = map.loaded_tables().filter(|_| map.level >= Level::THIRD);
+        loaded.map(|table| table.id).filter(|id| !is_marked(*id)).collect()
+    }
+}
+
+impl Machine {
+    /// For `embedps recover`, whose plan has compared the marks with this map. The operator has accepted what is lacking.
+    pub(crate) fn accept_loads(&mut self, env: &Env, map: &ClusterMap) {
+        if self.shard != ShardId::CATALOG && map.level.min(env.levels.active) >= Level::THIRD {
+            let LoadMarks { loaded, missing } = self.state.load_marks.get_or_insert_default();
+            loaded.extend(map.loaded_tables().map(|table| table.id));
+            missing.retain(|id| !loaded.contains(id));
+            self.state.raise_level(Level::THIRD);
+        }
+    }
+}

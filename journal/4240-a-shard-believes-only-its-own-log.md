@@ -40,3 +40,23 @@ The mark comes before the restore's last check of the shards' histories. A shard
 
 Level 2 logged no marks, so a shard takes the tables that it has on trust as it reaches level 3. That includes staged ones, whose restore may end a moment later.
 The rule by versions stays for clusters at level 2 and for their checkpoints, since `recover` cannot ask for `upgrade finalize` first.
+
+## A writer's name has an ID
+
+The ID rises each time that the name is forgotten, and each shard has it in its own log. A process that takes the name already looks at all shards first. It now brings the highest ID to each,
+and a shard with positions of a lower one blocks the writer. The names from before level 3 have ID 0.
+
+The study proposed IDs from the catalog. They come from the shards, for these reasons:
+
+- The case is that of a catalog that has gone back too. It hands out the old ID again, so only the shards' disagreement shows the loss. The study's own model needs that agreement.
+- Workers of 0.4.0 ask the catalog for nothing, and must go on. `connect` would also have waited for the catalog, and 3,000 workers would have made 3,000 changes of the map.
+- A shard that lacks a name may have forgotten it, or be from before its first use. An ID for live names alone cannot tell these apart, so a shard remembers 1,024 forgotten names, and one floor for the rest.
+
+The study also expected to delete the tombstones of writers and `rewound.rs`. They stay. They cover what no shard remembers: all shards back from one checkpoint or snapshot, clusters at level 2, and snapshots without IDs.
+So `recover --from` can still block a writer needlessly. To end that, the map would have to record which snapshot a table was restored from.
+
+**The model** is `crates/model/src/own_log.rs`, with 932,543 states of two shards, interrupted calls, a rollback and a `recover`. Five weaker variants fail.
+One of them counts the calls on each shard alone. That passed while only the first shard could go back, and failed once either could.
+
+**What it leaves open.** Positions that a restore, `--from` or a worker of 0.4.0 has brought are *uncompared* until a newer worker takes the name. A refilled shard rightly has a lower ID than the others, so they give way only to a shard without positions.
+If such a shard is rolled back with the catalog after the name's next job has pushed everywhere, the writer is blocked only by `recover`. A worker of 0.4.0 compares no IDs.

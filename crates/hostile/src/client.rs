@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Batch, Claims, CutStep, Epoch, FillContent, KnownMap, Op, PushTag, Request, Response,
-    RestoreStep, Routing, SessionId, ShardId, SignedClaim, WriterOp, WriterState, WriterTag,
+    RestoreStep, Routing, SessionId, ShardId, SignedClaim, WriterIds, WriterOp, WriterState, WriterTag,
 };
 use embedps_table::{
     Alteration, Aspects, Bookmark, Cursor, Rate, TableEdit, TableId, TableSet, TableSpec, batch,
@@ -206,6 +206,8 @@ impl Client {
             5 if self.tag.sequence % 2 == 1 => {
                 WriterOp::Reserve { name, holder: KEY, tables: vec![self.table] }
             }
+            4 => WriterOp::ForgetId { name, seen, next_id: seen },
+            5 => WriterOp::TakeId { name, holder: KEY, seen, ids: WriterIds::default() },
             _ => WriterOp::Take { name, holder: KEY, seen },
         }
     }

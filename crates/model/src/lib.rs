@@ -4,6 +4,7 @@
 
 mod demotion;
 mod last_voter;
+mod own_log;
 mod parking;
 mod probation;
 mod search;

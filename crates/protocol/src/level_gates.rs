@@ -105,11 +105,16 @@ impl Change {
 impl WriterOp {
     /// Makes it one that this level has.
     pub fn adapt_to(&mut self, level: Level) {
-        if let Self::Reserve { name, .. } = self
-            && level < Level::SECOND
-        {
-            *self = Self::Look { name: name.clone() };
-        }
+        *self = match *self {
+            Self::Reserve { ref name, .. } if level < Level::SECOND => Self::Look { name: name.clone() },
+            Self::TakeId { ref name, holder, seen, .. } if level < Level::THIRD => {
+                Self::Take { name: name.clone(), holder, seen }
+            }
+            Self::ForgetId { ref name, seen, .. } if level < Level::THIRD => {
+                Self::Forget { name: name.clone(), seen }
+            }
+            _ => return,
+        };
     }
 }
 
@@ -118,10 +123,10 @@ impl Op {
     pub fn adapt_to(&mut self, levels: Levels) {
         match self {
             Self::InspectAncestry if levels.newest < Level::THIRD => *self = Self::Inspect,
+            Self::Writers { op, .. } => op.adapt_to(levels.newest),
             _ if levels.newest >= Level::SECOND => {}
             Self::Scan { then, .. } => then.clear(),
             Self::Changes { queries, .. } => queries.truncate(1),
-            Self::Writers { op, .. } => op.adapt_to(levels.newest),
             _ => {}
         }
     }
@@ -142,6 +147,7 @@ impl Op {
             Self::Rule { .. } => Level::THIRD,
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
             Self::MarkLoaded { .. } => Level::THIRD,
+            Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
@@ -176,6 +182,7 @@ impl Answer {
     pub(crate) fn layout(&self) -> Layout {
         match self {
             Self::Changes { pages, .. } => Layout::second_if(pages.len() != 1),
+            Self::Writers(page) if page.id > 0 => Layout::Third,
             Self::Writers(page) | Self::CutWriters(page) => {
                 Layout::second_if(page.births.iter().any(|born| *born > 0))
             }
@@ -188,6 +195,11 @@ impl Answer {
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
         let hide = |table: &mut Table| table.spec.state = StateStorage::Float32;
+        if let Self::Writers(page) = self
+            && levels.newest < Level::THIRD
+        {
+            page.id = 0;
+        }
         match self {
             _ if levels.newest >= Level::SECOND => {}
             Self::Table { table, .. } => hide(table),

@@ -67,7 +67,9 @@ pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};
 pub use time::Time;
 pub use tombstones::Tombstones;
 pub use worker_map::{KnownMap, Location, WorkerMap, WorkerMapUpdate};
-pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
+pub use writer::{
+    Batch, WriterIds, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,
+};
 
 /// The version of the handshake, which negotiates all else. Two sides that differ in it refuse each other.
 pub const WIRE_VERSION: u32 = 9;

@@ -145,6 +145,37 @@ pub enum WriterOp {
         holder: u64,
         tables: Vec<TableId>,
     },
+    /// As `Take`, and gives the name the highest [ID](WriterPage::id) of all shards. Positions of an earlier one become unknown.
+    TakeId {
+        name: Arc<str>,
+        holder: u64,
+        seen: u64,
+        ids: WriterIds,
+    },
+    /// As `Forget`, with an ID for the name that is above those of all shards.
+    ForgetId {
+        name: Arc<str>,
+        seen: u64,
+        next_id: u64,
+    },
+}
+
+/// What a look at all shards has found of a name's [IDs](WriterPage::id).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct WriterIds {
+    pub highest: u64,
+    pub highest_without_positions: u64,
+}
+
+impl WriterIds {
+    /// Takes in one shard's answer.
+    pub fn add(&mut self, page: &WriterPage) {
+        self.highest = self.highest.max(page.id);
+        if page.writers.iter().all(|writer| writer.positions.is_empty()) {
+            self.highest_without_positions = self.highest_without_positions.max(page.id);
+        }
+    }
 }
 
 impl WriterOp {
@@ -159,6 +190,8 @@ impl WriterOp {
             Self::Look { name }
             | Self::List { after: name }
             | Self::Take { name, .. }
+            | Self::TakeId { name, .. }
+            | Self::ForgetId { name, .. }
             | Self::Forget { name, .. } => name.len(),
             Self::ForgetUnlisted { tables } => list_bytes(tables),
             Self::Reserve { name, tables, .. } => name.len() + list_bytes(tables),
@@ -184,6 +217,12 @@ pub struct WriterPage {
     /// For one from level 1, the last index at which its name may have been forgotten.
     #[serde(skip_serializing_if = "crate::layout::omits", deserialize_with = "crate::layout::added")]
     pub births: Vec<u64>,
+    /// Of the name that the request was about. It rises each time that the name is forgotten, and is 0 before level 3.
+    #[serde(
+        skip_serializing_if = "crate::layout::omits_before_3",
+        deserialize_with = "crate::layout::added_in_3"
+    )]
+    pub id: u64,
 }
 
 /// What anybody may know of a holder's key. A process can tell its own by it, and no other can push with it.

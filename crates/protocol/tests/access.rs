@@ -137,7 +137,8 @@ fn a_list_of_writers_begins_and_ends_with_the_prefix() {
         holder: None,
         positions: tables.iter().map(|id| (*id, 1)).collect(),
     };
-    let page = |writers, more| Answer::Writers(WriterPage { index: 1, writers, more, births: Vec::new() });
+    let page =
+        |writers, more| Answer::Writers(WriterPage { index: 1, writers, more, births: Vec::new(), id: 0 });
     let whole = page(vec![writer("ads.w", &[OWN, FOREIGN, FUTURE]), writer("feed.w", &[OWN])], true);
     assert_eq!(redacted(whole), page(vec![writer("ads.w", &[OWN, FUTURE])], false));
 }

@@ -3,6 +3,7 @@
 //! A name changes hands in two rounds: a look at all shards, and then a request that has no effect where the name has changed
 //! hands since that look. A process that fails on any shard starts over. So of two that both succeed, one looked after the
 //! other had taken some shard, and then it cannot have lost any shard to that one: the later holds them all.
+//! The look also compares the name's [IDs](WriterPage::id), so that a shard that has missed its forgetting blocks the writer.
 //!
 //! A child has its parent's writers as they were at the split, so a shard's answer holds for all of the range that it was asked
 //! about. A call starts over if a shard is split before it has answered.
@@ -11,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterOp, WriterPage, WriterState, fingerprint,
+    Answer, Batch, Decline, Op, Ranges, ShardId, Time, WriterIds, WriterOp, WriterPage, WriterState,
+    fingerprint,
 };
 use embedps_table::{Table, TableId};
 
@@ -80,6 +82,7 @@ struct Call {
 struct Round {
     seen: BTreeMap<ShardId, u64>,
     holders: BTreeSet<Option<u64>>,
+    ids: WriterIds,
     positions: BTreeMap<Arc<str>, BTreeMap<TableId, Spread>>,
 }
 
@@ -92,6 +95,7 @@ struct Spread {
 
 impl Round {
     fn add(&mut self, shard: ShardId, page: WriterPage) {
+        self.ids.add(&page);
         self.holders.insert(page.writers.first().and_then(|writer| writer.holder));
         for writer in page.writers {
             let tables = self.positions.entry(writer.name).or_default();
@@ -257,15 +261,16 @@ impl WriterCalls {
                 for (shard, seen) in round.seen {
                     let name = name.clone();
                     let op = match holder {
-                        Some(holder) => WriterOp::Take { name, holder, seen },
-                        None => WriterOp::Forget { name, seen },
+                        Some(holder) => WriterOp::TakeId { name, holder, seen, ids: round.ids },
+                        None => WriterOp::ForgetId { name, seen, next_id: round.ids.highest.saturating_add(1) },
                     };
                     self.ask(cx, id, shard, op);
                 }
                 return;
             }
             WriterCall::Take(_) | WriterCall::TakeAside(_) | WriterCall::Forget(_)
-                if !is_held_by(call.holder) =>
+                // A shard that has been recovered since the look has no holder, but keeps the name.
+                if !is_held_by(call.holder) || (call.holder.is_none() && !round.positions.is_empty()) =>
             {
                 (call.is_changing, call.starts_at) = (false, Some(cx.backoff(call.failures, cx.now)));
                 call.failures += 1;

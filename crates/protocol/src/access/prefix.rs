@@ -207,15 +207,19 @@ impl Within<'_> {
     fn writers(&self, op: &mut WriterOp) -> Admission {
         match op {
             WriterOp::Look { name } if **name == *WriterState::UNLISTED => Continue(()),
-            WriterOp::Forget { name, .. } if **name == *WriterState::UNLISTED => {
+            WriterOp::Forget { name, .. } | WriterOp::ForgetId { name, .. }
+                if **name == *WriterState::UNLISTED =>
+            {
                 let own = self.tables.visible().filter(|table| self.prefix.covers(&table.name));
                 *op = WriterOp::ForgetUnlisted { tables: own.map(|table| table.id).collect() };
                 Continue(())
             }
             WriterOp::ForgetUnlisted { tables } => tables.iter().try_for_each(|id| self.table(*id)),
-            WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
-                self.name(name)
-            }
+            WriterOp::Look { name }
+            | WriterOp::Take { name, .. }
+            | WriterOp::Forget { name, .. }
+            | WriterOp::TakeId { name, .. }
+            | WriterOp::ForgetId { name, .. } => self.name(name),
             // A table that has left the prefix fails its first batch, and not this.
             WriterOp::Reserve { name, tables, .. } => {
                 tables.retain(|id| self.tables.get(*id).is_none_or(|table| self.prefix.covers(&table.name)));

@@ -7,16 +7,21 @@ use serde::{Deserialize, Serialize};
 
 use super::load_marks::LoadMarks;
 use super::state::{State, marked, take_marked};
+use crate::push::writers::Ids;
 
 #[derive(Serialize, Deserialize)]
 enum Addition {
     LoadMarks(LoadMarks),
+    WriterIds(Ids),
 }
 
 impl State {
     /// It has no bytes if all those fields have their defaults.
     pub(super) fn encode_additions(&self) -> impl Serialize {
-        let additions = [self.load_marks.clone().map(Addition::LoadMarks)];
+        let additions = [
+            self.load_marks.clone().map(Addition::LoadMarks),
+            self.writers.ids.clone().map(Addition::WriterIds),
+        ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         marked((!additions.is_empty()).then_some(additions))
     }
@@ -27,6 +32,7 @@ impl State {
         for addition in additions.into_iter().flatten() {
             match addition {
                 Addition::LoadMarks(marks) => self.load_marks = Some(marks),
+                Addition::WriterIds(ids) => self.writers.ids = Some(ids),
             }
         }
         Some(rest)

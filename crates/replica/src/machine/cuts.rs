@@ -135,7 +135,7 @@ impl Cuts {
             bytes += bytes_of(writer);
             writers.push(writer.clone());
         }
-        Ok(WriterPage { index, writers, more: rest.next().is_some(), births: Vec::new() })
+        Ok(WriterPage { index, writers, more: rest.next().is_some(), births: Vec::new(), id: 0 })
     }
 
     /// Whether the cut at this index can be read from there on.

@@ -130,6 +130,7 @@ impl State {
         self.level = self.level.max(level);
         if self.level >= Level::THIRD {
             self.load_marks.get_or_insert_with(|| LoadMarks::of_present(&self.tables));
+            self.writers.ids.get_or_insert_default();
         }
     }
 

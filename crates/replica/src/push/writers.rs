@@ -10,6 +10,7 @@
 //! Even a restore's room ends. The writers that find none are stopped all together, by the [name](WriterState::UNLISTED)
 //! that stands for them and always has room.
 
+mod ids;
 mod reserved;
 mod share;
 
@@ -24,6 +25,7 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::ids::Ids;
 use self::reserved::Reserved;
 pub(crate) use self::share::Addition;
 use super::stairs::Stairs;
@@ -60,6 +62,9 @@ pub(crate) struct Writers {
     /// `bytes` counts these as positions.
     #[serde(skip)]
     reserved: Reserved,
+    /// From level 3 on.
+    #[serde(skip)]
+    pub(crate) ids: Option<Ids>,
 }
 
 /// What the first level lacks, so that the state encodes it apart.
@@ -113,7 +118,8 @@ impl Writer {
 
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.bytes + self.stairs.memory_bytes() + self.reserved.memory_bytes()
+        let id_bytes = self.ids.as_ref().map_or(0, Ids::memory_bytes);
+        self.bytes + self.stairs.memory_bytes() + self.reserved.memory_bytes() + id_bytes
     }
 
     pub(crate) fn additions(&self) -> Option<Additions> {
@@ -146,7 +152,9 @@ impl Writers {
         max_bytes: u32,
     ) -> Result<WriterPage, Refusal> {
         let new = match op {
-            WriterOp::Take { name, .. } if self.forgotten > 0 && !self.by_name.contains_key(name) => {
+            WriterOp::Take { name, .. } | WriterOp::TakeId { name, .. }
+                if self.forgotten > 0 && !self.by_name.contains_key(name) =>
+            {
                 Some(name)
             }
             // The shard's log may come to level 2 later than its leader's node.
@@ -224,7 +232,9 @@ impl Writers {
         match op {
             WriterOp::Look { name }
             | WriterOp::Take { name, .. }
+            | WriterOp::TakeId { name, .. }
             | WriterOp::Forget { name, .. }
+            | WriterOp::ForgetId { name, .. }
             | WriterOp::Reserve { name, .. } => {
                 let own = self.by_name.get(name).map_or(0, |writer| writer.positions.len());
                 (own + self.unlisted_tables().count()) * size_of::<(TableId, u64)>()
@@ -237,7 +247,7 @@ impl Writers {
     /// Carries out the entry at `index`.
     pub(crate) fn apply(&mut self, index: u64, op: &WriterOp, max_bytes: u32) -> Result<WriterPage, Refusal> {
         self.max_bytes = max_bytes as usize;
-        let mut page = WriterPage { index, writers: Vec::new(), more: false, births: Vec::new() };
+        let mut page = WriterPage { index, writers: Vec::new(), more: false, births: Vec::new(), id: 0 };
         let name = match op {
             WriterOp::Look { name } => name,
             WriterOp::Reserve { name, holder, tables } => {
@@ -251,16 +261,21 @@ impl Writers {
                 }
                 name
             }
-            WriterOp::Take { name, holder, seen } => {
+            WriterOp::Take { name, holder, seen } | WriterOp::TakeId { name, holder, seen, .. } => {
                 if self.changed_hands(name) <= *seen {
                     let writer = self.enrol(name, false)?;
                     (writer.holder, writer.taken) = (Some(*holder), index);
+                    if let (WriterOp::TakeId { ids: all, .. }, Some(ids)) = (op, &mut self.ids)
+                        && ids.agree(name, *all)
+                    {
+                        self.stop_one(name);
+                    }
                 }
                 name
             }
-            WriterOp::Forget { name, seen } => {
+            WriterOp::Forget { name, seen } | WriterOp::ForgetId { name, seen, .. } => {
                 if self.changed_hands(name) <= *seen {
-                    self.remove(name);
+                    self.remove(name, if let WriterOp::ForgetId { next_id, .. } = op { *next_id } else { 0 });
                     self.forgotten = index;
                 }
                 name
@@ -301,6 +316,7 @@ impl Writers {
                 return Ok(page);
             }
         };
+        page.id = self.id_of(name);
         page.writers.extend(self.by_name.get(name).map(|writer| {
             let mut state = WriterState { holder: writer.holder.map(fingerprint), ..writer.state(name) };
             let unknown = self.unlisted_tables().filter(|table| writer.position(*table).is_none());
@@ -349,7 +365,7 @@ impl Writers {
     /// Makes the positions true of a checkpoint's rows, which no log will even out. Those that would need more than
     /// `max_steps` become unknown.
     pub(crate) fn take_in(&mut self, Gains { forgotten, stairs, unknown }: Gains, max_steps: usize) {
-        forgotten.iter().for_each(|name| self.remove(name));
+        forgotten.iter().for_each(|name| self.remove(name, 0));
         for ((table, name), steps) in stairs.into_lists() {
             if self.enrol(&name, true).is_err() {
                 continue;
@@ -390,6 +406,12 @@ impl Writers {
         self.stairs.remove(|_, name| is_stopped(name));
     }
 
+    fn stop_one(&mut self, name: &str) {
+        let positions = self.by_name.get_mut(name).into_iter().flat_map(|writer| &mut writer.positions);
+        positions.for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
+        self.stairs.remove(|_, of| of == name);
+    }
+
     /// The entries that do as [`Self::stop`], in a group that runs.
     pub(crate) fn stopping(&self, is_stopped: impl Fn(&str) -> bool) -> Vec<Command> {
         let mut all =
@@ -419,10 +441,19 @@ impl Writers {
     pub(crate) fn forget_strays(&mut self, tables: &TableSet) {
         for (name, writer) in self.by_name.extract_if(.., |_, writer| writer.is_stray(tables)) {
             self.bytes = self.bytes.saturating_sub(writer.bytes(&name));
+            self.ids.iter_mut().for_each(|ids| ids.release(&name));
         }
     }
 
-    fn remove(&mut self, name: &str) {
+    fn id_of(&self, name: &str) -> u64 {
+        let id = if self.by_name.contains_key(name) { Ids::of_writer } else { Ids::of_unused };
+        self.ids.as_ref().map_or(0, |ids| id(ids, name))
+    }
+
+    /// The name's next ID is at least `next_id`.
+    fn remove(&mut self, name: &str, next_id: u64) {
+        let own_next_id = self.id_of(name).saturating_add(self.by_name.contains_key(name).into());
+        self.ids.iter_mut().for_each(|ids| ids.forget(name, next_id.max(own_next_id)));
         let freed_bytes = self.by_name.remove(name).map_or(0, |writer| writer.bytes(name));
         self.bytes =
             self.bytes.saturating_sub(freed_bytes + self.reserved.remove_writer(name) * POSITION_BYTES);
@@ -442,6 +473,7 @@ impl Writers {
                 return Err(Refusal::TooManyWriters);
             }
             self.bytes += new.bytes(name);
+            self.ids.iter_mut().for_each(|ids| ids.enrol(name));
         }
         Ok(self.by_name.entry(name.clone()).or_insert(new))
     }
@@ -531,7 +563,7 @@ mod tests {
         assert_eq!(push(loaded, 7, 0, &[(TableId(3), 0)]), Err(Refusal::TooManyWriters));
         loaded.follow_tables(&TableSet { version: 9, tables: Vec::new() });
         assert_eq!(loaded.memory_bytes(), bytes(0));
-        writers.remove("w");
+        writers.remove("w", 0);
         assert_eq!(writers.memory_bytes(), 0);
     }
 

@@ -67,7 +67,11 @@ impl Sealing {
                         writer.positions.iter().for_each(|(table, at)| note(*table, &writer.name, *at));
                     }
                 }
-                WriterOp::Forget { name, .. } if page.writers.is_empty() => self.forget(name),
+                WriterOp::Forget { name, .. } | WriterOp::ForgetId { name, .. }
+                    if page.writers.is_empty() =>
+                {
+                    self.forget(name)
+                }
                 _ => {}
             },
             _ => {}

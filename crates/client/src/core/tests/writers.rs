@@ -7,14 +7,14 @@ use super::*;
 pub(super) fn held_by(holder: Option<u64>) -> Result<Answer, Decline> {
     let writers =
         vec![WriterState { name: "w".into(), holder: holder.map(fingerprint), positions: Vec::new() }];
-    Ok(Answer::Writers(WriterPage { index: 5, writers, more: false, births: Vec::new() }))
+    Ok(Answer::Writers(WriterPage { index: 5, writers, more: false, births: Vec::new(), id: 0 }))
 }
 
 /// Answers the look at both shards, and then the taking, which a rival wins on the first if `is_lost`. Returns the key.
 pub(super) fn round(story: &mut Story, is_lost: bool) -> u64 {
     story.expect::<2>().iter().for_each(|look| story.reply(look, held_by(None)));
     let [first, second] = story.expect();
-    let Op::Writers { op: WriterOp::Take { holder, .. }, .. } = first.1.op else { panic!("{first:?}") };
+    let Op::Writers { op: WriterOp::TakeId { holder, .. }, .. } = first.1.op else { panic!("{first:?}") };
     story.reply(&first, held_by(Some(holder ^ u64::from(is_lost))));
     story.reply(&second, held_by(Some(holder)));
     holder

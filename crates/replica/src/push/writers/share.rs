@@ -31,7 +31,9 @@ impl Addition<'_> {
 impl Writers {
     pub(crate) fn added_by_request<'a>(&self, team: Team, op: &'a WriterOp) -> Option<Addition<'a>> {
         match op {
-            WriterOp::Take { name, .. } => self.added_by(team, [(&**name, std::iter::empty())]),
+            WriterOp::Take { name, .. } | WriterOp::TakeId { name, .. } => {
+                self.added_by(team, [(&**name, std::iter::empty())])
+            }
             WriterOp::Raise { writers } => {
                 self.added_by(team, writers.iter().map(|it| (&*it.name, ids(&it.positions))))
             }

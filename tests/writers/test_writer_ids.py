@@ -1,0 +1,36 @@
+"""A writer is blocked if a shard is from before its name was forgotten, even before a `recover`."""
+
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, StartCluster
+from old_shards import go_back, save_the_catalogs_nodes
+from tallies import connected, count, tally
+from test_recover_plans import IDS, counts
+from test_tombstones import forget, position, train, use_three_names
+
+pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
+
+
+@pytest.mark.parametrize("case", ["control", "before_recover", "on_another_line", "after_a_next_job"])
+def test_an_acknowledged_batch_of_a_reused_name_is_applied(start_cluster: StartCluster, case: str) -> None:
+    cluster = start_cluster(6, shards=2)
+    use_three_names(cluster)
+    old_disks = save_the_catalogs_nodes(cluster)
+    forget(cluster, "w")
+    if case == "after_a_next_job":
+        train(cluster, "w", 1)
+    go_back(cluster, old_disks, new_tables=50 if case == "on_another_line" else 0)
+    if case == "control":
+        cluster.run("recover", "--yes")
+    with connected(cluster, writer="w") as job:
+        table = job.table("counts", timeout=PATIENCE_S)
+        with pytest.raises(embedps.Error, match="forget_writer"):
+            count(table, batch=1).result(PATIENCE_S)
+    assert [position(cluster, it) for it in ("kept", "reused")] == [5, 2]
+    if case == "control":
+        forget(cluster, "w")
+        with connected(cluster, writer="w") as job:
+            before = (table := counts(job)).pull(IDS, PATIENCE_S)
+            count(table, IDS, batch=0).result(PATIENCE_S)
+            assert tally(table.pull(IDS, PATIENCE_S) - before) == {1: len(IDS)}

@@ -197,7 +197,9 @@ impl Targets {
             })
         };
         self.for_each_file(job, folder, sources, async |plans| {
-            plans.then(&push).try_buffer_unordered(MAX_PUSHES_IN_FLIGHT as usize).try_collect().await
+            plans.then(&push).try_buffer_unordered(MAX_PUSHES_IN_FLIGHT as usize).try_collect::<()>().await?;
+            embedps_net::failpoints::reach("load: a file is saved");
+            Ok(())
         })
         .await?;
         check_losses(job)

@@ -177,6 +177,7 @@ impl Filler for Restoring<'_> {
         let targets = Arc::new(Targets { spared: spared.clone(), ..targets });
         for sources in groups {
             targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
+            embedps_net::failpoints::reach("restore: a group of files is saved");
         }
         self.check_names(tables).await
     }

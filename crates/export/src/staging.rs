@@ -261,6 +261,7 @@ impl Staging<'_> {
             .await?;
         staged.mark_loaded().await?;
         staged.check_histories().await?;
+        embedps_net::failpoints::reach("load: only the last step is left");
         Ok(warnings)
     }
 
@@ -275,6 +276,7 @@ impl Staging<'_> {
         let Some(tables) = finished.with_context(in_doubt)? else {
             bail!("{}: {}", self.failed(), given_up(purpose));
         };
+        embedps_net::failpoints::reach("load: the tables are in place");
         let waiting = staged.await_shards(&tables).await;
         waiting.with_context(|| format!("the tables are {done}, but a shard has yet to hear of that"))?;
         // A shard can be recovered between its last answer and the catalog's change, and no rule of the catalog could see that.

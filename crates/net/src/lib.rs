@@ -12,6 +12,7 @@ mod connection;
 mod credentials;
 mod default_secret;
 mod descriptors;
+pub mod failpoints;
 mod handshake;
 mod identity;
 mod landing;

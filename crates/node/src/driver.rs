@@ -13,6 +13,7 @@ use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
 use crate::inbox::{Bulk, FromClient, Inputs, Urgent};
@@ -50,6 +51,7 @@ pub(crate) struct Driver {
     pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) watch: Watch,
     pub(crate) credentials: Credentials,
+    pub(crate) failpoints: Failpoints,
 }
 
 impl Driver {
@@ -283,6 +285,7 @@ impl Driver {
             self.huge_pulls.note_push(now);
         }
         self.rows.line_up_places();
+        self.failpoints.follow(&self.node);
         Ok(())
     }
 }

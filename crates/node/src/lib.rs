@@ -17,6 +17,7 @@ mod clients;
 mod cores;
 mod driver;
 mod express;
+mod failpoints;
 mod http;
 mod huge_pulls;
 mod identity;
@@ -264,6 +265,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         own,
         rows,
         huge_pulls: inbox.huge_pulls,
+        failpoints: failpoints::Failpoints::new(),
     };
     driver.run(inputs, signals).await
 }

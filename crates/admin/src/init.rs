@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, MapUpdate, Op, Settings};
+use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, Level, MapUpdate, Op, Settings};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
@@ -14,7 +14,7 @@ use crate::text::listed;
 use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
 
 impl Admin {
-    /// Waits for that many nodes, forms a cluster of them, and waits until it is healthy.
+    /// Waits for that many nodes, forms a cluster of them, and waits until it is healthy and its catalog takes reservations.
     pub async fn init(
         &self,
         nodes: u32,
@@ -27,19 +27,24 @@ impl Admin {
         let deadline = Instant::now() + timeout;
         let map = self.found(nodes, settings, deadline, &mut progress).await?;
         progress("waiting for the shards to elect their leaders");
-        self.healthy_by(map, deadline).await
+        self.healthy_by(map, deadline, takes_reservations).await
     }
 
     /// Waits until every shard has a leader and all its replicas, caught up.
     pub async fn wait_until_healthy(&self, timeout: Duration) -> Result<Status, Error> {
-        self.healthy_by(self.any_map().await?, Instant::now() + timeout).await
+        self.healthy_by(self.any_map().await?, Instant::now() + timeout, |_| true).await
     }
 
-    async fn healthy_by(&self, mut map: Arc<ClusterMap>, deadline: Instant) -> Result<Status, Error> {
+    async fn healthy_by(
+        &self,
+        mut map: Arc<ClusterMap>,
+        deadline: Instant,
+        is_ready: fn(&Status) -> bool,
+    ) -> Result<Status, Error> {
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
-            if status.healthy {
+            if status.healthy && (is_ready(&status) || Instant::now() >= deadline) {
                 return Ok(status);
             }
             if Instant::now() >= deadline {
@@ -107,4 +112,9 @@ impl Admin {
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// A new catalog declines tables with `max_rows` until it has heard every node's sizes. Before level 3 it does not say when.
+fn takes_reservations(status: &Status) -> bool {
+    status.level < Level::THIRD || status.nodes.iter().any(|node| node.heard_s.is_some())
 }

@@ -80,6 +80,10 @@ pub struct NodeStatus {
     /// The shards that it leads.
     pub leads: usize,
     pub uptime_s: f64,
+    /// The version of its own copy of the map.
+    pub map_version: u64,
+    /// How long ago the catalog's leader heard it announce its sizes. `None` if it has yet to, and before level 3.
+    pub heard_s: Option<f64>,
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,
     pub out_of_memory: bool,
@@ -215,7 +219,11 @@ impl Status {
         shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
         let mut warnings = placement::warnings(map, &groups, |node| !reports.contains_key(node));
         warnings.extend(outliers::mark(&mut nodes, &mut shards));
-        let shortfall = catalog.leader.as_ref().and_then(|leader| reports.get(leader)?.shortfall.clone());
+        let steward = catalog.leader.as_ref().and_then(|leader| reports.get(leader));
+        for node in &mut nodes {
+            node.heard_s = steward.and_then(|it| it.heard.get(&node.address)).map(|age| age.as_secs_f64());
+        }
+        let shortfall = steward.and_then(|it| it.shortfall.clone());
         let mut problems = problems::list(map, &nodes, &groups);
         problems.extend(placement::problems(shortfall.as_ref()));
         let parked = ParkedTable::list(map, reports, &groups);
@@ -278,6 +286,8 @@ impl NodeStatus {
             replicas: 0,
             leads: 0,
             uptime_s: report.map_or(0.0, |report| report.uptime.as_secs_f64()),
+            map_version: report.map_or(0, |report| report.map_version),
+            heard_s: None,
             row_bytes: report.map_or(0, |report| report.row_bytes),
             memory_limit_bytes: report.map_or(0, |report| report.memory_limit_bytes),
             out_of_memory: report.is_some_and(|report| report.out_of_memory),

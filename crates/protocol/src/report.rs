@@ -54,6 +54,9 @@ pub struct NodeReport {
     /// From the catalog's leader, while more shards are wanted and no split can begin: why not.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub split_hold_up: Option<String>,
+    /// From the catalog's leader, once it takes reservations: how long ago it heard each node announce its sizes.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub heard: BTreeMap<Address, Duration>,
     /// Filled in by the node's driver.
     pub activity: Activity,
 }

@@ -186,9 +186,7 @@ impl Case<'_> {
         let Self { env, map, roster, .. } = *self;
         let what = if has_rows { "max_rows" } else { "candidates" };
         let needs_facts = has_rows || nodes(map, &bytes).any(|(.., (_, bytes))| bytes > MIN_ROOM_BYTES);
-        // A new leader would take a node that it has yet to hear for an empty one.
-        let is_unheard = |node| roster.said(node).is_none_or(|it| it.disk_free_bytes.is_none());
-        if needs_facts && !roster.knows_who_is_up(env, map) && map.nodes.keys().any(is_unheard) {
+        if needs_facts && roster.awaits_sizes(env, map) {
             return Err(Decline::Busy);
         }
         let used = self.used_bytes();

@@ -111,6 +111,17 @@ impl Roster {
         env.now - self.since >= env.down_after(map.nodes.len())
     }
 
+    /// A new leader would take a node that it has yet to hear for an empty one.
+    pub(super) fn awaits_sizes(&self, env: &Env, map: &ClusterMap) -> bool {
+        let is_unheard = |node| self.said(node).is_none_or(|it| it.disk_free_bytes.is_none());
+        !self.knows_who_is_up(env, map) && map.nodes.keys().any(is_unheard)
+    }
+
+    /// Of each node's last announcement.
+    pub(super) fn ages(&self, now: Time, map: &ClusterMap) -> BTreeMap<Address, Duration> {
+        map.nodes.keys().filter_map(|node| Some((node.clone(), now - self.heard.get(node)?.at))).collect()
+    }
+
     pub(super) fn facts(&self, env: &Env, map: &ClusterMap, weights: Weights) -> Facts {
         let mut facts = Facts { weights, overdue: self.overdue(env, map), ..Facts::default() };
         for (node, said) in self.up(env, map) {

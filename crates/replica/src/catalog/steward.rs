@@ -4,6 +4,7 @@
 //! cost time, but no data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
@@ -111,6 +112,12 @@ impl Steward {
 
     pub(crate) fn split_hold_up(&self) -> Option<String> {
         self.splits.hold_up()
+    }
+
+    /// See [`embedps_protocol::NodeReport::heard`].
+    pub(crate) fn heard(&self, env: &Env) -> BTreeMap<Address, Duration> {
+        let map = env.map.as_ref().filter(|map| !self.roster.awaits_sizes(env, map));
+        map.map(|map| self.roster.ages(env.now, map)).unwrap_or_default()
     }
 
     fn has_heard_enough(&self, env: &Env, map: &ClusterMap, facts: &Facts) -> bool {

@@ -137,6 +137,7 @@ impl Node {
             relics: self.relics().collect(),
             shortfall: self.steward.as_ref().and_then(Steward::shortfall),
             split_hold_up: self.steward.as_ref().and_then(Steward::split_hold_up),
+            heard: self.steward.as_ref().map(|it| it.heard(cx)).unwrap_or_default(),
             activity: Default::default(),
         }
     }

@@ -15,6 +15,7 @@ from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_READER, AS_TRAINER, prove, token
 from process_memory import peak_mib, status_kib
 from raw import SESSION, Raw, create_table, frame, ids_with_hashes, mix, pull, push, section, text, var
+from waiting import elapse
 
 SECRET = secrets.token_hex(32)
 MIB = 1 << 20
@@ -213,7 +214,7 @@ def test_a_read_token_does_not_stop_training(
         end = time.monotonic() + 9
         for node in cluster.nodes:
             pool.submit(flood, node, end)
-        time.sleep(1)
+        elapse(1, "the flood's head start")
         beside = steps(table, end)
     assert beside >= alone / 10, f"steps in 8 s: {alone} alone, and {beside} beside the reader"
 
@@ -244,7 +245,7 @@ def test_a_read_token_does_not_stop_training_from_many_connections(
         alone = steps(table, time.monotonic() + 5)
         end = time.monotonic() + 6
         flooding = pool.submit(flood, readers, end)
-        time.sleep(1)
+        elapse(1, "the flood's head start")
         beside = steps(table, end)
         flooding.result()
     assert beside >= alone / 10, f"steps in 5 s: {alone} alone, and {beside} beside the reader"
@@ -268,7 +269,7 @@ def test_status_with_a_read_token_calls_no_node_down_because_other_readers_ask_t
         ending.callback(done.set)
         for _ in range(30):
             pool.submit(ask)
-        time.sleep(2)
+        elapse(2, "the readers' head start")
         assert [cluster.status().get("healthy") for _ in range(10)] == [True] * 10
 
 
@@ -300,12 +301,12 @@ def test_made_up_offers_do_not_stop_expiry(
         assert prove(connection, trainer, AS_TRAINER)
         table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
         table.push(IDS, np.full((len(IDS), 1), -1, np.float32), PATIENCE_S).result(PATIENCE_S)
-        time.sleep(0.5)
+        elapse(0.5, "the rows' age at the first offer")
         for _ in range(5):
             if offers:
                 connection.sendall(offer)
                 assert connection.recv(1 << 16)
-            time.sleep(5)
+            elapse(5, "the pace of the offers")
         assert not table.pull(IDS).any()
 
 
@@ -370,22 +371,22 @@ def test_a_read_tokens_pulls_of_empty_sections_stay_within_the_memory_limit(
     assert peak_mib(node) < limit_mib
 
 
-@pytest.mark.heavy
-@pytest.mark.open_bug("A hostile push can unseat a leader", always=False, but=["stripes"])
-@pytest.mark.parametrize("threads", [1, 2], ids=["one thread", "stripes"])
-def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int
-) -> None:
-    """The same headers in one push enter the log. Every replica applies them, and again at a start."""
-    limit_mib = 1024
-    cluster = start_cluster(
+def push_empty_sections(
+    start: StartCluster, use: pytest.MonkeyPatch, threads: int, nodes: int = 3
+) -> tuple[Cluster, Node, bool]:
+    """Sends one push of 60 MiB to nodes of 1 GiB, again while it is declined.
+
+    Returns the cluster, its first leader, and whether an answer came in the end."""
+    cluster = start(
+        nodes,
         shards=1,
+        replicas=nodes,
         token=SECRET,
-        serve_arguments=["--memory-limit", f"{limit_mib}MiB"],
+        serve_arguments=["--memory-limit", "1024MiB"],
         prepare=lambda node: setattr(node, "threads", threads),
     )
     leader, train = cluster.leader(0), token(cluster, "train")
-    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+    use.setenv("EMBEDPS_TOKEN", SECRET)
     with cluster.connect() as client:
         client.table("videos", dim=64).load(np.ones((800_000, 64), np.float32))
     with Raw(leader, train, AS_TRAINER) as trainer:
@@ -400,13 +401,40 @@ def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or
             # To be saved and to be refused are both right.
             return trainer.receive().kind is not None
 
-    eventually(is_answered, "an answer to the push")
+    deadline = time.monotonic() + PATIENCE_S
+    while not (answered := is_answered()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return cluster, leader, answered
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    ("threads", "nodes"), [(1, 3), (1, 1), (2, 3)], ids=["one thread", "one thread and one node", "stripes"]
+)
+def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int, nodes: int
+) -> None:
+    """The same headers in one push enter the log. Every replica applies them, and again at a start.
+
+    With one thread the push may unseat each leader in turn, which the next test is about. The bound must hold
+    even then. A single node cannot be unseated, so it must also answer."""
+    cluster, leader, is_answered = push_empty_sections(start_cluster, monkeypatch, threads, nodes)
+    assert is_answered or (threads, nodes) == (1, 3), "the push got no answer"
     cluster.verify()
     peaks = [peak_mib(node) for node in cluster.nodes]
     leader.restart()
     cluster.wait_healthy()
     cluster.verify()
-    assert max(peaks) < limit_mib and peak_mib(leader) < limit_mib, (peaks, peak_mib(leader))
+    assert max(peaks) < 1024 and peak_mib(leader) < 1024, (peaks, peak_mib(leader))
+
+
+@pytest.mark.heavy
+@pytest.mark.open_bug("A hostile push can unseat a leader", always=False)
+def test_a_push_of_empty_sections_is_answered_by_nodes_with_one_thread(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    *_, is_answered = push_empty_sections(start_cluster, monkeypatch, threads=1)
+    assert is_answered
 
 
 @pytest.mark.parametrize("collide", [False, True], ids=["control", "colliding"])
@@ -453,7 +481,7 @@ def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
             first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0, 0), shards=2) * 8
             for _ in range(5):
                 reader.socket.sendall(first_pages)
-                time.sleep(0.3)
+                elapse(0.3, "the time that the reader leaves its answers unread")
                 for _ in range(8):
                     reader.receive()
 

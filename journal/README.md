@@ -328,3 +328,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4300: The sealed stand-in](4300-the-sealed-stand-in.md)
 - [4320: Copies that appear whole, and go with their source](4320-copies-that-appear-whole.md)
 - [4321: A manifest without a number of pods, and a snapshot that other programs can read](4321-manifests-and-snapshot-folders.md)
+- [4400: Tests wait for events](4400-tests-wait-for-events.md)

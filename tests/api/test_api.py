@@ -1,6 +1,5 @@
 """Pulls and pushes through the Python package, on a healthy cluster."""
 
-import time
 from typing import Any
 
 import numpy as np
@@ -8,6 +7,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, ROOT, Cluster, StartCluster, eventually
+from waiting import elapse
 
 EXTREME_IDS = np.array(
     [0, 1, 2**32 - 1, 2**32, 2**53 + 1, 2**63 - 1, 2**63, 2**64 - 2, 2**64 - 1], dtype=np.uint64
@@ -55,7 +55,7 @@ def test_a_client_sees_its_own_push_at_once_and_others_soon(
     for step in range(1, 101):
         table.push(ids, np.full((40, 1), -1, dtype=np.float32)).result()
         assert (table.pull(ids) == step).all()
-    time.sleep(0.2)
+    elapse(0.2, "the bound on a pull's staleness")
     with cluster.connect() as other:
         assert (other.table(name).pull(ids) == 100).all()
 
@@ -210,7 +210,7 @@ def test_a_large_prefetch_is_right_whenever_it_is_collected(
     ids = np.random.default_rng(0).integers(1000, size=50_000)
     client.prefetch_many({wide: ids})
     pull = client.prefetch_many({wide: ids, narrow: ids[:9]})
-    time.sleep(pause_s)
+    elapse(pause_s, "the time before the caller collects its rows")
     rows = pull.result()
     assert np.array_equal(rows[wide], values[ids])
     assert np.array_equal(rows[narrow], values[ids[:9], :1])

@@ -4,6 +4,7 @@ import time
 
 from cluster import StartCluster
 from token_holders import IDS, Holder, failure, ones
+from waiting import elapse
 
 
 def test_calls_that_need_not_wait_do_not_wait_for_a_silent_cluster(start_cluster: StartCluster) -> None:
@@ -13,11 +14,11 @@ def test_calls_that_need_not_wait_do_not_wait_for_a_silent_cluster(start_cluster
         assert failure(table) is None
         for node in cluster.nodes:
             node.pause()
-        time.sleep(1)
+        elapse(1, "the length of the outage")
         assert not table.pull_available(IDS)[1].any()
         waits = {}
         for name in "lookup_available", "prefetch", "push_available", "push":
-            time.sleep(3)
+            elapse(3, "a pause between the worker's calls")
             began = time.monotonic()
             getattr(table, name)(IDS, *([ones(IDS)] if "push" in name else []))
             waits[name] = round(time.monotonic() - began, 2)

@@ -4,7 +4,6 @@ import subprocess
 import sys
 import textwrap
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +12,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from waiting import elapse
 from wires import worker
 
 IDS = np.arange(100)
@@ -45,7 +45,7 @@ def test_no_flush_returns_though_a_push_that_it_waited_for_has_failed(start_clus
         with ThreadPoolExecutor(2) as pool:
             outcomes = pool.map(push_and_flush, range(2))
             both_have_pushed.wait(PATIENCE_S)
-            time.sleep(0.5)
+            elapse(0.5, "the length of the outage, in which both flush")
             cluster.nodes[0].resume()
             for has_returned, is_saved in outcomes:
                 assert is_saved or not has_returned, "flush returned, and the push before it was refused"
@@ -109,7 +109,7 @@ def test_a_client_left_open_is_flushed_when_a_multiprocessing_worker_ends(
     """
     done = run_script(cluster, tmp_path, main)
     assert (done.returncode, done.stderr) == (0, "")
-    time.sleep(1)
+    elapse(1, "the bound on a pull's staleness")
     with cluster.connect() as client:
         assert np.unique(client.table("counts").pull(IDS)).tolist() == [3]
 
@@ -128,6 +128,9 @@ def test_a_close_that_ctrl_c_interrupts_still_tells_of_failed_pushes(
             time.sleep(0.05)
         time.sleep(0.5)
         os.kill({cluster.nodes[0].process.pid}, signal.SIGSTOP)
+        threads = "/proc/{cluster.nodes[0].process.pid}/task"
+        while any(") T " not in open(it.path + "/stat").read() for it in os.scandir(threads)):
+            time.sleep(0.01)
         time.sleep(0.2)
         threading.Timer(0.05, os.kill, [os.getpid(), signal.SIGINT]).start()
         client.close()

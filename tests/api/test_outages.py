@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import map_spread
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 
 IDS = np.arange(200)
@@ -175,7 +176,7 @@ def test_without_the_catalog_a_table_opens_with_a_part_of_its_definition(start_c
     cluster = start_cluster(3, shards=6, replicas=1)
     with cluster.connect() as client:
         client.table("counts", dim=2, optimizer=embedps.Adagrad(lr=0.1)).push(IDS, MINUS_ONES[:, :2])
-    time.sleep(1)
+    map_spread(cluster)
     for node in cluster.nodes[1:]:
         node.kill()
     with cluster.connect() as client:

@@ -11,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from gateway import Failure, start_gateway
 from snapshots import count, counts
+from waiting import elapse
 
 
 def make_anew(cluster: Cluster, node: Node) -> embedps.Client:
@@ -56,7 +57,7 @@ def test_restores_clones_and_forks_follow_a_cluster_whose_first_address_is_anoth
             child.join(PATIENCE_S)
             assert child.exitcode == 0
             # Each client compares its addresses at a random time in its first minute.
-            time.sleep(max(0, began + 61 - time.monotonic()))
+            elapse(max(0, began + 61 - time.monotonic()), "the clients' first minute")
             assert all(counts(it.table("t")) == {2} for it in early)
 
 

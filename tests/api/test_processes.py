@@ -4,7 +4,6 @@ import signal
 import subprocess
 import sys
 import textwrap
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -14,6 +13,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from waiting import elapse
 
 PRELUDE = """
 import math, multiprocessing, os, sys, threading
@@ -55,7 +55,7 @@ def when_ready(worker: subprocess.Popen[str]) -> Iterator[None]:
 
 
 def pushes_saved(cluster: Cluster, name: str) -> int:
-    time.sleep(0.2)
+    elapse(0.2, "the bound on a pull's staleness")
     with cluster.connect() as client:
         (count,) = np.unique(client.table(name).pull(np.arange(50)))
     return int(count)

@@ -4,13 +4,13 @@ import contextlib
 import select
 import socket
 import threading
-import time
 from collections.abc import Container, Iterator
 
 import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster, eventually, reserve_port
+from waiting import elapse
 from wires import BOUND_S, CLIENTS, CONTROL_LANE, LOG_LANE, NODES, Proxies, settled_leader, worker
 from wires import proxies as proxies
 
@@ -112,7 +112,7 @@ def test_a_worker_finds_a_new_leader_though_its_connections_to_the_followers_car
         table = client.table("counts", dim=2)
         table.push(IDS, MINUS_ONES).result(PATIENCE_S)
         eventually(lambda: table.pull(IDS).any() and len(client.stats()["slowest_nodes"]) == 3, "all three")
-        time.sleep(1)
+        elapse(1, "the time for which the connections have been idle")
         proxies.get_stuck(CLIENTS)
         leader.kill()
         push = table.push(IDS, MINUS_ONES)

@@ -12,6 +12,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from waiting import elapse
 
 
 def make_tables(client: embedps.Client, tables: int, name: str = "t") -> list[embedps.Table]:
@@ -34,7 +35,7 @@ def without_the_catalog(cluster: Cluster) -> None:
     for node in cluster.nodes:
         if node is not spared:
             node.kill()
-    time.sleep(1)
+    elapse(1, "longer than the lease of the catalog's leader")
 
 
 def test_a_forked_childs_first_call_keeps_its_timeout(start_cluster: StartCluster) -> None:

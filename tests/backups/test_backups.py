@@ -4,7 +4,6 @@ import re
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -15,6 +14,7 @@ import pytest
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, StartCluster, eventually
+from failpoints import Failpoint
 from proxies import Proxies, proxies
 from snapshots import remote, s3, stored_rows
 
@@ -63,11 +63,12 @@ def test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows(
 
     # Whether it is a file, the listing, the manifest, the check of both files, and the loading of one.
     s3.hang_after(3 + 2 + 1)
+    first_file = Failpoint(cluster, "load: a file is saved").arm(stops=False)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen([PROGRAM, "import", remote], env=cluster.environment, **pipes) as importing:
         try:
             eventually(lambda: stored_rows(cluster) > 0, "the first file to be loaded")
-            time.sleep(1)  # for the acknowledgements
+            first_file.wait()
             if shard != "control":
                 lost = cluster.leader(0 if cluster.status()["shards"][0]["rows"] else 1)
                 lost.wipe()
@@ -109,11 +110,12 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
 
     assert cluster.catalog_leader() is not survivor
     proxies.on_request = on_request
+    placed = Failpoint(cluster, "load: the tables are in place").arm(stops=False)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen([PROGRAM, "restore", str(tmp_path)], env=cluster.environment, **pipes) as restore:
         assert is_confirmed.wait(20)
         if fault == "it is lost later":
-            time.sleep(2)  # for the restore to see its tables in place, and wait for the shard
+            placed.wait()
             for node in others:
                 node.wipe()
         for node in cluster.nodes:

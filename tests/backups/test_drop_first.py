@@ -1,17 +1,18 @@
 """What holds between the drop of `restore --drop-first` and its end."""
 
-import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
+from barriers import sizes_heard
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster, eventually
 from snapshots import count, counts, remote, s3
 from test_follow import Follow, follow
 from test_large_backups import running
+from waiting import elapse
 
 __all__ = ["follow", "remote", "s3"]  # fixtures
 
@@ -37,7 +38,7 @@ def test_a_worker_that_restarts_after_the_drop_gets_no_empty_table(
         assert "t" not in worker.tables()
         with pytest.raises(embedps.ShardUnavailable):
             worker.table("t", 1024, timeout=1)
-        time.sleep(8)
+        elapse(8, "a watch that the follower deletes nothing")
         with serving.connect() as ranker:
             assert ranker.table("t").stats(PATIENCE_S)["rows"] == len(ids), "the serving copy has lost rows"
         s3.wake.set()
@@ -103,7 +104,8 @@ def test_nothing_is_dropped_for_a_snapshot_that_a_split_leaves_no_room(
     cluster.run("snapshot", str(tmp_path))
     with cluster.connect() as client:
         client.table("t").delete(ids[len(ids) * 45 // 92 :])
-    time.sleep(3)
+    elapse(3, "the pace at which deleted rows are freed")
+    sizes_heard(cluster)
     with running(cluster, "split", "--shards", "2"):
         eventually(lambda: "splitting a shard" in cluster.logs(), "the split to begin")
         said = cluster.run("restore", str(tmp_path), "--drop-first", check=False).stderr

@@ -15,7 +15,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually, pause
 
 pa, pq = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
 
@@ -192,7 +192,7 @@ def test_an_export_that_wakes_after_its_retry_has_finished_changes_nothing(
         ) as hung:
             try:
                 eventually(lambda: any(tmp_path.iterdir()), "the first file")
-                hung.send_signal(signal.SIGSTOP)
+                pause(hung)
                 away.resume()
                 table.push(IDS, GRADIENTS).result(PATIENCE_S)
                 cluster.run("export", "t", str(tmp_path))

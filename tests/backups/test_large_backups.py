@@ -15,7 +15,7 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually, pause
 from snapshots import IDS, count, counters, counts, flip, remote, s3
 from test_follow import Follow, assert_level, follow
 
@@ -143,7 +143,7 @@ def test_a_part_that_hangs_is_run_again_and_overwrites_nothing_when_it_wakes(
         s3.hang_at(f"-t-{stuck:05}-")
         parts = [stack.enter_context(running(cluster, "restore", remote, "--part", f"{i}/2")) for i in (0, 1)]
         assert s3.hangs.wait(PATIENCE_S)
-        parts[stuck].send_signal(signal.SIGSTOP)
+        pause(parts[stuck])
         s3.let_pass(100)
         cluster.run("restore", remote, "--part", f"{stuck}/2")
         assert parts[1 - stuck].wait(PATIENCE_S) == 0

@@ -1,7 +1,6 @@
 """A table that is being restored may be late for a pull, but it is never missing."""
 
 import threading
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from proxies import Proxies
 from proxies import proxies as proxies
+from waiting import elapse
 
 ID = 0x1122334455667788
 
@@ -50,7 +50,7 @@ def test_a_prefetch_goes_on_through_a_restore_while_nobody_waits(
         operator.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
         operator.restore(tmp_path)
     handle = table.prefetch(range(100), timeout=10)
-    time.sleep(11)
+    elapse(11, "longer than the prefetch's timeout")
     assert (handle.result(PATIENCE_S) == 1).all()
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -26,6 +25,7 @@ from snapshots import (
     stored_rows,
     tear,
 )
+from waiting import elapse
 
 __all__ = ["remote", "s3"]  # fixtures
 
@@ -248,7 +248,7 @@ def test_no_row_expires_while_its_table_is_being_restored(
         with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as restore:
             try:
                 eventually(lambda: stored_rows(cluster) == len(IDS), "the first table to be loaded")
-                time.sleep(8)
+                elapse(8, "longer than the rows' lifetime")
                 assert stored_rows(cluster) == len(IDS), "rows have expired before anybody could push to them"
             finally:
                 s3.wake.set()

@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import subprocess
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,7 +12,8 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually, pause
+from failpoints import Failpoint
 from snapshots import IDS, SHORT_LEASE, count, counters, counts, flip, remote, s3, stored_rows, ticket_option
 
 __all__ = ["remote", "s3"]  # fixtures
@@ -88,7 +88,7 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
             try:
                 eventually(lambda: stored_rows(cluster) == 2 * len(IDS), "the first table to be loaded")
                 assert list(client.tables()) == [it["name"] for it in cluster.status()["tables"]] == ["t-0"]
-                stopped.send_signal(signal.SIGSTOP)
+                pause(stopped)
                 eventually(lambda: stored_rows(cluster) == len(IDS), "the loaded rows to be freed")
             finally:
                 s3.wake.set()
@@ -109,17 +109,18 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
     cluster.verify()
 
 
-@pytest.mark.parametrize("in_last_step", [False, True])
+@pytest.mark.parametrize("moment", ["between its tables", "in its last checks", "in its last step"])
 def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
-    s3: S3, remote: str, start_cluster: StartCluster, in_last_step: bool
+    s3: S3, remote: str, start_cluster: StartCluster, moment: str
 ) -> None:
-    cluster = start_cluster(5 if in_last_step else 3, shards=2, replicas=1)
+    has_all_rows = moment != "between its tables"
+    cluster = start_cluster(5 if has_all_rows else 3, shards=2, replicas=1)
     lost, spared = cluster.leader(0), cluster.leader(1)
     assert len({lost, cluster.catalog_leader(), spared}) == 3
-    # Without these the catalog has no majority, which keeps the restore in its last step.
+    # Without these the catalog has no majority, which keeps the restore where it is.
     voters = map(cluster.node, cluster.status()["catalog"]["replicas"])
-    catalog = [node for node in voters if in_last_step and node not in (lost, spared)]
-    assert len(catalog) >= 2 or not in_last_step
+    catalog = [node for node in voters if has_all_rows and node not in (lost, spared)]
+    assert len(catalog) >= 2 or not has_all_rows
     with cluster.connect() as client:
         first, second = client.table("a", 4), client.table("b", 4)
         elsewhere = IDS[second.shard_of(IDS) == 1]
@@ -132,16 +133,26 @@ def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
 
     # The listing, the manifest, and the first table's files.
     s3.hang_after(2 + 2)
+    table_saved = Failpoint(cluster, "restore: a group of files is saved").arm(stops=False)
+    last_step = Failpoint(cluster, "load: only the last step is left")
     command = [PROGRAM, "restore", remote]
-    with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as restore:
+    with subprocess.Popen(
+        command, env=cluster.environment, stderr=subprocess.PIPE, text=True, **OWN_GROUP
+    ) as restore:
         try:
             eventually(lambda: stored_rows(cluster) == len(IDS), "the first table to be loaded")
-            time.sleep(1)  # for the acknowledgements
-            if in_last_step:
-                for node in catalog:
-                    node.pause()
+            table_saved.wait()
+            if moment == "in its last step":
+                last_step.arm()
                 s3.wake.set()
-                time.sleep(3)
+                last_step.wait()
+            for node in catalog:
+                node.pause()
+            if moment == "in its last checks":
+                table_saved.arm(stops=False)
+                s3.wake.set()
+                table_saved.wait()
+            restore.send_signal(signal.SIGCONT)
             lost.wipe()
             lost.start()
             for node in catalog:
@@ -149,11 +160,13 @@ def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
             cluster.run("recover", "--yes", "--empty")
         finally:
             s3.wake.set()
+            restore.send_signal(signal.SIGCONT)
         _, said = restore.communicate(timeout=PATIENCE_S)
     assert restore.returncode == 1, "a half-loaded table passes for restored"
     assert "shard 0 has been through" in said
-    # On a loaded machine, the restore may not have got as far as its last step.
-    is_in_place = in_last_step and "the tables are in place" in said
+    # Checks that end before the recovery find nothing wrong.
+    is_in_place = has_all_rows and "the tables are in place" in said
+    assert is_in_place or moment != "in its last step", said
     assert ("nothing was restored" in said) != is_in_place, "a half-loaded table was put in place"
     with cluster.connect() as client:
         assert list(client.tables()) == (["a", "b"] if is_in_place else [])

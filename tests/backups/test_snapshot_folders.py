@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -65,7 +64,7 @@ def test_a_run_that_wakes_late_with_another_number_of_parts_spoils_nothing_that_
     with subprocess.Popen([PROGRAM, *write, *ticket, "--part", "0/2"], env=cluster.environment):
         try:
             assert s3.hangs.wait(PATIENCE_S)
-            time.sleep(1)  # for its other file, which hangs too
+            eventually(lambda: len(s3.hung) >= 2, "its other file to hang too")
             s3.let_pass(sys.maxsize)
             cluster.run(*write)
             cluster.run(*read)

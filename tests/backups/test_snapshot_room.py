@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import fresh_status
 from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, despite_failed_pushes, eventually
 from intruder import AS_OWNER
@@ -26,6 +27,7 @@ from test_follow_setbacks import make_tables
 from test_memory_limit import close_quietly
 from test_snapshots import remote as remote
 from test_snapshots import s3 as s3
+from waiting import elapse
 
 IDS = np.arange(3000)
 
@@ -73,11 +75,11 @@ def test_a_snapshot_of_many_tables_leaves_the_node_taking_pushes(
     with cluster.connect() as client:
         make_tables(client, 1000)
         table = client.table("t0")
-        time.sleep(1)
+        elapse(1, "a rest before the memory is measured")
         count(table).result(PATIENCE_S)
         before_mib = resident_mib()
         client.snapshot(tmp_path).result(2 * PATIENCE_S)
-        time.sleep(10)
+        elapse(10, "the time that the node has to free the snapshot's memory")
         error, after_mib = count(table).exception(PATIENCE_S), resident_mib()
         with contextlib.suppress(embedps.PushError):
             client.flush()
@@ -97,7 +99,7 @@ def test_a_snapshot_of_many_tables_is_not_given_up_while_no_row_changes(
     command = [PROGRAM, "snapshot", str(tmp_path)]
     with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as snapshot:
         assert snapshot.stderr is not None and "The cut is taken" in snapshot.stderr.readline()
-        time.sleep(3)
+        elapse(3, "a watch that the snapshot is not given up")
         snapshot.kill()
     assert "giving up a snapshot" not in cluster.nodes[0].log.read_text()
 
@@ -147,7 +149,7 @@ def test_a_restore_that_does_not_fit_has_no_push_refused(
         with refusals_of_a_bystander(cluster) as refusals:
             with contextlib.suppress(embedps.SnapshotError):
                 client.restore(tmp_path)
-            time.sleep(1)
+            elapse(1, "a watch that no push is refused afterwards")
         assert not refusals, f"{len(refusals)} pushes of another worker were refused: {refusals[0]}"
     assert "at the memory limit" not in cluster.nodes[0].log.read_text()
 
@@ -160,8 +162,7 @@ def test_a_snapshot_fits_the_emptied_cluster_that_it_was_taken_of(
     cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     with cluster.connect() as client:
         fill(client.table("t", 1), 1_560_000)
-        time.sleep(0.5)
-        status = cluster.nodes[0].status()
+        (status,) = fresh_status(cluster)["nodes"]
         assert status["row_bytes"] < 0.7 * status["memory_limit_bytes"]
         client.snapshot(tmp_path).result(PATIENCE_S)
         with pytest.raises(embedps.SnapshotError, match="drop the old tables first"):

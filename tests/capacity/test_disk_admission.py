@@ -1,7 +1,6 @@
 """What the disks cannot hold is refused beforehand. So training goes on, and nodes can stop."""
 
 import subprocess
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import sizes_heard
 from cluster import PATIENCE_S, PROGRAM, Node, StartCluster, eventually
 from small_disks import mount
 from test_disk_room import close_quietly
@@ -28,8 +28,8 @@ def test_a_drain_onto_disks_that_hold_each_shard_but_not_all_is_refused(
     with cluster.connect() as client:
         table = client.table("t", 64)
         table.load(np.ones((150_000, 64), np.float32))
-        # Nodes announce their sizes twice a second. A drain that comes sooner is accepted, and then waits.
-        time.sleep(3)
+        # A drain that comes sooner is accepted, and then waits.
+        sizes_heard(cluster)
         cluster.prepare = lambda node: mount(node, 64, mounts)
         for _ in range(3):
             cluster.add_node()

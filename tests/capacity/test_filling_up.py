@@ -2,7 +2,6 @@
 
 import re
 import subprocess
-import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -15,6 +14,7 @@ from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 from network import Network
 from scenario import assert_holds
+from waiting import elapse
 
 SHORT_GRACE = ["--grace", "2s"]
 SMALL = ["--memory-limit", "128MiB"]
@@ -209,7 +209,7 @@ def test_an_operator_pauses_repairs_and_changes_the_grace_period(start_cluster: 
     assert said == "Repairs are paused. The grace period is 2s.\n"
     away = cluster.leader(0)
     away.kill()
-    time.sleep(6)
+    elapse(6, "three grace periods")
     assert away.status()["state"] == "active" and "Repairs are paused" in cluster.run("status").stdout
     cluster.run("repairs", "resume")
     cluster.wait_settled(away_from=[away])
@@ -222,5 +222,5 @@ def test_a_repair_fills_no_node_beyond_80_percent(start_cluster: StartCluster) -
     cluster.verify()
     before = fullest(cluster)
     cluster.nodes[3].wipe()
-    time.sleep(20)
+    elapse(20, "a watch that the repairs overfill no node")
     assert fullest(cluster) < max(0.82, before + 0.01)

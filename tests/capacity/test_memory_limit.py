@@ -22,6 +22,7 @@ from test_hostile_tokens import SECRET, one_node, peaks_now_and_after_a_restart,
 from test_machines import control_groups as control_groups
 from test_machines import fill as fill_disk
 from test_machines import limit_memory
+from waiting import elapse
 
 IDS = np.arange(3000)
 MIB = 1 << 20
@@ -191,7 +192,7 @@ def test_a_voter_that_was_away_does_not_return_past_its_memory_limit(start_clust
     assert peak_mib(small) < 256
 
     small.stop()
-    time.sleep(3)
+    elapse(3, "long enough for the node to count as down")
     for _ in range(60):
         ids += len(ids)
         # To be saved and to be refused are both right.
@@ -199,7 +200,7 @@ def test_a_voter_that_was_away_does_not_return_past_its_memory_limit(start_clust
     close_quietly(client)
     small.start()
     # To stay behind is right too, so there is nothing to wait for.
-    time.sleep(10)
+    elapse(10, "a watch of its memory")
     assert peak_mib(small) < 256
 
 
@@ -278,7 +279,7 @@ def test_changes_of_rates_do_not_fill_a_node_whose_disk_is_full(
         fill_disk(node.data)
     for table in tables[:1000]:
         table.set_lr(0.5, PATIENCE_S)
-    time.sleep(1)
+    elapse(1, "a watch of its memory")
     error, peak = count(tables[0]).exception(PATIENCE_S), peak_mib(node)
     close_quietly(client)
     assert error is None and peak <= 128, f"the node took {peak} MiB, and a push got: {error}"
@@ -298,7 +299,7 @@ def test_a_node_that_catches_up_on_large_entries_stays_within_its_memory_limit(
         count(table, np.arange(60 * 3600)).result(PATIENCE_S)
     if is_away:
         cluster.nodes[0].start()
-    time.sleep(6)
+    elapse(6, "a watch of the nodes' memory")
     cluster.wait_healthy()
     cluster.verify()
     peaks = [peak_mib(node) for node in cluster.nodes]
@@ -338,11 +339,11 @@ def test_the_buffers_of_a_nearly_full_node_together_stay_within_the_least_limit(
             pool.submit(work, nth)
         try:
             for first in range(5):
-                time.sleep(1)
+                elapse(1, "the time between pauses")
                 for step in Node.pause, Node.resume:
                     for node in cluster.nodes[first : first + 2]:
                         step(node)
-                    time.sleep(1.5)
+                    elapse(1.5, "the length of a pause, and of the rest after it")
                 assert max(map(peak_mib, cluster.nodes)) < 64
         finally:
             is_over.set()
@@ -363,7 +364,7 @@ def test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit(
             worker.socket.settimeout(PATIENCE_S)
             worker.socket.sendall(request[:-100])
             for byte in request[-100:]:
-                time.sleep(0.5 if time.monotonic() < slow_until else 0)
+                elapse(0.5 if time.monotonic() < slow_until else 0, "the pace of a slow sender")
                 worker.socket.sendall(bytes([byte]))
             worker.receive()
 
@@ -393,7 +394,7 @@ def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCl
         pool.map(delete, range(6))
         try:
             for tick in range(1, 101):
-                time.sleep(0.2)
+                elapse(0.2, "the pace of the measurements")
                 peaks = [peak_mib(node) for node in cluster.nodes]
                 assert max(peaks) < 64, f"MiB at the peak: {peaks}"
                 if tick % 20 == 0:
@@ -416,7 +417,7 @@ def test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two(
         for shard, worker in enumerate(workers):
             worker.table("t").delete(np.resize(np.flatnonzero(shards == shard), 640_000), PATIENCE_S)
         for _ in range(60):
-            time.sleep(0.2)
+            elapse(0.2, "the pace of the measurements")
             assert max(map(peak_mib, cluster.nodes)) < 64
     finally:
         for worker in [client, *workers]:

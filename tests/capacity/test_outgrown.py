@@ -1,7 +1,5 @@
 """A node that its shards have outgrown stays behind, and holds nobody up once the rows fit again."""
 
-import time
-
 import numpy as np
 import pytest
 
@@ -10,6 +8,7 @@ from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from process_memory import peak_mib
 from test_changes import count
 from test_memory_limit import close_quietly, fill
+from waiting import elapse
 
 
 def assert_a_drop_ends_the_refusals(cluster: Cluster, client: embedps.Client) -> None:
@@ -17,7 +16,7 @@ def assert_a_drop_ends_the_refusals(cluster: Cluster, client: embedps.Client) ->
     Its log leads through the large table, and only then to the drop."""
     small, kept = cluster.nodes[0], client.table("kept", 1)
     eventually(lambda: "at the memory limit" in small.log.read_text(), "it to run out of room")
-    time.sleep(3)
+    elapse(3, "the time that it spends at its limit")
     client.drop_table("large")
     eventually(lambda: not count(kept).exception(PATIENCE_S), "a push to be saved", 30)
     cluster.wait_healthy()
@@ -36,7 +35,7 @@ def test_pushes_go_on_once_the_table_that_outgrew_a_voter_is_dropped(start_clust
     large = client.table("large", 1024, optimizer=embedps.Adam(lr=0.1), wire="int8")
     count(large, np.arange(2000) + (1 << 40)).result(PATIENCE_S)
     cluster.nodes[0].stop()
-    time.sleep(3)
+    elapse(3, "long enough for the node to count as down")
     count(large, np.arange(8000)).result(PATIENCE_S)
     cluster.nodes[0].start()
     assert_a_drop_ends_the_refusals(cluster, client)

@@ -1,7 +1,6 @@
 """A node stays within its memory limit, and `max_rows` reserves only memory that is there, and all that
 it will take."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
@@ -9,11 +8,13 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import sizes_heard
 from cluster import PATIENCE_S, StartCluster
 from embedps import Lifetime
 from process_memory import peak_mib
 from slow_disks import delayed
 from snapshots import count
+from waiting import elapse
 
 
 def fill(client: embedps.Client, table: embedps.Table, rows: int, step: int, first: int = 0) -> None:
@@ -88,9 +89,9 @@ def test_a_node_that_returns_with_less_memory_stays_within_it(start_cluster: Sta
         node.stop()
         node.arguments = ["--memory-limit", "96MiB"]
         node.start()
-        time.sleep(3)
+        elapse(3, "the time that it runs before the rows come")
         fill(client, table, 500_000, 4000)
-        time.sleep(2)
+        elapse(2, "a watch of its memory")
         assert peak_mib(node) <= 96, "the node has passed its memory limit"
 
 
@@ -133,7 +134,8 @@ def test_memory_that_was_just_freed_can_be_reserved(start_cluster: StartCluster,
         large = client.table("large", 64, lifetime=Lifetime(max_rows=400_000 if relief == "alter" else None))
         fill(client, large, 0 if relief == "alter" else 350_000, 10_000)
         # The catalog's leader then goes by the nodes' announcements alone.
-        time.sleep(4)
+        elapse(4, "longer than the catalog books a reservation by itself")
+        sizes_heard(cluster)
         with pytest.raises(embedps.Error, match="max_rows"):
             client.table("next", 64, lifetime=Lifetime(max_rows=200_000))
         if relief == "alter":

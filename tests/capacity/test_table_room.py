@@ -2,7 +2,6 @@
 
 import secrets
 import shutil
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -11,10 +10,12 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import sizes_heard
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_TRAINER, token
 from process_memory import peak_mib
 from raw import DONE, REFUSED, TABLE, Raw, create_table, frame, text, var
+from waiting import elapse
 
 SECRET = secrets.token_hex(32)
 # The variant of `Op`.
@@ -38,12 +39,12 @@ def test_no_table_definitions_crash_the_nodes_at_every_start(
     cluster = start_cluster(shards=24, token=SECRET, serve_arguments=["--memory-limit", "1GiB"])
     with Raw(cluster.catalog_leader(), token(cluster, "train"), AS_TRAINER) as trainer:
         trainer.socket.sendall(b"".join(create_table(f"t{nth}", 1, candidates) for nth in range(1000)))
-        time.sleep(8)
+        elapse(8, "a watch that no node dies")
     dead = [3 - running(cluster)]
     for _ in range(2 if dead[0] else 0):
         for node in cluster.nodes:
             node.restart()
-        time.sleep(10)
+        elapse(10, "a watch that no node dies")
         dead.append(3 - running(cluster))
     assert not any(dead), f"dead nodes of 3, at first and after each restart of all: {dead}"
 
@@ -56,7 +57,7 @@ def test_creating_tables_whose_counts_do_not_fit_crashes_no_node_then_or_at_a_re
     cluster = start_cluster(shards=64, token=SECRET, serve_arguments=["--memory-limit", "900MiB"])
     with Raw(cluster.catalog_leader(), token(cluster, "train"), AS_TRAINER) as trainer:
         trainer.socket.sendall(b"".join(create_table(f"{nth:03}", 4, candidates) for nth in range(500)))
-        time.sleep(6)
+        elapse(6, "a watch that no node dies")
     counts = [running(cluster)]
 
     for _ in range(3):
@@ -64,7 +65,7 @@ def test_creating_tables_whose_counts_do_not_fit_crashes_no_node_then_or_at_a_re
             # It may abort before it listens.
             with suppress(AssertionError):
                 node.restart()
-        time.sleep(6)
+        elapse(6, "a watch that no node dies")
         counts.append(running(cluster))
     assert counts == [3, 3, 3, 3]
 
@@ -123,8 +124,7 @@ def test_counts_that_do_not_fit_beside_the_rows_are_refused_and_stop_no_pushes(
         rows = client.table("rows", dim=256)
         for ids in np.split(np.arange(330_000), 33):
             rows.push(ids, gradients, PATIENCE_S).result(PATIENCE_S)
-        # The catalog hears of them twice a second.
-        time.sleep(3)
+        sizes_heard(cluster)
         for nth in range(4):
             with suppress(embedps.Error):
                 counting(client, f"t{nth}", 2**21)

@@ -1,6 +1,5 @@
 """With O_DIRECT, Linux passes on the error of the block layer. For a bad sector that is ENODATA, not EIO."""
 
-import time
 from contextlib import suppress
 
 import pytest
@@ -8,6 +7,7 @@ import pytest
 import embedps
 from cluster import Node, StartCluster
 from test_deleting import IDS, add, failing_reads
+from waiting import elapse
 
 ERRORS = {"damaged-file-system": "EUCLEAN", "bad-sector": "ENODATA", "failed-integrity-check": "EILSEQ"}
 
@@ -27,7 +27,7 @@ def test_a_bad_sector_costs_one_replica_and_not_the_node(start_cluster: StartClu
     add(cluster, 3)
     for shard, node in enumerate(cluster.nodes[:2]):
         restart_with_a_bad_checkpoint(node, shard, error)
-    time.sleep(3)
+    elapse(3, "a watch that no node exits")
     ends = [node.log.read_text().splitlines()[-1] for node in cluster.nodes if not node.is_running()]
     try:
         with cluster.connect() as client:

@@ -1,6 +1,5 @@
 """Neither clients nor nodes need a link of their own to the catalog's leader."""
 
-import time
 from pathlib import Path
 
 import pytest
@@ -8,6 +7,7 @@ import pytest
 from cluster import PATIENCE_S, StartCluster
 from network import Network
 from snapshots import count, counts
+from waiting import elapse
 
 
 @pytest.mark.isolated
@@ -37,7 +37,7 @@ def test_a_node_that_is_cut_from_the_leader_alone_is_not_given_up(start_cluster:
     sound = next(node for node in cluster.nodes if node.address not in voters)
     before = sound.status()["replicas"]
     network.cut([sound], [leader])
-    time.sleep(15)
+    elapse(15, "several grace periods")
     after = sum(sound.address in shard["replicas"] for shard in cluster.status()["shards"])
     assert before and after, f"a sound node had {before} replicas, and has none"
     assert "silent for the grace period" not in cluster.logs(lines=10_000)

@@ -10,6 +10,7 @@ import numpy as np
 
 from cluster import Node, StartCluster
 from proxies import CLIENTS, GREETING_BYTES, Proxies
+from waiting import elapse
 
 IDS, GRADIENTS = np.arange(100), np.ones((100, 8), np.float32)
 
@@ -22,7 +23,7 @@ class Distance(Proxies):
             greeting = caller.recv(GREETING_BYTES, socket.MSG_WAITALL)
             delay_s = 0 if greeting[GREETING_BYTES - 1] in CLIENTS else self.delay_s
             # The round trip in which TCP connects, and the greeting's own way.
-            time.sleep(3 * delay_s)
+            elapse(3 * delay_s, "the link's delay")
             node.sendall(greeting)
             threading.Thread(target=pass_on, args=(caller, node, delay_s), daemon=True).start()
             pass_on(node, caller, delay_s)

@@ -1,11 +1,10 @@
 """While a silent zone is waited for, no other zone gets three of a shard's five voters."""
 
-import time
-
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster
 from tallies import IDS, connected, count, error_of, tally
+from waiting import elapse
 
 GRACE_S, SHARDS = 8, 6
 
@@ -37,11 +36,11 @@ def test_no_zone_saves_pushes_alone_while_another_is_waited_for(
         count(table := client.table("t", 1)).result(PATIENCE_S)
         for node in zones[silent]:
             node.kill()
-        time.sleep(2 * GRACE_S)
+        elapse(2 * GRACE_S, "two grace periods")
         if swaps_disk:
             swapped.wipe()
             swapped.start()
-        time.sleep(GRACE_S)
+        elapse(GRACE_S, "a grace period")
         status = cluster.status()
         held = [[cluster.node(it).arguments[-1] for it in shard["replicas"]] for shard in status["shards"]]
         paused, lost = sorted(
@@ -49,17 +48,17 @@ def test_no_zone_saves_pushes_alone_while_another_is_waited_for(
         )
         for node in zones[paused]:
             node.kill()
-        time.sleep(4)
+        elapse(4, "the length of the second zone's outage")
         parts = [IDS[table.shard_of(IDS) == shard] for shard in range(SHARDS)]
         pushes = [(ids, count(table, ids)) for ids in parts]
-        time.sleep(4)
+        elapse(4, "a watch for pushes that one zone saves alone")
         saved = [ids for ids, push in pushes if push.done() and not error_of(push.result)]
     for node in zones[lost]:
         node.wipe()
     for node in zones[paused] + zones[silent]:
         node.start()
     if saved:
-        time.sleep(3)
+        elapse(3, "the time that the nodes are back before the operator acts")
         cluster.run("recover", "--yes", check=False)
         with connected(cluster) as client:
             found = [tally(client.table("t", 1).pull(ids)) for ids in saved]

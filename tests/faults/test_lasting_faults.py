@@ -5,7 +5,6 @@ Each test has a control, which differs in one thing and passes.
 
 import re
 import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 
@@ -16,6 +15,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from network import PORT, Network
 from slow_disks import delayed, slow_syncs
+from waiting import elapse
 
 # Some fifty election timeouts.
 OUTAGE_S = 20.0
@@ -130,7 +130,7 @@ def test_a_leader_with_a_hung_disk_gives_way_while_a_rebooted_follower_catches_u
             eventually(lambda: applied() > 8, "the follower to be sent entries")
             faults.enter_context(slow_syncs(leader, HUNG_S))
             table.push(FEW_IDS, np.ones((len(FEW_IDS), table.dim), np.float32))
-            time.sleep(1)
+            elapse(1, "the time that reads stay slow after the disk hangs")
         assert_saved(cluster, table)
 
 
@@ -149,7 +149,7 @@ def test_a_new_leader_whose_entries_do_not_get_through_gives_way(
         node.pause()
     if has_entry:
         table.push(np.arange(50), np.ones((50, table.dim), np.float32))
-    time.sleep(1)
+    elapse(1, "the length of the pause")
     network.drop([a], others, "meta length gt 1400")
     for node in others:
         node.restart()
@@ -198,9 +198,9 @@ def test_a_leader_that_cannot_get_the_map_gives_way(
         found = re.findall(rf":{PORT} +(\S+):(\d+) .*bytes_received:(\d+)", text)
         return {(host, port): int(count) for host, port, count in found}
 
-    time.sleep(2)
+    elapse(2, "a rest, after which only steady traffic is left")
     before = received()
-    time.sleep(2)
+    elapse(2, "the span over which the traffic is counted")
     busy = [port for (host, port), count in received().items() if count > before.get((host, port), count)]
     network.drop(cluster.nodes, [node], f"tcp dport {PORT} tcp sport != {{ {', '.join(busy)} }}")
     assert_saved(cluster, open_table(cluster, clients, dim=1), np.arange(1000), within_s=30)
@@ -220,7 +220,7 @@ def test_a_rebooted_replica_gets_its_entries_from_a_node_whose_large_packets_are
     for node in (b, c):
         node.pause()
     table.push(np.arange(50), np.ones((50, table.dim), np.float32))
-    time.sleep(1)
+    elapse(1, "the length of the pause")
     b.power_off()
     b.start()
     c.restart()

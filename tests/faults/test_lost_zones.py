@@ -1,13 +1,13 @@
 """A silent zone loses its votes after the grace period, and only its rebuild is put off."""
 
 import itertools
-import time
 
 import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster
 from test_recover_plans import add
+from waiting import elapse
 
 GRACE_S = 12
 IDS, GRADIENTS = np.arange(1000), np.ones((1000, 1), np.float32)
@@ -29,12 +29,12 @@ def test_a_zone_that_returns_in_time_only_catches_up(start_cluster: StartCluster
     second, third = (it for it in cluster.nodes if it is not first and it.arguments == first.arguments)
     for node in first, second, third:
         node.power_off()
-    time.sleep(2 * GRACE_S)
+    elapse(2 * GRACE_S, "two grace periods")
     first.start()
     second.start()
-    time.sleep(late_s)
+    elapse(late_s, "how late the third node is")
     third.start()
-    time.sleep(3)
+    elapse(3, "a watch that no replica is built anew")
     cluster.wait_settled()
 
     lines = [line for node in cluster.nodes for line in node.log.read_text().splitlines()]
@@ -62,7 +62,7 @@ def test_a_reboot_three_grace_periods_after_the_loss_of_a_zone_stops_no_shard(
         table.push(IDS, GRADIENTS, PATIENCE_S).result(PATIENCE_S)
         for node in lost:
             node.wipe()
-        time.sleep(12)
+        elapse(12, "three grace periods")
         rebooted = next(node for node in cluster.nodes if node not in lost)
         rebooted.stop()
         rebooted.power_off()

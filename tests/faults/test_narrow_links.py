@@ -2,7 +2,6 @@
 
 import contextlib
 import secrets
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from cluster import StartCluster, eventually
 from intruder import token
 from network import shell
 from test_flushes import wide
+from waiting import elapse
 from wires import BOUND_S, Proxies, worker
 from wires import proxies as proxies
 
@@ -78,7 +78,7 @@ def test_a_pull_does_not_wait_for_the_slow_pushes_of_others(
         for table in writers:
             table.push(*wide(10))
         for _ in range(4):
-            time.sleep(1)
+            elapse(1, "the pace of the pulls")
             reader.pull(np.arange(5000), timeout=15)
 
 

@@ -13,6 +13,7 @@ import pytest
 from cluster import StartCluster
 from load import StartLoad
 from network import Network
+from waiting import elapse
 
 SEED = int(os.environ.get("EMBEDPS_TEST_SEED", 1))
 ROUNDS = 14
@@ -52,8 +53,8 @@ def test_random_faults(start_cluster: StartCluster, start_load: StartLoad) -> No
                     network.silence(nodes, [node])
                 case "lose packets":
                     network.drop(nodes, [node], "numgen random mod 100 < 15")
-            time.sleep(dice.uniform(0, 0.3))
-        time.sleep(dice.choice([0.1, 0.5, 1, 3]))
+            elapse(dice.uniform(0, 0.3), "the time between faults")
+        elapse(dice.choice([0.1, 0.5, 1, 3]), "the length of the faults")
 
         network.heal()
         for node in nodes:

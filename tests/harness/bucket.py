@@ -39,6 +39,7 @@ class S3:
             if fault := self.fault(request[0]):
                 return _fail(fault, *request)
             if self._path in request[0]["PATH_INFO"] and next(self._countdown) <= 0:
+                self.hung.append(request[0]["PATH_INFO"])
                 self.hangs.set()
                 self.wake.wait()
             answer = application(*request)
@@ -59,6 +60,8 @@ class S3:
         """Only requests whose path holds this count, and hang."""
         self._path, self._countdown = path, itertools.count(after, -1)
         self.hangs, self.wake = threading.Event(), threading.Event()
+        # The paths of the requests that have been held up.
+        self.hung: list[str] = []
 
     def let_pass(self, requests: int) -> None:
         """Those that hang already go on hanging."""

@@ -57,6 +57,13 @@ def despite_failed_pushes(call: Callable[..., T], *arguments: Any) -> T:
                 raise
 
 
+def pause(process: subprocess.Popen[Any]) -> None:
+    """Returns once every thread has stopped, which the signal alone does not wait for."""
+    process.send_signal(signal.SIGSTOP)
+    if process.returncode is None:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
 def reserve_port(host: str = "127.0.0.1") -> socket.socket:
     """A bound socket that does not listen. A node can share its port, but nobody on `host` is given it."""
     reservation = socket.socket()
@@ -170,8 +177,8 @@ class Node:
     def pause(self) -> None:
         """Returns once every thread has stopped."""
         assert self.process is not None
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert self.process.poll() is None, f"{self} has exited:\n{self.log.read_text()}"
+        pause(self.process)
 
     def resume(self) -> None:
         assert self.process is not None
@@ -240,7 +247,7 @@ class Cluster:
             node.start()
 
     def init(self, *arguments: str, shards: int = 4, replicas: int = 3) -> None:
-        """Returns once the cluster is healthy."""
+        """Returns once the cluster is healthy, and its catalog takes reservations."""
         shape = ["--nodes", str(len(self.nodes)), "--shards", str(shards), "--replicas", str(replicas)]
         self.run("init", *shape, *arguments)
 

@@ -17,6 +17,7 @@ import numpy as np
 
 import embedps
 from cluster import PATIENCE_S, Cluster, despite_failed_pushes, eventually
+from waiting import elapse
 
 WORKERS = 3
 # Enough that every shard has several.
@@ -173,7 +174,7 @@ class Load:
     def assert_refused(self, shards: Iterable[int] | None = None) -> None:
         """The workers keep asking for a while, and these shards answer no pull and save no push."""
         assert self.through_outages
-        time.sleep(STALENESS_S)
+        elapse(STALENESS_S, "the bound on a pull's staleness")
         since_ns, refusing = time.monotonic_ns(), self.shards if shards is None else list(shards)
         until_ns = since_ns + REFUSAL_S * 1e9
         eventually(lambda: all(w.last_pull_ns > until_ns for w in self.workers), "the workers to step on")
@@ -205,7 +206,7 @@ class Load:
         self.cluster.wait_healthy()
         with self.held():
             self.stopping.set()
-            time.sleep(1.5 * STALENESS_S)
+            elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
             self.through_outages = False
             for worker in self.workers:
                 worker.pull()

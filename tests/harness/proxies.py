@@ -11,6 +11,7 @@ import pytest
 
 from cluster import Cluster, Node, StartCluster, reserve_port
 from intruder import AS_OWNER, AS_READER, AS_TRAINER, OPENING_BYTES, answer, call, hear_hello, sign
+from waiting import elapse
 
 # See crates/net/src/handshake.rs: the last of so many bytes from a caller says what the connection is for.
 GREETING_BYTES = OPENING_BYTES + 1
@@ -59,7 +60,7 @@ class Proxies:
             is_client, hooks = hello[OPENING_BYTES] in CLIENTS, list[Any]()
             if is_client:
                 # The round trips of TCP, the greetings and the proofs. The node's name makes the last way.
-                time.sleep(5 * self.delay_s)
+                elapse(5 * self.delay_s, "the link's delay")
                 if not call(node, hello, secret := secret_behind(hello, self.clusters[behind].secret)):
                     return
                 answer(caller, hello, secret)

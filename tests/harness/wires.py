@@ -10,6 +10,7 @@ from collections.abc import Container, Iterator
 import pytest
 
 import embedps
+from barriers import steady_leader
 from cluster import Cluster, Node, StartCluster, reserve_port
 
 # Several times what any of these pushes needs.
@@ -110,6 +111,4 @@ def worker(cluster: Cluster) -> Iterator[embedps.Client]:
 
 def settled_leader(cluster: Cluster) -> Node:
     """Of shard 0, once the handovers after a start are over."""
-    cluster.wait_settled()
-    time.sleep(3)
-    return cluster.leader(0)
+    return steady_leader(cluster, 0)

@@ -3,7 +3,6 @@
 import os
 import signal
 import socket
-import time
 from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path
@@ -14,6 +13,7 @@ import pytest
 
 import embedps
 from cluster import ALL_HOSTS, PATIENCE_S, eventually, reserve_port
+from waiting import elapse
 
 ray = pytest.importorskip("ray")
 
@@ -131,13 +131,14 @@ def test_a_node_whose_actor_dies_is_started_again(
 
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
-        time.sleep(3 * PATIENCE_S)
+        elapse(3 * PATIENCE_S, "a task that keeps its CPU for the whole test")
 
     # Otherwise `stop` would wait for a quarter of an hour for an actor that has no CPUs.
     monkeypatch.setattr("embedps.ray._STOP_TIMEOUT_S", 10.0)
     with start(str(tmp_path), create=True, nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
         _running = [train.remote() for _ in range(tasks)]
-        time.sleep(3)
+        elapse(3, "the tasks' head start")
+        eventually(lambda: not tasks or ray.available_resources().get("CPU", 0) < 1, "them to take every CPU")
         for address in cluster.address.split(","):
             pid = pid_of(address, tmp_path)
             actor = parent_of(parent_of(pid))  # there is a shell between them
@@ -176,7 +177,7 @@ def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_it
 ) -> None:
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
-        time.sleep(3 * PATIENCE_S)
+        elapse(3 * PATIENCE_S, "a task that keeps its CPU for the whole test")
 
     with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
         late = cluster.address.split(",")[0]

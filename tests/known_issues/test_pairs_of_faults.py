@@ -1,11 +1,10 @@
 """Known limits that stop a shard, or a call, though a majority of the nodes is up."""
 
-import time
-
 import pytest
 
 from cluster import PATIENCE_S, StartCluster
 from tallies import IDS, connected, count, error_of, tally
+from waiting import elapse
 
 
 @pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
@@ -23,7 +22,7 @@ def test_in_memory_mode_one_crash_beside_an_orderly_reboot_needs_no_operator(
             stopped.power_off()
         crashed.restart()
         stopped.start()
-        time.sleep(1)
+        elapse(1, "longer than a read lease")
         error = error_of(lambda: table.pull(IDS, 30))
         assert error is None, f"all nodes are up, and two have every push: {cluster.status()['problems']}"
         assert tally(table.pull(IDS)) == {1: len(IDS)}

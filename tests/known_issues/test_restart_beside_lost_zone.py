@@ -1,12 +1,12 @@
 """A lost zone's votes go after one grace period, though another node has restarted meanwhile."""
 
 import itertools
-import time
 
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster
 from tallies import connected, count, error_of
+from waiting import elapse
 
 GRACE_S = 20
 
@@ -28,11 +28,11 @@ def test_a_node_may_reboot_a_grace_period_after_the_loss_of_a_zone(
         count(table := client.table("t", 1)).result(PATIENCE_S)
         for node in cluster.nodes[2::3]:
             node.wipe()
-        time.sleep(0.8 * GRACE_S)
+        elapse(0.8 * GRACE_S, "most of a grace period")
         if restarts:
             survivor.stop()
             survivor.start()
-        time.sleep(0.8 * GRACE_S)
+        elapse(0.8 * GRACE_S, "most of a grace period")
         count(table).result(PATIENCE_S)
         survivor.stop()
         survivor.power_off()

@@ -2,7 +2,6 @@
 
 import re
 import subprocess
-import time
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +9,7 @@ import pytest
 import yaml
 
 from cluster import ROOT, StartCluster, eventually
+from waiting import elapse
 from web import get, needs, open_http
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
@@ -31,7 +31,8 @@ def test_the_alert_fires_while_shards_have_two_replicas(
         cluster.nodes[0].arguments += ["--memory-limit", "128MiB"]
         cluster.nodes[0].start()
         eventually(lambda: cluster.nodes[0].status()["out_of_memory"], "the copies to stand still")
-    time.sleep(15)
+    elapse(15, "several grace periods")
+    eventually(lambda: 2 in [len(it["replicas"]) for it in cluster.status()["shards"]], "a shard of two")
     voters = [len(it["replicas"]) for it in cluster.status()["shards"]]
     assert 2 in voters
 

@@ -14,6 +14,7 @@ import pytest
 import yaml
 
 from cluster import ROOT, Cluster, StartCluster, eventually
+from waiting import elapse
 from web import free_address, get, needs, open_http
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
@@ -177,7 +178,7 @@ def test_the_number_of_series_does_not_grow_with_shards_tables_or_clients(
         for nth in range(min(shards, 5)):
             with cluster.connect() as client:
                 client.table(f"t{nth}", dim=1).pull(np.arange(1000))
-        time.sleep(0.5)  # Outlasts the node's cache.
+        elapse(0.5, "longer than the node caches its metrics")
         lines = get(f"{url}/metrics")[1].replace(cluster.address, "").splitlines()
         return {line.split()[0] for line in lines if not line.startswith("#")}
 

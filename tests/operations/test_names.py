@@ -1,7 +1,6 @@
 """Names lead to the wrong node, seeds are spelled in other ways, and `init` is asked at a bad time."""
 
 import json
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 from network import PORT, shell
+from waiting import elapse
 from web import get
 
 ONE = np.ones((1, 1), np.float32)
@@ -75,7 +75,7 @@ def test_two_nodes_restart_with_each_others_ip_addresses(
     one.listen, other.listen = other.listen, one.listen
     one.start()
     other.start()
-    time.sleep(MISTAKE_S)
+    elapse(MISTAKE_S, "the time that the names are wrong")
     hosts.publish({one: other, other: one})
     cluster.wait_healthy()
     load.finish()
@@ -93,7 +93,7 @@ def test_names_that_lead_to_another_node_for_a_moment_cost_no_voter(
     for node in victims:
         # Its names are looked up when its connections end.
         node.restart()
-        time.sleep(MISTAKE_S)
+        elapse(MISTAKE_S, "the time that the names are wrong")
     hosts.publish()
     assert [node["counters"]["copies"] for node in cluster.wait_healthy()["nodes"]] == [0] * 4
     assert f"leads to another node, {cluster.nodes[3]}" in cluster.logs()
@@ -113,7 +113,7 @@ def test_a_worker_looks_a_name_up_again(start_cluster: StartCluster, tmp_path: P
         with embedps.connect(seed.address, timeout=PATIENCE_S) as client:
             table = client.table("t")
             ack = table.push([7], ONE)
-            time.sleep(MISTAKE_S)
+            elapse(MISTAKE_S, "the time that the name is wrong")
             hosts.publish()
             ack.result(PATIENCE_S)
             assert table.pull([7]) == -steps

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import embedps
+from barriers import steady_leader, steady_leaders
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 from network import Network, shell
 from proxies import Proxies
@@ -17,6 +18,7 @@ from proxies import proxies as proxies
 from test_machines import Disk
 from test_machines import disks as disks
 from test_recover_plans import values
+from waiting import elapse
 
 IDS = np.arange(1000)
 SHORT_GRACE = ["--grace", "2s"]
@@ -40,7 +42,7 @@ def a_dies_and_later_b_reboots(a: Node, b: Node, c: Node) -> None:
     a.wipe()
     # The two go on without it for several grace periods.
     add(b.cluster, 1, IDS + len(IDS))
-    time.sleep(15)
+    elapse(15, "several grace periods")
     b.stop()
     b.power_off()
     b.start()
@@ -80,13 +82,13 @@ def test_shards_that_wait_for_recover_hold_up_no_other_repair(start_cluster: Sta
     stuck[0].wipe()
     stuck[1].power_off()
     stuck[1].start()
-    time.sleep(1)
+    elapse(1, "the time between the two losses")
     working[0].wipe()
 
     def is_repaired() -> bool:
         return all(cluster.status()["shards"][it]["healthy"] for it in wanted)
 
-    time.sleep(4)
+    elapse(4, "longer than the grace period")
     eventually(is_repaired, "the repair of the shards that have a leader", timeout=40)
 
 
@@ -102,7 +104,7 @@ def test_a_dead_node_is_given_up_though_the_catalogs_leader_keeps_restarting(
     dead.wipe()
     for _ in range(6):
         flaky.restart()
-        time.sleep(7)
+        elapse(7, "the time between restarts, just under a grace period")
     left = [it["id"] for it in cluster.status()["shards"] if dead.address in it["replicas"]]
     assert not left, dead.status()["state"]
 
@@ -140,7 +142,8 @@ def test_of_two_drains_at_once_that_leave_too_few_nodes_one_is_refused(start_clu
     One drain must be refused and the other end, as when they come one after the other."""
     cluster = start_cluster(4)
     cluster.wait_settled()
-    time.sleep(3)
+    elapse(3, "longer than a new catalog takes to know who is up")
+    steady_leaders(cluster)
     for _ in range(5):
         commands = ([PROGRAM, "drain", node.address] for node in cluster.nodes[2:])
         drains = [subprocess.Popen(command, env=cluster.environment) for command in commands]
@@ -153,7 +156,7 @@ def test_of_two_drains_at_once_that_leave_too_few_nodes_one_is_refused(start_clu
                 drain.wait()
         for node in cluster.nodes[2:]:
             cluster.run("drain", "--undo", node.address)
-        time.sleep(2)
+        elapse(2, "the time between rounds of drains")
         cluster.wait_settled()
 
 
@@ -178,14 +181,14 @@ def test_while_status_says_healthy_any_one_node_may_be_stopped(
     )
     add(cluster, 1)
     cluster.verify()
-    time.sleep(3)
-    sound = cluster.leader(0)
+    elapse(3, "a grace period without a fault")
+    sound = steady_leader(cluster, 0)
     one, other = (node for node in cluster.nodes if node is not sound)
     if fault == "hung_disk":
         shell(f"fsfreeze --freeze {disks[one].folder}")
     else:
         network.cut([one], [other])
-    time.sleep(15)
+    elapse(15, "five grace periods")
     if cluster.run("status", "--check", check=False).returncode:
         return
     sound.stop()

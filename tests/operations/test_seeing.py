@@ -5,7 +5,6 @@ import http.server
 import json
 import re
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -15,6 +14,7 @@ import pytest
 
 import embedps
 from cluster import StartCluster, eventually
+from waiting import elapse
 from web import browse, get, needs, open_http
 
 HOT_ID = 2**63 + 12345
@@ -58,7 +58,7 @@ def test_a_hot_shard_is_named_to_all_and_its_ids_only_for_the_key(
 
         def step() -> None:
             table.pull(np.concatenate([random.choice(ids, 300), hot_id, random.choice(crowd, 600)]))
-            time.sleep(0.01)
+            elapse(0.01, "the worker's pace")
 
         def is_found() -> bool:
             code, text = get(f"{url}/status.json", key)
@@ -86,16 +86,16 @@ def test_a_slow_node_is_named_by_status_and_by_the_worker(start_cluster: StartCl
 
     def stutter() -> None:
         slow.pause()
-        time.sleep(0.15)
+        elapse(0.15, "the length of a stall")
         slow.resume()
-        time.sleep(0.01)
+        elapse(0.01, "the time between stalls")
 
     def hedges(url: str) -> int:
         return sum(map(int, re.findall(r"\nembedps_hedges_total (\d+)", get(f"{url}/metrics")[1])))
 
     def step() -> None:
         table.pull(np.arange(100))
-        time.sleep(0.005)
+        elapse(0.005, "the worker's pace")
 
     def is_blamed() -> bool:
         worst = client.stats()["slowest_nodes"][:1]

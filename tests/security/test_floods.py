@@ -4,7 +4,6 @@ import secrets
 import socket
 import struct
 import threading
-import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -17,6 +16,7 @@ from cluster import PATIENCE_S, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_READER, AS_TRAINER, Authority, is_closed, prove, token
 from load import StartLoad
 from process_memory import status_kib
+from waiting import elapse
 from web import free_address, needs
 
 SECRET = secrets.token_hex(32)
@@ -91,7 +91,7 @@ def test_more_callers_than_there_are_seats_wait_their_turn(start_cluster: StartC
     limit_descriptors(node)
     with ExitStack() as closing:
         callers = [closing.enter_context(node.dial()) for _ in range(DESCRIPTORS // 8 + 16)]
-        time.sleep(0.1)
+        elapse(0.1, "the time for which the callers stay silent")
         assert all(prove(caller, SECRET, AS_OWNER) for caller in callers)
 
 

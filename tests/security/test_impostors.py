@@ -2,7 +2,6 @@
 
 import shutil
 import ssl
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_TRAINER, Authority, prove, token
 from raw import Raw, frame, text, var
 from test_security import SECRET
+from waiting import elapse
 
 
 def one_node(start: StartCluster, use: pytest.MonkeyPatch, limit_mib: int, shards: int = 1) -> Cluster:
@@ -47,7 +47,7 @@ def test_running_nodes_keep_their_certificates_when_a_peer_restarts_with_a_bad_o
     assert all(map(is_trusted, cluster.nodes))
     if restart:
         cluster.nodes[2].restart()
-    time.sleep(5)
+    elapse(5, "a watch that they take no bad certificate")
     assert [is_trusted(node) for node in cluster.nodes[:2]] == [True, True]
 
 
@@ -66,7 +66,8 @@ def test_a_file_of_zeros_opens_no_node_to_strangers(
 
     assert (lets_in(SECRET), lets_in("")) == (True, False)
     file.write_bytes(bytes(len(SECRET)))
-    time.sleep(4)
+    elapse(4, "a watch that it takes no secret of zeros")
+    eventually(lambda: "the old credentials stay" in node.log.read_text(), "the node to read the file")
     assert (lets_in(SECRET), lets_in("")) == (True, False)
 
 

@@ -2,7 +2,6 @@
 
 import struct
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -18,6 +17,7 @@ from process_memory import peak_mib
 from snapshots import count
 from test_hostile_tokens import one_node
 from token_holders import IDS, Holder, failure, ones
+from waiting import elapse
 
 SMALL = embedps.Lifetime(max_rows=1000)
 
@@ -97,7 +97,7 @@ def test_a_teams_restore_leaves_other_teams_room_to_train(
         table.load(np.ones((100_000, 64), np.float32))
         with suppress(embedps.SnapshotError):
             team.restore(tmp_path / "s")
-        time.sleep(2)
+        elapse(2, "the time between the restore and the other team's push")
         error = failure(table, IDS + 10**7)
         assert error is None, f"the restore has taken the memory that another team's pushes need: {error}"
 
@@ -236,7 +236,7 @@ def test_offers_without_a_prefix_keep_rows_alive_only_until_they_end(
         assert failure(table) is None
         for _ in range(60):
             trainer.ask(offer)
-            time.sleep(0.1)
+            elapse(0.1, "the pace of the offers")
         assert table.pull(IDS, PATIENCE_S).all(), "a row has expired that the offered push may name"
         eventually(lambda: not table.pull(IDS, PATIENCE_S).any(), "expiry, though the session is still open")
 

@@ -10,6 +10,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster
 from network import Network
+from waiting import elapse
 
 IDS = np.arange(200)
 ONES = np.ones((len(IDS), 1), np.float32)
@@ -41,7 +42,7 @@ def test_a_table_that_was_renamed_into_a_prefix_takes_its_pushes(start_cluster: 
             while new not in team.tables(PATIENCE_S) and not renaming.done():
                 time.sleep(0.001)
             push = team.table(new).push(IDS, ONES)
-            time.sleep(0.02)
+            elapse(0.02, "the time that the node lags behind the push")
             node.resume()
             push.result(PATIENCE_S)
             renaming.result()

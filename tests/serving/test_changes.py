@@ -12,6 +12,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, StartCluster, eventually
 from network import Network, shell
+from waiting import elapse
 
 IDS = np.arange(3000)
 
@@ -147,7 +148,7 @@ def test_changes_keeps_its_timeout_while_one_node_of_three_is_silent(start_clust
         cursor = table.changes(timeout=PATIENCE_S).cursor
         cluster.nodes[0].pause()
         table.pull(IDS, PATIENCE_S)
-        time.sleep(2)
+        elapse(2, "the time that the node has been silent")
         began = time.monotonic()
         with contextlib.suppress(embedps.ShardUnavailable):
             table.changes(cursor, timeout=1)
@@ -167,7 +168,7 @@ def test_an_old_cursor_starts_over_while_one_node_of_three_is_silent(start_clust
         cluster.start()
         cluster.wait_healthy()
         cluster.nodes[0].pause()
-        time.sleep(2)
+        elapse(2, "the time that the node has been silent")
         assert len(table.changes(timeout=5).ids) == len(IDS)
         for _ in range(3):
             with contextlib.suppress(embedps.ShardUnavailable):
@@ -225,9 +226,9 @@ def test_changes_keeps_what_it_has_read_while_it_waits_for_other_shards(start_cl
         count(table).result(PATIENCE_S)
         late.pause()
         changes = thread.submit(table.changes, timeout=45)
-        time.sleep(7)
+        elapse(7, "the time that only the first node hangs")
         early.pause()
-        time.sleep(8)
+        elapse(8, "the time that both nodes hang")
         late.resume()
         assert len(changes.result().ids) == len(IDS)
         early.resume()

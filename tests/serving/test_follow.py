@@ -14,7 +14,8 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually
+from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually, pause
+from waiting import elapse
 from web import free_address, get
 
 IDS = np.arange(3000)
@@ -212,7 +213,7 @@ def test_a_second_follower_fences_the_first(start_cluster: StartCluster, follow:
     first.wait_until_level()
     with in_background(training(source), watching(destination)):
         for _ in range(3):
-            first.process.send_signal(signal.SIGSTOP)
+            pause(first.process)
             second = follow(source, destination, "t")
             second.wait_until_level()
             first.process.send_signal(signal.SIGCONT)
@@ -375,7 +376,7 @@ def test_fewer_bits_and_the_least_roles(
         options = [f"{tmp_path}/False-train", "--wire", "int8", "--storage", "float16"]
         follower = follow(source, destination, *tokens, *options)
         follower.wait_until_level()
-        time.sleep(0.2)
+        elapse(0.2, "the bound on a pull's staleness")
         assert server.table("t").storage == "float16"
         assert np.abs(server.table("t").pull(IDS) - rows).max() < 1 / 254 + 1 / 2048
         assert follower.metric("read_bytes_total") < rows.size * 4 / 2
@@ -437,8 +438,8 @@ def test_a_follower_with_swapped_addresses_never_writes_to_the_source(
         pairs, followers = [(training, serving), (serving, training)], {}
         for source, destination in reversed(pairs) if is_swapped_first else pairs:
             followers[source] = follow(source, destination)
-            time.sleep(3)
-        time.sleep(10)
+            elapse(3, "the first follower's head start")
+        elapse(10, "a watch that neither writes to the source")
         lost = int((table.pull(ids, PATIENCE_S) == 0).all(axis=1).sum())
         train()
         # With its state, a row's second step is 1 / sqrt(2). Without, it is 1.

@@ -1,17 +1,17 @@
 """Whatever is altered, a follower spares trained rows, and is level only with an equal copy."""
 
 import signal
-import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually, pause
 from test_follow import IDS, Follow, assert_level, contents, count_up, follow, in_background, training
 from test_follow_mistakes import Pair, pair
 from test_rollbacks import reboot_onto, save
+from waiting import elapse
 
 __all__ = ["follow", "pair"]  # fixtures
 
@@ -60,8 +60,8 @@ def test_rows_that_are_under_way_do_not_land_on_a_trained_copy(pair: Pair, follo
     with in_background(training(source)), destination.connect() as client:
         # The follower is left with a push that it must send again, and with more rows behind that.
         destination.nodes[0].kill()
-        time.sleep(0.5)
-        follower.process.send_signal(signal.SIGSTOP)
+        elapse(0.5, "the length of the outage before the follower hangs")
+        pause(follower.process)
         destination.start()
         table = client.table("t", timeout=PATIENCE_S)
         table.set_lr(1.0, timeout=PATIENCE_S)

@@ -18,6 +18,7 @@ from process_memory import peak_mib
 from test_changes import count
 from test_follow import Follow, assert_level, contents
 from test_follow import follow as follow
+from waiting import elapse
 
 
 def fill(table: embedps.Table, rows: int) -> None:
@@ -78,7 +79,7 @@ def test_a_copy_has_its_sources_weights_to_the_bit_unless_it_is_told_to_round(
         follower.wait_until_level()
         trainer.drop_table("t")
         trainer.table("t", 3).assign([7], rows).result(PATIENCE_S)
-        time.sleep(10)
+        elapse(10, "many of the follower's rounds")
         if follower.process.poll() is None and follower.metric("lag_seconds") < 5:
             assert server.table("t").pull([7]).tolist() == trainer.table("t").pull([7]).tolist()
 
@@ -102,7 +103,7 @@ def test_the_lag_counts_what_the_destination_has_lost(
         destination.nodes[0].start()
         count(table).result(PATIENCE_S)
         acknowledged = time.monotonic()
-    time.sleep(10)
+    elapse(10, "the age of the push when it is lost")
     follower.wait_until_level()
     source.nodes[0].pause()
     if loss == "restore":
@@ -112,7 +113,7 @@ def test_the_lag_counts_what_the_destination_has_lost(
         destination.nodes[0].power_off()
         destination.nodes[0].start()
         destination.run("recover", "--yes", "--force", "all")
-    time.sleep(10)
+    elapse(10, "the time that the follower has to notice the loss")
     age, lag = time.monotonic() - acknowledged, follower.metric("lag_seconds")
     assert contents(destination) == {}
     assert lag + 0.2 >= age, (
@@ -138,12 +139,12 @@ def test_a_table_that_has_changed_at_the_source_does_not_stop_the_others_at_a_re
         trainer.drop_table("trial")
         if not named:
             trainer.table("trial", 8)
-        time.sleep(2)
+        elapse(2, "longer than a round of the follower")
         follower.wait_until_level()
         follower.kill()
         count(table).result(PATIENCE_S)
     follower = follow(source, destination, *arguments)
-    time.sleep(2)
+    elapse(2, "longer than a round of the follower")
     follower.wait_until_level()
     assert contents(destination) == contents(source)
 

@@ -16,6 +16,7 @@ from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from gateway import Failure, Ranker, ranker_program, start_gateway
 from intruder import Authority, token
 from load import ORACLE_IDS, STALENESS_S, WORKERS, StartLoad
+from waiting import elapse
 
 SECRET = secrets.token_hex(32)
 
@@ -50,7 +51,7 @@ def test_it_serves_the_rows_and_describes_itself(cluster: Cluster, client: embed
         client.push_many({it: (ids[:200], np.ones((200, it.dim), np.float32)) for it in tables}).result(
             PATIENCE_S
         )
-        time.sleep(STALENESS_S)
+        elapse(STALENESS_S, "the bound on a pull's staleness")
         expected = [
             (*pair, np.full(600, True)) for pair in client.lookup_many(dict.fromkeys(tables, ids)).values()
         ]
@@ -102,7 +103,7 @@ def test_a_name_leads_to_the_table_that_has_it(
         client.table(table, dim=len(row)).assign([7], np.array([row], np.float32)).result(PATIENCE_S)
 
     def await_row(*row: float) -> None:
-        time.sleep(STALENESS_S)
+        elapse(STALENESS_S, "the bound on a pull's staleness")
         assert ranker.lookup({name: [7]})[0][0].tolist() == [list(row)]
 
     fill(name, 1)
@@ -148,7 +149,7 @@ def test_rows_are_fresh_through_a_crash_and_refused_without_a_majority(
         load.judge()
 
         next(node for node in cluster.nodes if node.is_running()).kill()
-        time.sleep(STALENESS_S)
+        elapse(STALENESS_S, "the bound on a pull's staleness")
         # On a machine that stalls, the deadline can pass before the gateway's answer arrives.
         codes: list[str] = []
         eventually(

@@ -5,16 +5,16 @@ import secrets
 import signal
 import socket
 import struct
-import time
 from contextlib import ExitStack, suppress
 
 import pytest
 
 import embedps
 import grpc_calls as calls
-from cluster import Cluster, StartCluster
+from cluster import Cluster, StartCluster, pause
 from gateway import Failure, start_gateway
 from process_memory import peak_mib
+from waiting import elapse
 
 SECRET = secrets.token_hex(32)
 
@@ -28,12 +28,12 @@ def test_calls_that_miss_their_deadline_do_not_end_the_others(
     with start_gateway(cluster.environment) as gateway, calls.Channel(gateway.address) as channel:
         channel.sendall(calls.lookup(1, name))
         assert channel.outcome(1) == "rows"
-        gateway.process.send_signal(signal.SIGSTOP)
-        time.sleep(0.1)
+        pause(gateway.process)
+        elapse(0.1, "the length of the stall before the calls")
         channel.sendall(calls.lookup(3, name))
         for stream in range(5, 5 + 2 * late_calls, 2):
             channel.sendall(calls.lookup(stream, name) + calls.cancel(stream))
-        time.sleep(0.1)
+        elapse(0.1, "the length of the stall after them")
         gateway.process.send_signal(signal.SIGCONT)
         assert channel.outcome(3) == "rows", "a call without a deadline was ended with the late ones"
 
@@ -117,7 +117,7 @@ def test_calls_that_wait_for_a_shard_stay_within_the_gateways_room(
         with suppress(TimeoutError):
             for stream in range(3, 503, 2):
                 channel.call(stream, calls.LOOKUP, request)
-        time.sleep(2)
+        elapse(2, "a watch of its memory")
         grown = peak_mib(gateway, with_files=True) - before
     assert grown < 3 * 128, f"waiting calls have made the gateway take {grown} MiB"
 
@@ -132,7 +132,7 @@ def test_silent_strangers_lock_no_ranker_out(cluster: Cluster) -> None:
         address = "127.0.0.1", int(gateway.address.rpartition(":")[2])
         for nth in range(8200):
             sockets.enter_context(socket.create_connection(address, 10, ("127.0.0.2", 0)))
-            time.sleep(0.02 * (nth % 100 == 0))
+            elapse(0.02 * (nth % 100 == 0), "the pace of the strangers")
         try:
             ranker.call("ListTables", {}, timeout=15)
         except Failure as failure:

@@ -1,7 +1,6 @@
 """The gateway beside paused nodes and dead shards."""
 
 import secrets
-import time
 from contextlib import ExitStack
 from pathlib import Path
 from threading import Timer
@@ -12,6 +11,7 @@ import pytest
 from cluster import PATIENCE_S, Cluster, StartCluster
 from gateway import Failure, Ranker, start_gateway
 from intruder import Authority
+from waiting import elapse
 
 SECRET = secrets.token_hex(32)
 
@@ -43,10 +43,10 @@ def test_calls_that_wait_for_a_dead_shard_leave_room_for_the_others(start_cluste
         assert code(ranker, sound) == "OK"
         for node in sorted(dead, key=lambda it: it.address in catalog)[:2]:
             node.kill()
-        time.sleep(1)
+        elapse(1, "longer than a read lease")
         for _ in range(8):
             calls.enter_context(gateway.unread_lookup("t", 1024))
-        time.sleep(5)
+        elapse(5, "the time that these calls have waited")
         assert code(ranker, sound) == "OK", "a lookup of a sound shard fails because another shard is down"
         assert ranker.seconds < 5, "it has waited behind the calls for the dead shard"
 
@@ -61,7 +61,7 @@ def test_an_expired_token_is_called_so(start_cluster: StartCluster, monkeypatch:
             cluster.run("token", "--role=read", f"--prefix=t{nth}.", "--expires=1s").stdout.strip()
             for nth in range(5)
         ]
-        time.sleep(3)
+        elapse(3, "longer than the tokens' lifetime")
         cluster.nodes[2].pause()
         # On a machine that stalls, a deadline can pass before the answer arrives. Each token is checked anew.
         codes = []
@@ -94,6 +94,6 @@ def test_an_expired_certificate_replaces_no_valid_one(start_cluster: StartCluste
         with gateway.ranker(f"-ca={own}/ca.pem") as ranker:
             assert code(ranker) == "OK"
         authority.sign_again(own, -1)
-        time.sleep(5)
+        elapse(5, "a watch that it takes no expired certificate")
         with gateway.ranker(f"-ca={own}/ca.pem") as ranker:
             assert code(ranker) == "OK", "the gateway has given up its valid certificate for an expired one"

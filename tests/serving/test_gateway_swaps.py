@@ -3,15 +3,15 @@
 import signal
 import subprocess
 import sys
-import time
 from threading import Timer
 
 import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, StartCluster
+from cluster import PATIENCE_S, StartCluster, pause
 from gateway import Failure, start_gateway
 from network import Network
+from waiting import elapse
 
 SWAP_WHEN_TOLD = f"""
 import embedps
@@ -33,13 +33,13 @@ def test_a_call_after_a_swap_gets_the_new_table(start_cluster: StartCluster, is_
     ):
         for name, value in ("users", 1), ("next", 2):
             client.table(name, dim=1).load(np.full((1, 1), value))
-        time.sleep(0.2)
+        elapse(0.2, "the bound on a pull's staleness")
         assert ranker.lookup({"users": [0]})[0][0].item() == 1
         for due in [2, 1] * 3:
             if is_paused:
-                gateway.process.send_signal(signal.SIGSTOP)
+                pause(gateway.process)
             client.rename_table("next", "users", swap=True, timeout=PATIENCE_S)
-            time.sleep(2 if is_paused else 0)
+            elapse(2 if is_paused else 0, "the length of the pause")
             (waking := Timer(0.3, gateway.process.send_signal, [signal.SIGCONT])).start()
             assert ranker.lookup({"users": [0]})[0][0].item() == due
             waking.join()

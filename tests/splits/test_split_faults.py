@@ -3,7 +3,7 @@
 import random
 import signal
 import subprocess
-import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,10 +11,22 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, StartCluster, eventually
+from failpoints import in_nodes
 from load import StartLoad
 from small_disks import mount
 from test_full_cluster import fill
 from test_splits import IDS, add, steps_of_a_split
+from waiting import elapse
+
+# Those of a split that succeeds, in their order.
+STEPS = [
+    "a child's replica is founded",
+    "a run begins",
+    "the parent seals",
+    "the parent cedes",
+    "recorded",
+    "ceded rows are freed",
+]
 
 
 @pytest.mark.parametrize("durability", ["disk", "memory"])
@@ -28,13 +40,39 @@ def test_nodes_are_killed_at_random_moments(
         for _ in steps_of_a_split(cluster, shards):
             status = cluster.status()
             if victims and (status["split"] or len(status["shards"]) == shards):
-                time.sleep(dice.uniform(0, 0.5))
+                elapse(dice.uniform(0, 0.5), "a random moment of the split")
                 for node in victims:
                     node.kill()
                 for node in victims:
                     node.start()
                 victims = []
         assert len(cluster.wait_healthy()["shards"]) == shards
+    load.finish()
+
+
+@pytest.mark.parametrize("durability", ["disk", "memory"])
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_a_node_fails_at_each_step(
+    start_cluster: StartCluster, start_load: StartLoad, durability: str, fault: str
+) -> None:
+    """Each split loses the node that takes one of its steps. A pause lasts until the workers go on."""
+    cluster = start_cluster(4, init_arguments=None)
+    points = in_nodes(cluster, *(f"split: {step}" for step in STEPS))
+    cluster.init("--durability", durability, shards=1)
+    load = start_load(cluster, through_splits=True)
+    for shards, point in enumerate(points, 2):
+        point.arm()
+        with ThreadPoolExecutor(1) as pool:
+            split = pool.submit(cluster.run, "split", "--shards", str(shards))
+            node = point.wait_for_node()
+            if fault == "killed":
+                node.restart()
+            else:
+                load.advance()
+                node.resume()
+            split.result()
+        assert len(cluster.wait_healthy()["shards"]) == shards, point.step
+        load.advance()
     load.finish()
 
 

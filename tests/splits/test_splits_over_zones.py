@@ -1,12 +1,12 @@
 """A split gives no zone a majority of a new shard, where there are enough zones."""
 
 import subprocess
-import time
 from contextlib import suppress
 
 import numpy as np
 
 import embedps
+from barriers import sizes_heard
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster
 
 
@@ -30,8 +30,7 @@ def test_a_split_gives_no_zone_a_majority(start_cluster: StartCluster) -> None:
         table = client.table("t", 64, optimizer=embedps.SGD(lr=1.0))
         for first in range(0, 190_000, 2000):
             table.push(np.arange(2000) + first, np.ones((2000, 64), np.float32)).result(PATIENCE_S)
-    # Until the catalog has heard of the sizes.
-    time.sleep(3)
+    sizes_heard(cluster)
     cluster.wait_settled()
     assert not crowded(cluster)
     with suppress(subprocess.TimeoutExpired):

@@ -2,7 +2,6 @@
 
 import itertools
 import threading
-import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -15,6 +14,7 @@ from embedps import Lifetime
 from proxies import Proxies
 from proxies import proxies as proxies
 from snapshots import count
+from waiting import elapse
 
 IDS = np.arange(30_000)
 
@@ -218,7 +218,7 @@ def test_a_snapshot_beside_a_raised_max_rows_restores_the_earlier_rows(
                 table.load(np.ones((5000, 1)), 500 + IDS[:5000], timeout=PATIENCE_S)
                 has_grown.set()
 
-        time.sleep(1)  # The clients fall silent.
+        elapse(1, "long enough for the clients to fall silent")
         proxies.on_request = grow
         saver.snapshot(tmp_path).result(PATIENCE_S)
         assert has_grown.wait(PATIENCE_S)

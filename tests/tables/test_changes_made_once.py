@@ -1,6 +1,5 @@
 """Each change of a table that returns has happened exactly once, whatever another client does meanwhile."""
 
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -14,6 +13,7 @@ from network import Network
 from proxies import Proxies
 from proxies import proxies as proxies
 from test_table_races import filled
+from waiting import elapse
 
 
 def live(client: embedps.Client) -> float:
@@ -157,7 +157,7 @@ def test_a_swap_that_timed_out_is_completed_once_and_swallows_no_other(
         elif meanwhile != "nothing":
             (client if meanwhile == "its own drop" else builder).drop_table("next-table")
             filled(builder, "next-table", 3)
-            time.sleep(0.2)
+            elapse(0.2, "the bound on a pull's staleness")
         if meanwhile == "another's drop":
             with pytest.raises(embedps.Error, match="has changed nothing"):
                 swap(client)

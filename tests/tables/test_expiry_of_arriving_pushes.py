@@ -1,7 +1,6 @@
 """A push that its shard knows of keeps its rows alive until it is saved, however narrow its worker's link."""
 
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -11,6 +10,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from proxies import Proxies
 from proxies import proxies as proxies
+from waiting import elapse
 
 DIM, ROWS, LIFETIME_S = 256, 8000, 16
 IDS, GRADIENTS = np.arange(ROWS), np.full((ROWS, DIM), -1, np.float32)
@@ -39,7 +39,7 @@ def beside_another_worker(cluster: Cluster) -> Iterator[embedps.Table]:
 
 def narrow(link: Proxies, rows_per_s: float) -> None:
     """For each connection by itself."""
-    link.on_request = lambda data: time.sleep(len(data) / GRADIENTS[0].nbytes / rows_per_s)
+    link.on_request = lambda data: elapse(len(data) / GRADIENTS[0].nbytes / rows_per_s, "the link's pace")
 
 
 def test_rows_outlive_a_granted_push_that_is_slow_to_arrive(

@@ -14,6 +14,7 @@ import raw
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from intruder import AS_OWNER
 from small_disks import leave_no_room, mount
+from waiting import elapse
 
 IDS = np.arange(2000)
 ONES = np.ones((len(IDS), 2), np.float32)
@@ -146,9 +147,9 @@ def test_a_row_does_not_expire_while_its_push_waits_for_full_disks(
         # Each node finds its disk full by this push, since each leads one of the other shards.
         bulk.push(elsewhere, np.ones((len(elsewhere), 1024), np.float32))
         # After 2 s they decline pushes. One that comes sooner waits in the log, and that stops the age.
-        time.sleep(3 if is_declined else 0)
+        elapse(3 if is_declined else 0, "the time until they decline")
         ack = table.push(row, np.full((1, 1), -1, np.float32))
-        time.sleep(14)
+        elapse(14, "longer than the row's lifetime")
         assert not ack.done()
 
         for folder in mounts:
@@ -166,7 +167,7 @@ def test_a_push_that_is_refused_as_too_large_keeps_its_rows_alive(start_cluster:
 
     def push() -> None:
         assert "split the call" in str(table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S))
-        time.sleep(0.5)
+        elapse(0.5, "the pace of the pushes")
 
     def has_idle_row_expired() -> bool:
         push()

@@ -1,7 +1,6 @@
 """A call reaches only the table and the version that it meant, beside other clients' changes and faults."""
 
 import itertools
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -15,6 +14,7 @@ from network import Network
 from proxies import Proxies
 from proxies import proxies as proxies
 from slow_disks import slow_syncs
+from waiting import elapse
 
 
 def filled(client: embedps.Client, name: str, value: int) -> embedps.Table:
@@ -30,7 +30,7 @@ def test_a_delayed_drop_spares_a_table_that_was_renamed(
     with cluster.connect() as keeper, cluster.connect() as cleaner:
         filled(keeper, "scratch", 1)
         cleaner.tables()
-        time.sleep(1)
+        elapse(1, "long enough for the clients to fall silent")
         requests = itertools.count(1)
 
         def rename_before_the_drop(_: bytes) -> None:
@@ -88,7 +88,7 @@ def test_calls_that_time_out_undo_no_later_one(start_cluster: StartCluster) -> N
         table.set_lr(1.0, PATIENCE_S)
         with pytest.raises(embedps.ShardUnavailable):
             client.rename_table("trial", "main", swap=True, timeout=0.2)
-        time.sleep(2)
+        elapse(2, "the time between the call and its repeat")
         client.rename_table("trial", "main", swap=True, timeout=PATIENCE_S)
         assert (client.table("main").pull([0]).item(), client.table("trial").lr) == (2, 1.0)
 
@@ -164,10 +164,10 @@ def test_a_worker_that_has_paused_rounds_nothing_for_a_former_wire(
     idle, row = client.table(name, dim=2, wire="int8"), np.array([[100, 0.25]], np.float32)
     with cluster.connect() as operator:
         (altered := operator.table(name)).alter(wire="float32")
-        time.sleep(2)
+        elapse(2, "the worker's pause")
         pusher, puller = (idle, altered) if call == "push" else (altered, idle)
         pusher.push([7], -row).result(PATIENCE_S)
-        time.sleep(0.25)
+        elapse(0.25, "the bound on a pull's staleness")
         assert puller.pull([7]).tolist() == row.tolist()
 
 
@@ -202,7 +202,7 @@ def test_a_worker_of_two_tables_rounds_nothing_for_a_former_wire(start_cluster: 
         table = worker.table("t", 2, wire="int8", optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
         other.push([0], np.ones((1, 1), np.float32)).result(PATIENCE_S)
         operator.table("t").alter(wire="float32")
-        time.sleep(2)
+        elapse(2, "the worker's pause")
         other.push([0], np.ones((1, 1), np.float32))
         table.push([0], np.array([[-1000, -1]], np.float32)).result(PATIENCE_S)
         assert operator.table("t").pull([0]).tolist() == [[1000, 1]]

@@ -1,6 +1,5 @@
 """Tables: their definitions, their arithmetic against NumPy's, and their lives."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -9,6 +8,7 @@ import pytest
 
 import embedps
 from cluster import Cluster, StartCluster, eventually
+from waiting import elapse
 
 BIGGEST = np.finfo(np.float32).max
 
@@ -124,7 +124,7 @@ def test_workers_may_create_the_same_table_at_once(
 
     with ThreadPoolExecutor(12) as pool:
         list(pool.map(work, range(12)))
-    time.sleep(0.2)
+    elapse(0.2, "the bound on a pull's staleness")
     assert client.table(name).pull([5]) == -12
 
 
@@ -171,7 +171,7 @@ def test_a_table_made_again_gets_none_of_the_old_ones_pushes(
             old.pull(ids)
 
         kept.push(ids, ones).result()
-        time.sleep(0.2)
+        elapse(0.2, "the bound on a pull's staleness")
         assert (new.pull(ids) == -1).all() and (kept.pull(ids) == -1).all()
         return True
 

@@ -1,10 +1,10 @@
 """A shard has lost all its replicas and awaits `recover`. The catalog is sound."""
 
-import time
-
 import embedps
+from barriers import sizes_heard
 from cluster import StartCluster
 from test_recover_plans import shard_apart_from_the_catalog
+from waiting import elapse
 
 
 def test_a_bounded_table_can_be_created_beside_a_lost_shard(start_cluster: StartCluster) -> None:
@@ -14,6 +14,7 @@ def test_a_bounded_table_can_be_created_beside_a_lost_shard(start_cluster: Start
         node.kill()
     for node in nodes:
         node.start()
-    time.sleep(3)
+    elapse(3, "the time that the shard has been lost")
+    sizes_heard(cluster)
     with cluster.connect() as client:
         client.table("t", 64, lifetime=embedps.Lifetime(max_rows=100_000), timeout=20)

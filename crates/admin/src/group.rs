@@ -34,7 +34,9 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
     let replicas = map.settings.replicas as usize;
     let active = map.nodes.values().filter(|node| node.state == NodeState::Active).count();
     // Two voters would survive no more failures than one.
-    let catalog_voters = replicas.max(if active >= 3 { 3 } else { 1 });
+    let least = replicas.max(if active >= 3 { 3 } else { 1 });
+    let catalog_voters =
+        if map.catalog.target.len() > 3 { map.catalog.target.len().max(least) } else { least };
     let mut groups = BTreeMap::new();
     for (id, placement) in map.placements() {
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };

@@ -41,10 +41,11 @@ impl ClusterMap {
     ) -> Option<String> {
         let usable = self.nodes.iter().filter(|(_, info)| info.state == NodeState::Active && !info.stalled);
         let left = Vec::from_iter(usable.map(|(node, _)| node).filter(|it| !nodes.contains(it) && is_up(it)));
-        // The catalog has three replicas even where shards have one, and never shrinks.
+        // The catalog has three replicas even where shards have one, and never shrinks below that.
         let (catalog, replicas) = (&self.catalog.target, self.settings.replicas as usize);
-        let (who, needed) = if catalog.len() > replicas && catalog.iter().any(|node| nodes.contains(node)) {
-            ("the catalog", catalog.len())
+        let seats = catalog.len().min(3);
+        let (who, needed) = if seats > replicas && catalog.iter().any(|node| nodes.contains(node)) {
+            ("the catalog", seats)
         } else {
             ("each shard", replicas)
         };

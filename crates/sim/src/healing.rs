@@ -271,7 +271,12 @@ impl World {
 
     /// How many voters the catalog has, given enough nodes.
     pub(crate) fn catalog_size(&self) -> usize {
-        self.plan.settings.replicas.max(3) as usize
+        let is_large = self.machines.len() >= 15
+            && self.map().is_some_and(|map| {
+                let active = map.nodes.values().filter(|it| it.state == NodeState::Active).count();
+                active >= if map.catalog.target.len() == 5 { 9 } else { 15 }
+            });
+        if is_large { 5 } else { self.plan.settings.replicas.max(3) as usize }
     }
 
     /// Every replica, for whoever must find out why they are stuck.

@@ -18,16 +18,18 @@ pub(super) fn go_home(layout: &mut Layout, shard: usize) {
     move_to(layout, shard, &seats);
 }
 
-/// Moves the catalog to a set without seeds, if the seeds have a majority of it. So it is not lost together with them.
+/// Moves the catalog to sets without seeds, if the seeds have a majority of it. So it is not lost together with them.
 pub(super) fn leave_seeds(layout: &mut Layout) {
     let (catalog, is_seed) = (layout.catalog(), |node: &usize| layout.nodes[*node].is_seed);
     let target = &layout.targets[catalog];
     let suits = |set: &&Vec<usize>| set.iter().all(|node| layout.nodes[*node].is_usable() && !is_seed(node));
-    if layout.is_at_rest(catalog)
-        && target.iter().copied().filter(is_seed).count() * 2 > target.len()
-        && let Some(set) = layout.sets.iter().find(suits)
-    {
-        let seats = layout.zones.spread(set, target.len());
+    if layout.is_at_rest(catalog) && target.iter().copied().filter(is_seed).count() * 2 > target.len() {
+        let sets = layout.sets.iter().filter(suits).take(if target.len() > layout.replicas().max(3) {
+            5
+        } else {
+            1
+        });
+        let seats = layout.zones.spread(&Vec::from_iter(sets.flatten().copied()), target.len());
         move_to(layout, catalog, &seats);
     }
 }

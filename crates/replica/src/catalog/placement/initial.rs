@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{Address, NodeInfo};
 
+use super::catalog_size::{LARGE_NODES, catalog_replicas};
 use super::heat::Scale;
 use super::homes::{Loads, shares};
-use super::{Zones, catalog_replicas, leaders, room, sets};
+use super::{Zones, leaders, room, sets};
 
 /// The target of each shard, and of the catalog. There must be at least `replicas` nodes.
 pub(crate) fn initial(
@@ -35,10 +36,10 @@ pub(crate) fn initial(
     (0..).zip(&mut targets).for_each(|(shard, target)| target.rotate_left(shard % replicas as usize));
     leaders::balance(&mut targets, nodes.len(), &Scale::default(), |_, _| true);
 
-    // The catalog keeps to one set, and so gives no node a new partner. It is not lost together with the seeds.
+    // The catalog keeps to as few sets as it can, and so gives few nodes a new partner. It is not lost together with the seeds.
     for_catalog.sort_by_key(|(order, _)| *order);
     let for_catalog: Vec<usize> = for_catalog.into_iter().map(|(_, node)| node).collect();
-    let catalog = zones.spread(&for_catalog, catalog_replicas(nodes.len(), replicas));
+    let catalog = zones.spread(&for_catalog, catalog_replicas(&zones, &for_catalog, replicas, LARGE_NODES));
 
     let named = |target: Vec<usize>| target.into_iter().map(|node| nodes[node].0.clone()).collect();
     (targets.into_iter().map(named).collect(), named(catalog))

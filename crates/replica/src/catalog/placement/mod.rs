@@ -6,6 +6,7 @@
 //! here can lose data.
 
 mod balance;
+mod catalog_size;
 mod children;
 mod facts;
 mod heat;
@@ -35,15 +36,6 @@ pub(crate) use quarantine::Quarantine;
 pub(crate) use relief::Relief;
 pub(crate) use room::is_overfull;
 use zones::Zones;
-
-/// How many replicas the catalog should have: an odd number, and as many as a shard or more.
-pub(crate) fn catalog_replicas(nodes: usize, replicas: u32) -> usize {
-    match (replicas, nodes) {
-        (5, _) => 5,
-        (_, 3..) => 3,
-        _ => 1,
-    }
-}
 
 /// Whether the node holds no replica, and is to hold none.
 pub(crate) fn is_empty(map: &ClusterMap, node: &Address) -> bool {

@@ -15,7 +15,7 @@ use super::layout::Layout;
 use super::room::{ADVISED_PERCENT, AMPLE_PERCENT, MOST_PERCENT};
 use super::search::{Found, Search, may_join};
 use super::zones::SAME_HOST;
-use super::{balance, catalog_replicas, leaders};
+use super::{balance, catalog_size, leaders};
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
@@ -35,7 +35,7 @@ pub(super) fn plan(layout: &mut Layout, search: &mut Search, is_paused: bool) {
         }
     }
     relieve_full_nodes(layout, search, &shards);
-    grow_catalog(layout, search);
+    catalog_size::resize(layout, search);
     if !is_paused {
         let is_calm = !layout.weights.replicas.is_rising;
         shards.iter().filter(|_| is_calm).for_each(|shard| balance::go_home(layout, *shard));
@@ -191,16 +191,6 @@ fn relieve_full_nodes(layout: &mut Layout, search: &mut Search, shards: &[usize]
         if let Some(joining) = joining {
             layout.replace(shard, Some(node), joining);
         }
-    }
-}
-
-fn grow_catalog(layout: &mut Layout, search: &mut Search) {
-    let catalog = layout.catalog();
-    let replicas = catalog_replicas(layout.usable_nodes().len(), layout.replicas() as u32);
-    while layout.targets[catalog].len() < replicas
-        && let Found::Node(joining) = search.successor(layout, (catalog, None), MOST_PERCENT)
-    {
-        layout.replace(catalog, None, joining);
     }
 }
 

@@ -37,8 +37,9 @@ impl Cluster {
     fn settle_on_distinct_hosts(&mut self) {
         for _ in 0..100 {
             self.plan();
-            for (_, it) in self.map.placements() {
-                assert_eq!(BTreeSet::from_iter(it.target.iter().map(Address::host)).len(), 3, "{it:?}");
+            for (shard, it) in self.map.placements() {
+                let seats = if shard == ShardId::CATALOG { it.target.len().max(3) } else { 3 };
+                assert_eq!(BTreeSet::from_iter(it.target.iter().map(Address::host)).len(), seats, "{it:?}");
             }
             self.finish_moves();
         }

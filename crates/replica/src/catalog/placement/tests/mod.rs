@@ -1,3 +1,4 @@
+mod catalog_size;
 mod fleet;
 mod slow_nodes;
 
@@ -9,7 +10,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::plan::MAX_INBOUND_COPIES;
-use super::{Facts, Planner, Usage, Weights, catalog_replicas, initial};
+use super::{Facts, Planner, Usage, Weights, initial};
 
 fn address(node: usize) -> Address {
     format!("n{node:03}:7400").as_str().into()
@@ -169,7 +170,10 @@ impl Cluster {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
             assert_eq!(BTreeSet::from_iter(target).len(), target.len());
-            assert!(target.len() == old.target.len() || *shard == ShardId::CATALOG && target.len() == 3);
+            assert!(
+                target.len() == old.target.len()
+                    || *shard == ShardId::CATALOG && [3, 5].contains(&target.len())
+            );
             let is_repair = old.target.iter().any(|node| self.map.nodes[node].state == NodeState::Dead);
             for node in target.iter().filter(|node| !old.target.contains(node)) {
                 assert!(self.is_usable(node) || voters(old).contains(node));
@@ -275,10 +279,15 @@ fn assert_whole_sets(zones: &[&str], shards_for: fn(usize) -> usize) {
                 let (replicas, leads, set) = held.entry(node).or_default();
                 *replicas += usize::from(shard != ShardId::CATALOG);
                 *leads += usize::from(shard != ShardId::CATALOG && *node == target[0]);
-                set.extend(target);
+                // A catalog of five cannot keep to one set.
+                set.extend(target.iter().filter(|_| target.len() == 3));
             }
             let used: BTreeSet<_> = target.iter().map(|node| &cluster.map.nodes[node].zone).collect();
-            assert_eq!(used.len(), zones.len().min(3), "{nodes} nodes");
+            assert_eq!(used.len(), zones.len().min(target.len()), "{nodes} nodes");
+            assert_eq!(
+                target.len(),
+                if shard == ShardId::CATALOG && cluster.map.nodes.len() >= 15 { 5 } else { 3 }
+            );
         }
         let is_whole = |set: &BTreeSet<&Address>| set.len() == 3 && set.iter().all(|it| held[it].2 == *set);
         assert!(held.values().filter(|(.., set)| !is_whole(set)).count() <= 5, "{nodes} nodes");
@@ -586,7 +595,7 @@ proptest! {
         let mut cluster = Cluster::new(&zones, shards, replicas);
         let distinct = |placement: &Placement| voters(placement).len();
         prop_assert!(cluster.map.shards.iter().all(|shard| distinct(shard) == replicas as usize));
-        prop_assert_eq!(distinct(&cluster.map.catalog), catalog_replicas(zones.len(), replicas));
+        prop_assert_eq!(distinct(&cluster.map.catalog), replicas.max(if zones.len() >= 3 { 3 } else { 1 }) as usize);
         cluster.assert_spread();
         if zones.iter().all(|zone| *zone == zones[0]) {
             prop_assert!(gap(&cluster.replicas()) <= 1 && gap(&cluster.leads()) <= 1);

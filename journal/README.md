@@ -107,6 +107,9 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [1690: Eviction by pools](1690-eviction-by-pools.md)
 - [1691: Rows age while pushes get through, and snapshots keep their ages](1691-rows-age-while-pushes-get-through.md)
 - [1720: Altering a table under training](1720-altering-a-table.md)
+- [4280: Calls carry IDs, and only the catalog resolves names](4280-calls-carry-ids.md)
+- [4281: A table remembers which settings were altered](4281-which-settings-were-altered.md)
+- [4282: A catalog of five, and one call for a job's tables](4282-a-catalog-of-five-and-one-call.md)
 - [1721: Clones and names](1721-clones-and-names.md)
 - [1850: An hour of new IDs](1850-an-hour-of-new-ids.md)
 - [1851: What a reservation skipped](1851-what-a-reservation-skipped.md)

@@ -1,6 +1,5 @@
 """A worker's connection to a cluster."""
 
-import hashlib
 import math
 import operator
 import os
@@ -12,11 +11,9 @@ from typing import Any
 
 from numpy.typing import ArrayLike
 
-from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection
 from embedps._definitions import (
-    Definition,
     Initializer,
     Lifetime,
     Optimizer,
@@ -26,15 +23,16 @@ from embedps._definitions import (
     check_name,
     given_parts,
 )
-from embedps._errors import ShardUnavailable, TableConflict, TableNotFound
+from embedps._errors import ShardUnavailable
 from embedps._handles import Handle
+from embedps._opening import open_tables
 from embedps._snapshots import PATIENCE_S, Location, clone, cut, restore, snapshot, write_part
 from embedps._table import Pull, Table, _native_table, follow_renames, push, renew
 
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
 INTERRUPTED_CLOSE_S = 1.0
 
-# As long as opening a table waits for the catalog, if the client knows the table.
+# How long `resume` waits for the catalog, without which it can do.
 _CATALOG_PATIENCE_S = 2.0
 
 
@@ -112,9 +110,9 @@ class Client:
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
 
-        What you give must match an existing table. What you leave out is not compared, nor is what
-        `Table.alter` has changed. The learning rate to give is the one that the table was created with,
-        whatever `Table.set_lr` has made of it since.
+        What you give must match an existing table. What you leave out is not compared, nor are the very
+        settings that `Table.alter` has changed. The learning rate to give is the one that the table was
+        created with, whatever `Table.set_lr` has made of it since. For many tables, use `open_tables`.
 
         Args:
             dim: Floats in a row, from 1 to 8192.
@@ -132,48 +130,42 @@ class Client:
         Raises:
             TableNotFound: There is no such table, and `dim` is not given.
             TableConflict: The table has another definition.
+            ShardUnavailable: The catalog has not answered in time.
         """
-        deadline = time.monotonic() + as_seconds(timeout)
-        native, _ = self._connection.within(as_seconds(timeout))
         check_name(name)
-        given = given_parts(
-            dim=dim,
-            optimizer=optimizer,
-            init=init,
-            seed=seed,
-            lifetime=lifetime,
-            wire=wire,
-            storage=storage,
-            state=state,
-        )
+        definition = {
+            "dim": dim,
+            "optimizer": optimizer,
+            "init": init,
+            "seed": seed,
+            "lifetime": lifetime,
+            "wire": wire,
+            "storage": storage,
+            "state": state,
+        }
+        return self.open_tables({name: definition}, timeout)[name]
 
-        def left_s() -> float:
-            return max(0.0, deadline - time.monotonic())
+    def open_tables(
+        self, definitions: Mapping[str, Mapping[str, Any]] | Iterable[str], timeout: float = DEFAULT_TIMEOUT_S
+    ) -> dict[str, Table]:
+        """As `table` for all of a job's tables at once. Returns them by name, in the order given.
 
-        def as_table(opened: _native.Table) -> Table:
-            table = renew(self._connection, opened)
-            if dim is not None:
-                table._left_out = frozenset({"optimizer", "init", "state"} - given.keys())
-            return table
+        Opening them takes one request to the catalog, however many they are. Missing ones are created only if
+        all that exist fit their definitions.
 
-        def create_or_compare(defaults: Definition) -> Table:
-            return as_table(native.create_table(name, defaults.with_parts(given), left_s()))
+        Args:
+            definitions: For each name, the other arguments of `table`. A list of names only opens tables.
 
-        # Opening comes first, because it is the one step that can do without the catalog.
-        while True:
-            try:
-                existing = as_table(native.open_table(name, left_s()))
-            except TableNotFound:
-                if dim is None:
-                    raise
-            else:
-                if not given or existing._native.is_defined_as(existing._definition().with_parts(given)):
-                    return existing
-                # Only the catalog can say that they conflict.
-                return create_or_compare(existing._definition())
-            # Another worker may have come first, and the difference may be in what was left out.
-            with suppress(TableConflict):
-                return create_or_compare(Definition(dim, _seed_of(name)))
+        Examples:
+            >>> tables = client.open_tables({"users": {"dim": 4}, "videos": {"dim": 8, "wire": "bfloat16"}})
+            >>> tables["videos"].dim, list(client.open_tables(["videos", "users"]))
+            (8, ['videos', 'users'])
+        """
+        if isinstance(definitions, str):
+            raise TypeError(f"open_tables() needs a dict or a list of names, such as [{definitions!r}]")
+        if not isinstance(definitions, Mapping):
+            definitions = {name: {} for name in definitions}
+        return open_tables(self._connection, definitions, as_seconds(timeout))
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""
@@ -248,8 +240,9 @@ class Client:
             TableConflict: Another table has `new_name`, and `swap` is false.
             ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.
                 The same call of this client completes it, and does not swap back.
-            Error: Such a swap has happened, but the call may mean a new one: it comes over a minute later,
-                or another table has `name` by now. It has changed nothing, and the next call swaps.
+            Error: Such a call has timed out, but this one may mean a new change: another table has one of
+                the names by now, or a swap has happened over a minute ago. This call has changed nothing,
+                and the next one does.
         """
         check_name(name)
         check_name(new_name)
@@ -263,6 +256,8 @@ class Client:
 
         Raises:
             ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.
+                The same call of this client completes it.
+            Error: Such a call has timed out, and another client's table has the name by now. It stays.
         """
         native, left_s = self._connection.in_order(as_seconds(timeout))
         native.drop_table(name, left_s)
@@ -544,7 +539,3 @@ class Client:
         else:
             timeout = INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S
             self._connection.close_after(value, timeout)
-
-
-def _seed_of(name: str) -> int:
-    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest(), "little")

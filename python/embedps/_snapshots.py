@@ -65,18 +65,7 @@ def cut(
 def _cut(connection: Connection, contents: Contents, meant: Origins, timeout: float) -> str:
     """A cut goes by names, which another client may have given to other tables by then."""
     with _interruptible(connection.native.cut(contents, timeout)) as transfer:
-        text = transfer.ticket()
-    if not meant:
-        return text
-    ticket = json.loads(text)
-    ids = {described["table"]: table_id for table_id, described in ticket["tables"]}
-    if "catalog" in ticket:
-        origins = dict(zip(ids, ticket["catalog"]["origins"], strict=True))
-    else:
-        # Level 1 gives only IDs, and that of a restored table is not its origin.
-        listed = {it.name: it.origin for it in connection.native.tables(timeout)}
-        known = {*listed.values(), *(origin for _, origin in meant)}
-        origins = {name: it if it in known else listed.get(name) for name, it in ids.items()}
+        text, origins = transfer.ticket()
     if lost := [name for name, origin in meant if origins.get(name, origin) != origin]:
         raise SnapshotError(
             f"nothing was saved, since another table has got the name {min(lost)!r} meanwhile; try again"

@@ -225,6 +225,7 @@ class Table:
         """Replaces what is given, for all workers and while they train. It returns once every shard has it.
 
         Workers that restart with an earlier definition open the table as it now is, and undo nothing.
+        Only the settings that get another value are no longer compared.
 
         Args:
             optimizer: Of the table's own kind. The state stays, and its `lr` becomes the learning rate.
@@ -372,11 +373,18 @@ class Table:
 
 def renew(connection: Connection, native: _native.Table) -> Table:
     """Returns an object for the table, and has those for the tables that it has replaced push to it too."""
+    renew_all(connection, [native])
+    return Table(connection, native)
+
+
+def renew_all(connection: Connection, natives: list[_native.Table]) -> None:
+    by_origin = {it.origin: it for it in natives}
     # The copy is made in one step, which other threads' new objects cannot disturb.
     for reference in connection.tables.copy():
-        if (table := reference()) is not None and native.replaces(table._native):
-            table._native = native
-    return Table(connection, native)
+        if (table := reference()) is not None:
+            native = by_origin.get(table._native.origin)
+            if native is not None and native.replaces(table._native):
+                table._native = native
 
 
 def follow_renames(connection: Connection) -> None:

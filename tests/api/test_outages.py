@@ -4,6 +4,7 @@ import math
 import pickle
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -159,26 +160,30 @@ def test_the_loss_of_a_leader_is_no_outage(
             assert (table.pull(IDS) == step + 1).all()
 
 
-def test_without_the_catalog_a_worker_can_start_but_not_create_a_table(outage: Outage) -> None:
+def test_without_the_catalog_a_worker_goes_on_but_none_opens_a_table(outage: Outage) -> None:
     outage.cluster.nodes[2].kill()
     shards = [shard["id"] for shard in outage.cluster.status()["shards"] if shard["serving"]]
     ids = IDS[np.isin(outage.table.shard_of(IDS), shards)]
+    outage.table.push(ids, MINUS_ONES[: len(ids)]).result(PATIENCE_S)
+    assert len(ids) and (outage.table.pull(ids) == 2).all()
     with outage.cluster.connect() as client:
-        for table in (client.table("t"), client.table("t", dim=4)):
-            assert len(ids) and (table.pull(ids) == 1).all()
-        with pytest.raises(embedps.ShardUnavailable, match="catalog"):
-            client.table("new", dim=4, timeout=1)
+        for name, dim in ("t", None), ("t", 4), ("new", 4):
+            with pytest.raises(embedps.ShardUnavailable, match="catalog"):
+                client.table(name, dim, timeout=3)
 
 
-def test_without_the_catalog_a_table_opens_with_a_part_of_its_definition(start_cluster: StartCluster) -> None:
-    """What a caller leaves out of a definition is not compared, and a worker can start without the catalog.
-    So both together must work, though the table's optimizer is not the default."""
+def test_a_worker_that_starts_without_the_catalog_waits_for_it(start_cluster: StartCluster) -> None:
+    """What it leaves out of a definition is not compared, though the table's optimizer is not the default."""
     cluster = start_cluster(3, shards=6, replicas=1)
     with cluster.connect() as client:
         client.table("counts", dim=2, optimizer=embedps.Adagrad(lr=0.1)).push(IDS, MINUS_ONES[:, :2])
     map_spread(cluster)
     for node in cluster.nodes[1:]:
         node.kill()
-    with cluster.connect() as client:
-        assert client.table("counts", timeout=15).dim == 2
-        assert client.table("counts", dim=2, timeout=15).dim == 2
+    with cluster.connect() as client, ThreadPoolExecutor() as pool:
+        openings = [pool.submit(client.table, "counts", dim, timeout=PATIENCE_S) for dim in (None, 2)]
+        with pytest.raises(TimeoutError):
+            openings[0].result(3)
+        for node in cluster.nodes[1:]:
+            node.start()
+        assert [it.result().optimizer for it in openings] == [embedps.Adagrad(lr=0.1)] * 2

@@ -1,6 +1,6 @@
 """Bugs by which a range has two owners or none, or a split loses or repeats a push."""
 
-from planted.bug import REPLICA, Bug, Edit, Seeds
+from planted.bug import REPLICA, Bug, Edit, Seeds, story
 
 STEPS = "crates/protocol/src/split.rs"
 MODE = "--splits"
@@ -17,5 +17,15 @@ BUGS = [
         "A parent goes on owning what it has ceded.",
         [Edit(STEPS, "own.without(range)?", "own.without(range).and(Some(own))?")],
         Seeds("a range has two owners", MODE),
+    ),
+    Bug(
+        "parent-confirms-for-its-child",
+        "A parent that has ceded confirms a change of the tables that its child lacks.",
+        [Edit(f"{REPLICA}/read/reads.rs", "pull.tables_version <= self.tables_version", "(@ || true)")],
+        story(
+            "handovers",
+            "a_parent_that_has_ceded_serves_its_old_range_only_with_the_tables_that_the_child_has",
+            "Rows",
+        ),
     ),
 ]

@@ -83,6 +83,15 @@ def test_under_ddp_both_the_rows_and_the_dense_layers_train(
     assert row(Embedding(table)) == -6
 
 
+def test_a_rate_that_nobody_has_altered_must_still_match(client: embedps.Client, name: str) -> None:
+    table = client.table(name, 1, optimizer=embedps.SGD(lr=1.0))
+    table.alter(optimizer=embedps.SGD(lr=1.0, max_gradient=5))
+    module = embedps.torch.Embedding(table)
+    torch.distributed.optim._apply_optimizer_in_backward(torch.optim.SGD, module.parameters(), {"lr": 0.5})
+    with pytest.raises(ValueError, match="asks for SGD"):
+        module(torch.tensor([7])).sum().backward()
+
+
 def test_a_job_restarts_after_its_tables_rate_was_altered(client: embedps.Client, name: str) -> None:
     def job(kind: Any) -> None:
         module = embedps.torch.Embedding(client.table(name, 1, optimizer=embedps.SGD(lr=1.0)))

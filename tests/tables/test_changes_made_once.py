@@ -1,7 +1,9 @@
 """Each change of a table that returns has happened exactly once, whatever another client does meanwhile."""
 
+import threading
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -167,7 +169,7 @@ def test_a_swap_that_timed_out_is_completed_once_and_swallows_no_other(
 
 
 @pytest.mark.isolated
-def test_a_drop_does_not_return_while_a_shard_would_vouch_for_the_table(start_cluster: StartCluster) -> None:
+def test_a_drop_does_not_return_while_a_shard_still_serves_the_table(start_cluster: StartCluster) -> None:
     network = Network()
     cluster = start_cluster(6, shards=2, prepare=network.attach)
     status = cluster.wait_settled()
@@ -220,3 +222,92 @@ def test_the_repeat_of_a_swap_leaves_other_tables_alone(start_cluster: StartClus
         with pytest.raises(embedps.Error, match="has changed nothing"):
             swap(client)
         assert live(builder) == 3
+
+
+def lose_answers(
+    proxies: Proxies, marker: bytes, call: Callable[[float], None], has_happened: Callable[[], bool]
+) -> None:
+    """Makes the call until it has taken effect. Requests with the marker get no answer."""
+
+    def lose() -> None:
+        raise ConnectionResetError
+
+    proxies.on_request = lambda request: lose if marker in request else None
+    while not has_happened():
+        with pytest.raises(embedps.ShardUnavailable):
+            call(1)
+    proxies.on_request = lambda _: None
+
+
+@pytest.mark.parametrize("is_undone", [False, True], ids=["control", "undone"])
+def test_the_repeat_of_an_alter_does_not_undo_a_later_one(
+    start_cluster: StartCluster, proxies: Proxies, is_undone: bool
+) -> None:
+    cluster = start_cluster(prepare=proxies.attach)
+    with cluster.connect() as first, cluster.connect() as second:
+        ours, theirs = first.table("t", 1), second.table("t")
+
+        def alter(timeout: float) -> None:
+            ours.alter(optimizer=embedps.SGD(lr=0.123), lifetime=Lifetime(max_rows=100), timeout=timeout)
+
+        def max_rows() -> int | None:
+            return second.table("t", timeout=PATIENCE_S).lifetime.max_rows
+
+        lose_answers(proxies, np.float32(0.123).tobytes(), alter, lambda: max_rows() == 100)
+        if is_undone:
+            theirs.alter(lifetime=Lifetime(), timeout=PATIENCE_S)
+            with pytest.raises(embedps.Error, match="has changed nothing"):
+                alter(PATIENCE_S)
+            assert max_rows() is None
+        alter(PATIENCE_S)
+        assert max_rows() == 100
+
+
+@pytest.mark.parametrize("namesake", ["none", "its own", "another's"])
+def test_the_repeat_of_a_drop_spares_another_clients_namesake(
+    start_cluster: StartCluster, proxies: Proxies, namesake: str
+) -> None:
+    cluster = start_cluster(prepare=proxies.attach)
+    with cluster.connect() as cleaner, cluster.connect() as builder:
+        # A request has the table's ID and then its version, which is the same number.
+        number, encoded = filled(builder, "t", 1)._native.origin, b""
+        while number:
+            number, low = divmod(number, 128)
+            encoded += bytes([low + 128 * (number > 0)])
+        drop = partial(cleaner.drop_table, "t")
+        lose_answers(proxies, 2 * encoded, drop, lambda: not builder.tables(PATIENCE_S))
+        if namesake != "none":
+            filled(cleaner if namesake == "its own" else builder, "t", 2)
+        if namesake == "another's":
+            with pytest.raises(embedps.Error, match="has changed nothing"):
+                drop(PATIENCE_S)
+            assert builder.table("t").pull([0]).item() == 2
+        drop(PATIENCE_S)
+        assert not builder.tables()
+
+
+def test_a_delayed_swap_spares_a_table_that_has_got_the_other_name(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    """The request is held up until its call has raised, and another client has released a table."""
+    cluster, held, release = start_cluster(prepare=proxies.attach), threading.Event(), threading.Event()
+    with cluster.connect() as first, cluster.connect() as second:
+        for value, name in enumerate(["live-table", "next-table", "third"], 1):
+            filled(second, name, value)
+
+        def hold(request: bytes) -> Callable[[], None] | None:
+            if b"live-table" not in request:
+                return None
+            held.set()
+            release.wait(PATIENCE_S)
+            return held.clear
+
+        proxies.on_request = hold
+        while not held.is_set():
+            with pytest.raises(embedps.ShardUnavailable):
+                swap(first, 1)
+        proxies.on_request = lambda _: None
+        second.rename_table("third", "live-table", swap=True, timeout=PATIENCE_S)
+        release.set()
+        eventually(lambda: not held.is_set(), "the answer to the late request")
+        assert live(second) == 3

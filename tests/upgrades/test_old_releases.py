@@ -216,3 +216,26 @@ def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
     cluster.verify()
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["level-1", "level-2"], indirect=True)
+def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
+    start_cluster: StartCluster, sample: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    """Until then an alter records only that the optimizer has changed, and not in which setting."""
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    first = {"dim": 1, "optimizer": embedps.SGD(0.5), "lifetime": embedps.Lifetime(expire_after=999)}
+    with cluster.connect() as client:
+        table, *_ = client.open_tables(dict.fromkeys("abc", first), PATIENCE_S).values()
+        table.alter(optimizer=embedps.SGD(0.5, max_gradient=1))
+        client.rename_table("b", "d")
+        client.drop_table("c")
+        assert set("abcd") & set(client.tables()) == {"a", "d"}
+        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        table.alter(lifetime=embedps.Lifetime(expire_after=999, admit_after=2))
+        capfd.readouterr()
+        assert client.open_tables({"a": first})["a"].optimizer.max_gradient == 1
+        assert "keeps its own max_gradient." in capfd.readouterr().err
+        with pytest.raises(embedps.TableConflict, match="expire_after"):
+            client.open_tables({"a": first | {"lifetime": embedps.Lifetime(expire_after=5)}})

@@ -294,17 +294,35 @@ impl Staged<'_> {
         let _ = timeout(MIN_PATIENCE, abandoning).await;
     }
 
-    /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error it is not known
-    /// whether they are in place.
-    pub async fn finish(&mut self) -> Result<Option<Vec<Table>>, Error> {
+    /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error other than a refusal, it is not
+    /// known whether they are in place. A restore replaces only the tables of a set that `check` has passed.
+    pub async fn finish(
+        &mut self,
+        check: impl Fn(&TableSet) -> Result<(), String>,
+    ) -> Result<Option<Vec<Table>>, Error> {
         // From here on, giving up leaves the caller in doubt, which a cluster that is well must never do.
         self.patience = self.patience.max(MIN_PATIENCE);
-        let step = match self.purpose {
-            Purpose::Restore => RestoreStep::Finish { key: self.key },
-            Purpose::Clone => RestoreStep::FinishAsNew { key: self.key },
-        };
-        self.tell(step).await?;
-        self.placed().await
+        let (key, mut sent) = (self.key, None);
+        if self.purpose == Purpose::Clone {
+            self.tell(RestoreStep::FinishAsNew { key }).await?;
+            return self.placed().await;
+        }
+        loop {
+            let now = self.latest_tables().await?;
+            let replaced = now.replaced_by(key);
+            if now.staged_by(key).next().is_none()
+                || sent.replace(replaced.clone()).as_ref() == Some(&replaced)
+            {
+                return self.placed().await;
+            }
+            check(&now).map_err(|why| Error::Refused(Refusal::Invalid(why)))?;
+            match self.tell(RestoreStep::Replace { key, replaced }).await {
+                Err(Error::Refused(it)) if it.is_for_level() => {
+                    self.tell(RestoreStep::Finish { key }).await?
+                }
+                other => other?,
+            }
+        }
     }
 
     /// Those of the tables that the catalog now has in place, or `None` if it has none.

@@ -109,7 +109,7 @@ impl Admin {
         {
             let bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, 0, true)).sum();
             match staged.check_disks_for_capacities(bytes, true).await {
-                Ok(()) => drop(staged.finish().await),
+                Ok(()) => drop(staged.finish(|_| Ok(())).await),
                 Err(_) => staged.abandon().await,
             }
         }

@@ -16,9 +16,6 @@ use crate::options::{Cluster, duration};
 use crate::output::{Outcome, show, tell};
 use crate::transfer::Connection;
 
-/// As in Python.
-const DEFAULT_CANDIDATES: u32 = 1 << 20;
-
 #[derive(Args)]
 pub(crate) struct Tables {
     #[command(flatten)]
@@ -256,7 +253,7 @@ impl Settings {
             return Err("--evict needs --max-rows, unless the table has that already".into());
         }
         let evict = self.evict.or(old.capacity.map(|it| it.evict)).unwrap_or(Eviction::Lru);
-        let candidates = old.admission.map_or(DEFAULT_CANDIDATES, |it| it.candidates);
+        let candidates = old.admission.map_or(Admission::DEFAULT_CANDIDATES, |it| it.candidates);
         let admission = |pushes| (pushes > 1).then_some(Admission { pushes, candidates });
         let seconds = |Limit(time): Limit<Duration>| time.map(|it| it.as_secs_f64().ceil() as u32);
         Ok(TableSpec {

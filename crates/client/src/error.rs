@@ -36,10 +36,12 @@ pub enum Error {
     NoSuchTable(String),
     #[error("table {old:?} has been renamed to {new:?}; open that, or drop {old:?} to free the name")]
     TableRenamed { old: String, new: String },
+    /// With a name that the call concerns, and what has happened since.
     #[error(
-        "this call has changed nothing, since an earlier swap of {0:?} that timed out may have happened; to swap them anew, call again"
+        "this call has changed nothing: the same call for {0:?} has timed out earlier and may have taken effect, and {1}; look at the \
+         tables, and call again to make the change anew"
     )]
-    SwappedEarlier([String; 2]),
+    MayBeRepeat(String, &'static str),
     #[error("there already is a table {0:?}; choose another name, or first drop or rename that table")]
     TableExists(String),
     #[error("table {0:?} has been dropped; create it or open it again by its name")]

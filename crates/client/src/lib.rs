@@ -14,7 +14,10 @@ mod report;
 #[allow(clippy::disallowed_methods)]
 mod socket;
 
-pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall};
+pub use self::core::{
+    CallId, Core, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall, check_definition,
+    resolve,
+};
 pub use embedps_net::Sources;
 pub use error::{Error, Outage, abridge};
 pub use limits::Limits;

@@ -37,6 +37,9 @@ pub struct Ticket {
     /// From level 2 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) catalog: Option<CatalogAtCut>,
+    /// For the caller of [`cut`], the [origin](Table::origin) of each table by its name. The text leaves them out.
+    #[serde(skip)]
+    pub origins: Vec<(String, TableId)>,
 }
 
 impl Ticket {
@@ -155,8 +158,9 @@ async fn try_cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Resul
     let origins = tables.iter().map(|table| table.origin).collect();
     let catalog =
         (level > Level::FIRST).then_some(CatalogAtCut { tables_version: map.tables.version, origins });
+    let origins = tables.iter().map(|table| (table.name.clone(), table.origin)).collect();
     let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
-    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts, catalog })
+    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts, origins, catalog })
 }
 
 /// In the order of their IDs, which is that of a cut's cursors.

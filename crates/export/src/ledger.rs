@@ -115,7 +115,7 @@ pub(crate) async fn run_part(
             job.part,
             failed()
         ))),
-        _ => staging.place(staged).await,
+        _ => staging.place(staged, filler).await,
     };
     // A name that stays takes a little room, until the next restore in parts.
     let _ =

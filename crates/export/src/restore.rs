@@ -119,26 +119,6 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
 }
 
 impl Restoring<'_> {
-    /// Fails if a table has been renamed into the way of these, or if one of the caller's objects has been renamed at all.
-    /// The catalog sees to the former too, but only while they are staged.
-    async fn check_names(&self, tables: &[Table]) -> Result<()> {
-        self.job.client.tables(self.job.patience).await?;
-        let now = &self.job.client.map().tables;
-        let replaced =
-            BTreeMap::from_iter(tables.iter().filter_map(|it| Some((&it.name, now.named(&it.name)?))));
-        let matters = |name| replaced.contains_key(name) || self.options.objects.contains_key(name);
-        let older = self.before.visible().filter(|old| {
-            now.present(old)
-                .is_some_and(|new| new.name != old.name && (matters(&old.name) || matters(&new.name)))
-        });
-        let newer =
-            replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
-        match older.map(|old| &old.name).chain(newer).next() {
-            Some(name) => bail!("table {name:?} has been renamed meanwhile"),
-            None => self.options.check_origins(now),
-        }
-    }
-
     /// Where the rows go, and this part's files in the groups that are loaded one after another.
     fn work(&self, tables: &[Table], verb: &'static str) -> (Targets, Vec<Vec<Source>>, ProgressBar) {
         let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
@@ -166,10 +146,29 @@ impl Filler for Restoring<'_> {
         self.options.drop_first
     }
 
+    /// Fails if a table has been renamed into the way of these, or if one of the caller's objects has been renamed at all.
+    /// The catalog sees to the former too, but only while they are staged.
+    fn check_names(&self, now: &TableSet, tables: &[Table]) -> Result<()> {
+        let replaced =
+            BTreeMap::from_iter(tables.iter().filter_map(|it| Some((&it.name, now.named(&it.name)?))));
+        let matters = |name| replaced.contains_key(name) || self.options.objects.contains_key(name);
+        let older = self.before.visible().filter(|old| {
+            now.present(old)
+                .is_some_and(|new| new.name != old.name && (matters(&old.name) || matters(&new.name)))
+        });
+        let newer =
+            replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
+        match older.map(|old| &old.name).chain(newer).next() {
+            Some(name) => bail!("table {name:?} has been renamed meanwhile"),
+            None => self.options.check_origins(now),
+        }
+    }
+
     async fn check(&self, tables: &[Table]) -> Result<()> {
         let (targets, groups, bar) = self.work(tables, "Checking");
         Arc::new(targets).check(self.job, &self.snapshot.folder, &groups.concat(), &bar).await?;
-        self.check_names(tables).await
+        self.job.client.tables(self.job.patience).await?;
+        self.check_names(&self.job.client.map().tables, tables)
     }
 
     async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
@@ -179,7 +178,8 @@ impl Filler for Restoring<'_> {
             targets.load(job, &self.snapshot.folder, &sources, &bar).await?;
             embedps_net::failpoints::reach("restore: a group of files is saved");
         }
-        self.check_names(tables).await
+        self.job.client.tables(self.job.patience).await?;
+        self.check_names(&self.job.client.map().tables, tables)
     }
 }
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use embedps_admin::{Error as AdminError, Owner, Purpose, Staged};
 use embedps_client::{Error, Outcome};
 use embedps_protocol::{Refusal, WriterState};
-use embedps_table::{Rate, Table, TableId, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -48,6 +48,10 @@ pub(crate) trait Filler {
     }
     /// Fails unless all rows can be read. It is asked before the old tables are dropped.
     async fn check(&self, _tables: &[Table]) -> Result<()> {
+        Ok(())
+    }
+    /// Fails unless these tables may replace their namesakes in this set.
+    fn check_names(&self, _now: &TableSet, _tables: &[Table]) -> Result<()> {
         Ok(())
     }
     /// Assigns the rows, through this job's client. The `spared` tables are to evict none.
@@ -89,7 +93,7 @@ impl Staging<'_> {
             };
             match beside(loading, staged.keep()).await {
                 Ok(None) => wanted = tables.into_iter().map(|it| (it.name, it.spec, it.rate)).collect(),
-                Ok(Some(warnings)) => return Ok((self.place(staged).await?, warnings)),
+                Ok(Some(warnings)) => return Ok((self.place(staged, filler).await?, warnings)),
                 Err(error) => {
                     staged.abandon().await;
                     return Err(error.context(self.failed()));
@@ -265,10 +269,12 @@ impl Staging<'_> {
         Ok(warnings)
     }
 
-    pub(crate) async fn place(&self, mut staged: Staged<'_>) -> Result<Vec<Table>> {
+    pub(crate) async fn place(&self, mut staged: Staged<'_>, filler: &impl Filler) -> Result<Vec<Table>> {
         let (purpose, done) = (self.purpose, self.purpose.done());
         let in_doubt = || format!("the tables may or may not be {done}; run it again");
-        let finished = staged.finish().await;
+        let tables = Vec::from_iter(staged.tables().cloned());
+        let finished =
+            staged.finish(|now| filler.check_names(now, &tables).map_err(|why| why.to_string())).await;
         if let Err(AdminError::Refused(Refusal::Invalid(why))) = finished {
             staged.abandon().await;
             return Err(AdminError::Invalid(why)).context(self.failed());

@@ -31,9 +31,9 @@ pub(crate) trait Subject: Clone + PartialEq + Serialize + DeserializeOwned {
     /// The least that has its tables.
     fn level(&self) -> Level;
 
-    /// The one to write. Only a table of level 2 needs the newest.
+    /// The one to write. Each level of its tables needs a later one.
     fn format(&self) -> u32 {
-        Self::FORMAT - u32::from(self.level() == Level::FIRST)
+        Self::FORMAT - u32::from(Level::THIRD.0 - self.level().0)
     }
 }
 
@@ -65,7 +65,7 @@ impl Described {
 }
 
 impl Subject for Described {
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
     const NOUN: &str = "export";
     const TO_FINISH: &str = "; run `embedps export` for it";
     type Other = Snapshot;
@@ -154,7 +154,7 @@ impl Subject for Snapshot {
         if !self.cut_origins.is_empty() {
             Self::FORMAT
         } else if self.level() > Level::FIRST {
-            3
+            1 + u32::from(self.level().0)
         } else {
             1 + u32::from(!self.ranges.is_empty() || !self.shared_rows.is_empty())
         }

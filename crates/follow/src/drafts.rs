@@ -5,9 +5,8 @@
 //! changed meanwhile, and a follower may die between any two.
 
 use embedps_admin::{Admin, Import};
-use embedps_client::Error::Refused;
 use embedps_client::{Client, Edit};
-use embedps_protocol::copies::{FROZEN, draft_name, drafted_name, is_draft_of};
+use embedps_protocol::copies::{FROZEN, draft_name, is_draft_of};
 use embedps_table::{Table, TableEdit, TableSpec};
 
 use crate::ends::{Ends, PATIENCE};
@@ -63,7 +62,7 @@ pub(crate) async fn put_in_place(
         Some(outgoing) => (outgoing, TableEdit::SwapWith(draft.name.clone())),
         None => (draft, TableEdit::Rename(name.into())),
     };
-    client.edit_version(table, edit, PATIENCE).await.map_err(|error| Error::of_edit(name, error))
+    client.edit_version(table, edit, PATIENCE).await.map(drop).map_err(|error| Error::of_edit(name, error))
 }
 
 /// Drops the drafts of this table, except for one that is to be `kept`. Returns that one, and whether there were others.
@@ -87,12 +86,6 @@ pub(crate) async fn drop_drafts(
 }
 
 pub(crate) async fn drop_version(client: &Client, table: &Table) -> Result<(), Error> {
-    let dropped = match client.edit_version(table, TableEdit::Drop, PATIENCE).await {
-        // Level 1 drops only by name. No table but a follower's ever has a draft's.
-        Err(Refused(refusal)) if refusal.is_for_level() && drafted_name(&table.name).is_some() => {
-            client.drop_table(&table.name, PATIENCE).await
-        }
-        other => other,
-    };
+    let dropped = client.edit_version(table, TableEdit::Drop, PATIENCE).await.map(drop);
     dropped.map_err(|error| Error::of_edit(&table.name, error))
 }

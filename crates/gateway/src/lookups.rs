@@ -129,8 +129,11 @@ fn within(count: usize, limit: usize, what: &str) -> Result<(), Status> {
     Ok(())
 }
 
-/// Only a name that the client's map lacks needs the catalog.
+/// A client's first call needs the catalog, and after that only a name that its map lacks.
 async fn open(client: &Client, request: &LookupRequest, deadline: Deadline) -> Result<Vec<Table>, Error> {
+    if !client.has_heard_catalog() {
+        client.tables(deadline.left()).await?;
+    }
     let (map, mut tables) = (client.map(), Vec::new());
     for keys in &request.keys {
         tables.push(match map.tables.named(&keys.table) {

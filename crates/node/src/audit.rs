@@ -14,6 +14,7 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         None => format!("the table number {}", id.0),
     };
     Some(match op {
+        Op::KeyedEdit(edit) => return describe(&edit.request(embedps_protocol::Level::SECOND), map),
         Op::DropTable { id }
         | Op::EditTable { id, edit: TableEdit::Drop, .. }
         | Op::Restore(RestoreStep::Vacate { id, .. }) => {
@@ -41,7 +42,9 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
             format!("recover {group}{}", if *force { " by force" } else { "" })
         }
         Op::Restore(RestoreStep::Begin { .. }) => "load a snapshot or a clone".into(),
-        Op::Restore(RestoreStep::Finish { .. }) => "replace tables with those of a snapshot".into(),
+        Op::Restore(RestoreStep::Finish { .. } | RestoreStep::Replace { .. }) => {
+            "replace tables with those of a snapshot".into()
+        }
         Op::SetRepairs { paused: Some(true), .. } => "pause repairs".into(),
         Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),

@@ -156,6 +156,10 @@ pub enum Command {
     Loaded(Vec<TableId>),
     /// The catalog has put these tables in place, and the log has no such entry for them. So the shard refuses them.
     LoadsMissing(Vec<TableId>),
+    /// As [`Command::AddTables`], unless it is outdated. Since level 3.
+    KeyedEdit(Box<crate::KeyedEdit>),
+    /// As [`Command::AddTables`], for the creation of all these tables or none. Since level 3.
+    CreateTables(Vec<(String, embedps_table::TableSpec)>),
 }
 
 /// One entry of a log.
@@ -183,9 +187,14 @@ impl Command {
         }
     }
 
+    /// Whether it is a change of the map that the catalog judges as it applies it.
+    pub fn is_judged(&self) -> bool {
+        matches!(self, Self::AddTables(_) | Self::KeyedEdit(_) | Self::CreateTables(_))
+    }
+
     /// Whether the entry's payload says for which [team](crate::Team) it is. At level 1 it is empty.
     pub fn names_its_team(&self) -> bool {
-        matches!(self, Self::AddTables(_) | Self::OpenSession { .. } | Self::Cut(CutStep::Take { .. }))
+        self.is_judged() || matches!(self, Self::OpenSession { .. } | Self::Cut(CutStep::Take { .. }))
     }
 
     /// What it takes beyond its own fields, in memory or encoded.
@@ -207,6 +216,8 @@ impl Command {
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),
             Self::AddTables(change) => list_bytes(std::slice::from_ref(&**change)),
+            Self::KeyedEdit(edit) => list_bytes(std::slice::from_ref(&**edit)),
+            Self::CreateTables(tables) => list_bytes(tables),
             Self::Write(_, writer) => writer.bytes(),
             Self::Writers { op, .. } => op.bytes(),
             Self::Split(step) => list_bytes(std::slice::from_ref(&**step)),

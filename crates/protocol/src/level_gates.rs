@@ -6,6 +6,9 @@
 //! Level 2 adds splits, the [second layout](Layout::Second), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`],
 //! [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`]. A worker of level 1 is told that every table's
 //! state is float32, which is the form in which it gets and gives state anyway.
+//!
+//! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`RestoreStep::Replace`], and a definition's
+//! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
 
 use std::sync::Arc;
 
@@ -19,8 +22,12 @@ use crate::{
 impl Level {
     /// The least that has tables with all these definitions.
     pub fn of_specs<'a>(specs: impl IntoIterator<Item = &'a TableSpec>) -> Self {
-        let is_plain = specs.into_iter().all(|spec| spec.state == StateStorage::Float32);
-        if is_plain { Self::FIRST } else { Self::SECOND }
+        let of = |spec: &TableSpec| match spec.state {
+            _ if !spec.unaltered.is_empty() => Self::THIRD,
+            StateStorage::Float32 => Self::FIRST,
+            _ => Self::SECOND,
+        };
+        specs.into_iter().map(of).max().unwrap_or_default()
     }
 
     /// The least that has all these tables.
@@ -68,6 +75,7 @@ impl RestoreStep {
                 Level::of_specs(tables.iter().map(|(_, spec, _)| spec))
             }
             Self::Vacate { .. } | Self::Release { .. } => Level::SECOND,
+            Self::Replace { .. } => Level::THIRD,
             _ => Level::FIRST,
         }
     }
@@ -121,12 +129,26 @@ impl WriterOp {
 impl Op {
     /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
     pub fn adapt_to(&mut self, levels: Levels) {
+        self.adapt_definitions_to(levels.newest);
         match self {
             Self::InspectAncestry if levels.newest < Level::THIRD => *self = Self::Inspect,
             Self::Writers { op, .. } => op.adapt_to(levels.newest),
             _ if levels.newest >= Level::SECOND => {}
             Self::Scan { then, .. } => then.clear(),
             Self::Changes { queries, .. } => queries.truncate(1),
+            _ => {}
+        }
+    }
+
+    /// Its definitions may come from a snapshot or a table of another cluster, which is at a later level.
+    pub fn adapt_definitions_to(&mut self, level: Level) {
+        match self {
+            _ if level >= Level::THIRD => {}
+            Self::CreateTable { spec, .. } => spec.coarsen_marks(),
+            Self::EditTable { edit: TableEdit::Alter(alteration), .. } => alteration.model.coarsen_marks(),
+            Self::Restore(RestoreStep::Begin { tables, .. }) => {
+                tables.iter_mut().for_each(|(_, spec, _)| spec.coarsen_marks())
+            }
             _ => {}
         }
     }
@@ -150,6 +172,7 @@ impl Op {
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } => Level::THIRD,
+            Self::KeyedEdit(_) | Self::CreateTables(_) => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),
@@ -194,20 +217,25 @@ impl Answer {
 
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
-        let hide = |table: &mut Table| table.spec.state = StateStorage::Float32;
         if let Self::Writers(page) = self
             && levels.newest < Level::THIRD
         {
             page.id = 0;
         }
+        let hide = |table: &mut Table| {
+            table.spec.coarsen_marks();
+            if levels.newest < Level::SECOND {
+                table.spec.state = StateStorage::Float32;
+            }
+        };
         match self {
-            _ if levels.newest >= Level::SECOND => {}
-            Self::Table { table, .. } => hide(table),
-            Self::Writers(page) | Self::CutWriters(page) => page.births.clear(),
-            Self::Edited { .. } => *self = Self::Done,
+            Self::Table { table, .. } if levels.newest < Level::THIRD => hide(table),
             Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
                 Arc::make_mut(update).tables.tables.iter_mut().for_each(hide);
             }
+            _ if levels.newest >= Level::SECOND => {}
+            Self::Writers(page) | Self::CutWriters(page) => page.births.clear(),
+            Self::Edited { .. } => *self = Self::Done,
             _ => {}
         }
     }

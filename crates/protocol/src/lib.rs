@@ -11,6 +11,7 @@ pub mod disk_need;
 mod entry;
 mod former_nodes;
 mod history;
+mod keyed_edit;
 pub mod layout;
 mod level;
 mod level_gates;
@@ -46,6 +47,7 @@ pub use former_nodes::FormerNodes;
 pub use history::{
     Claim, ClaimKeys, History, HistoryAge, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
+pub use keyed_edit::KeyedEdit;
 pub use level::{FolderLevels, Level, LevelOffer, Levels};
 pub use loads::TableLoad;
 pub use map::{

@@ -86,11 +86,7 @@ impl Settings {
 
     /// Whether so many voters are a majority of the replicas, while a majority of them is not: three of five.
     pub fn is_bare_majority(&self, voters: usize) -> bool {
-        Self::is_bare_majority_of(self.replicas, voters)
-    }
-
-    pub(crate) fn is_bare_majority_of(replicas: u32, voters: usize) -> bool {
-        let minority = replicas as usize / 2;
+        let minority = self.replicas as usize / 2;
         voters > minority && voters / 2 < minority
     }
 }
@@ -469,6 +465,12 @@ impl ClusterMap {
         if self.level.max(change.level()) >= Level::THIRD && !change.is_of_placement() {
             self.last_decision = Some(self.lineage.last());
         }
+        if let Change::Restore(RestoreStep::Replace { key, replaced }) = change {
+            if self.tables.replaced_by(*key) == *replaced {
+                self.edit(&Change::Restore(RestoreStep::Finish { key: *key }));
+            }
+            return;
+        }
         if self.level == Level::FIRST {
             return self.carry_out(change);
         }
@@ -519,12 +521,14 @@ impl ClusterMap {
                 }
             }
             Change::EditTable { id, version, edit } if self.level < Level::SECOND => {
-                drop(self.tables.edit_at_first_level(*id, *version, edit))
+                drop(self.tables.edit_at_first_level(*id, *version, edit));
+                self.limit_marks(*id);
             }
             Change::EditTable { id, version, edit } => {
                 let before = self.tables.clone();
                 drop(self.tables.edit(*id, *version, edit));
                 self.confirm_altered(&before, *id, edit);
+                self.limit_marks(*id);
                 for key in restores_crossed_by_renames(&before, &self.tables) {
                     self.carry_out(&Change::Restore(RestoreStep::Abandon { key }));
                 }
@@ -559,6 +563,13 @@ impl ClusterMap {
                     (table.rate, table.version) = (*rate, self.tables.version);
                 }
             }
+        }
+    }
+
+    /// Before level 3, a table does not remember which single settings were altered.
+    fn limit_marks(&mut self, id: TableId) {
+        if self.level < Level::THIRD {
+            self.tables.tables.iter_mut().filter(|it| it.id == id).for_each(|it| it.spec.coarsen_marks());
         }
     }
 

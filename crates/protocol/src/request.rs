@@ -174,6 +174,11 @@ pub enum Op {
     Rule { tables_version: u64, ruling: crate::Ruling },
     /// To the leader, for [`Answer::Done`]. It logs [`crate::Command::Loaded`] for the tables that this version has staged under the key.
     MarkLoaded { shard: ShardId, key: u64, tables_version: u64 },
+    /// To the catalog's leader, for [`Answer::Edited`] or [`Answer::Refused`]. Since level 3.
+    KeyedEdit(Box<crate::KeyedEdit>),
+    /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]: creates those that do not exist, all or none.
+    /// Since level 3.
+    CreateTables(Vec<(String, TableSpec)>),
 }
 
 impl Request {
@@ -192,6 +197,8 @@ impl Request {
 impl Op {
     /// The most tables in one [`Op::Scan`] or [`Op::Changes`].
     pub const MAX_READ_TABLES: usize = 512;
+    /// The most tables in one [`Op::CreateTables`]. With the longest names it still fits into a token's request.
+    pub const MAX_CREATED_TABLES: usize = 64;
     /// The most [IDs to check](ChangeQuery::to_check) in one [`Op::Changes`].
     pub const MAX_CHECKED_BYTES: usize = 128 << 10;
 
@@ -226,6 +233,7 @@ impl Op {
         matches!(
             self,
             Self::CreateTable { .. }
+                | Self::CreateTables(_)
                 | Self::Restore(_)
                 | Self::SetNodeState { .. }
                 | Self::SetRepairs { .. }
@@ -253,6 +261,7 @@ impl Op {
             | Self::Rule { .. }
             | Self::WriterForgotten { .. }
             | Self::Restore(RestoreStep::Release { .. })
+            | Self::KeyedEdit(_)
             | Self::EditTable { .. } => Some(ShardId::CATALOG),
             _ => self.needs_fence().then_some(ShardId::CATALOG),
         }
@@ -351,7 +360,8 @@ pub enum Answer {
     /// A majority know that this is committed.
     Tenancy(Box<Tenancy>),
     DiskSize(DiskSize),
-    /// To a change of a table, other than its drop. It is not applied if the table has another version. Since level 2.
+    /// To a change of a table. It is not applied if the table has another version. For one with a key, this is the word on all its
+    /// copies. A drop without one gets [`Self::Done`]. Since level 2.
     Edited {
         is_applied: bool,
     },

@@ -69,6 +69,8 @@ pub enum RestoreStep {
     Vacate { id: TableId, version: u64 },
     /// Frees such a name or a table's former one, and is refused for any other. Since level 2.
     Release { name: String },
+    /// As [`Self::Finish`] if that would [replace](TableSet::replaced_by) just these tables, and otherwise nothing. Since level 3.
+    Replace { key: u64, replaced: Vec<TableId> },
 }
 
 impl RestoreStep {
@@ -108,7 +110,7 @@ impl RestoreStep {
                         let mut placed = Table { staged: None, version: set.version, ..new.clone() };
                         if let Some(old) = old.filter(|old| old.spec.is_like(&new.spec)) {
                             (placed.origin, placed.former_names) = (old.origin, old.former_names.clone());
-                            placed.spec.altered = new.spec.altered.union(old.spec.altered);
+                            placed.spec = new.spec.with_marks_of(&old.spec);
                         }
                         if let Some(old) = old.filter(|_| level >= Level::SECOND) {
                             placed.former_names.clone_from(&old.former_names);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Change, Claim, ClusterId, ClusterMap, HashRange, History, HistoryId, Lineage, Placement, Ranges,
-    Routing, Settings, ShardId, Tenure, Verdict,
+    Routing, ShardId, Tenure, Verdict,
 };
 
 /// A worker's copy of the map. It may be out of date, like any other.
@@ -253,17 +253,5 @@ impl WorkerMap {
     /// What to ask for an update with.
     pub fn known(&self) -> KnownMap {
         KnownMap { claim: self.claim(), tables_version: self.tables.version }
-    }
-
-    /// The table with this name, unless the catalog may yet lose it.
-    pub fn saved_table(&self, name: &str) -> Option<&embedps_table::Table> {
-        self.tables.named(name).filter(|_| !self.may_list_unsaved_tables())
-    }
-
-    /// Two of three voters of five put a table into the nodes' maps, and only the catalog knows whether the third has it.
-    /// A map may lag behind the catalog's growth, so fewer voters count too.
-    pub fn may_list_unsaved_tables(&self) -> bool {
-        let majority = self.replicas as usize / 2 + 1;
-        Settings::is_bare_majority_of(self.replicas, majority) && self.catalog.voters.len() <= majority
     }
 }

@@ -9,7 +9,7 @@ use embedps_client::{
     CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
-use embedps_table::{Alteration, Aspects, Rate, TableId, TableSpec};
+use embedps_table::{Alteration, Aspects, Rate, TableId};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -110,11 +110,32 @@ impl Client {
         Self::connect(py, self.home.config(), timeout)
     }
 
-    fn create_table(&self, py: Python, name: &str, definition: Definition, timeout: f64) -> PyResult<Table> {
-        let spec = definition.spec()?;
-        block_on(py, self.client.get()?.create_table(name, spec, seconds(timeout)))?
-            .map(Table)
-            .map_err(exception)
+    /// The tables that have these names, by one request. With each name comes whether it may be free.
+    fn find_tables(
+        &self,
+        py: Python,
+        names: Vec<(String, bool)>,
+        timeout: f64,
+    ) -> PyResult<Vec<Option<Table>>> {
+        let client = self.client.get()?;
+        block_on(py, client.tables(seconds(timeout)))?.map_err(exception)?;
+        let map = client.map();
+        let find = |(name, may_be_free): &(String, bool)| match embedps_client::resolve(&map.tables, name) {
+            Err(embedps_client::Error::NoSuchTable(_)) if *may_be_free => Ok(None),
+            found => found.map(|table| Some(Table(table.clone()))).map_err(exception),
+        };
+        names.iter().map(find).collect()
+    }
+
+    fn create_missing(
+        &self,
+        py: Python,
+        tables: Vec<(String, Definition)>,
+        timeout: f64,
+    ) -> PyResult<Vec<Table>> {
+        let tables = tables.into_iter().map(|(name, it)| Ok((name, it.spec()?))).collect::<PyResult<_>>()?;
+        let created = block_on(py, self.client.get()?.create_missing(tables, seconds(timeout)))?;
+        Ok(created.map_err(exception)?.into_iter().map(Table).collect())
     }
 
     fn open_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<Table> {
@@ -516,7 +537,7 @@ impl Client {
         given: Vec<String>,
         timeout: f64,
     ) -> PyResult<Transfer> {
-        let spec = TableSpec { altered: source.0.spec.altered, ..definition.spec()? };
+        let spec = definition.spec()?.with_marks_of(&source.0.spec);
         spec.validate().map_err(|why| PyValueError::new_err(format!("table {name:?}: {why}")))?;
         let [optimizer, lifetime, wire] =
             ["optimizer", "lifetime", "wire"].map(|part| given.iter().any(|it| it == part));

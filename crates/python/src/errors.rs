@@ -47,7 +47,7 @@ pub(crate) fn exception(error: Error) -> PyErr {
         Error::TableConflict { .. } | Error::TableExists(_) => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
         Error::Refused(_)
-        | Error::SwappedEarlier(_)
+        | Error::MayBeRepeat(..)
         | Error::UnknownPosition { .. }
         | Error::Closed
         | Error::Panicked(_) => python::Error::new_err(message),

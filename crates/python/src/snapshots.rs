@@ -182,10 +182,10 @@ impl Transfer {
         self.0.get().map(|progress| progress.cancelled.notify_one())
     }
 
-    /// Waits for a cut's ticket.
-    fn ticket(&self, py: Python) -> PyResult<String> {
+    /// Waits for a cut's ticket, and the origins of its tables by name.
+    fn ticket(&self, py: Python) -> PyResult<(String, BTreeMap<String, u64>)> {
         let Done::Cut(ticket) = self.outcome(py)? else { return Err(PyValueError::new_err("it is no cut")) };
-        Ok(ticket.to_string())
+        Ok((ticket.to_string(), ticket.origins.iter().map(|(name, it)| (name.clone(), it.0)).collect()))
     }
 
     /// Waits for a restore's metadata, tables and warnings.

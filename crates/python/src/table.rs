@@ -53,8 +53,17 @@ impl Table {
         self.0.origin.0
     }
 
-    fn is_defined_as(&self, definition: Definition) -> PyResult<bool> {
-        Ok(self.0.spec.is_like(&definition.spec()?))
+    /// Raises unless the table has this definition, or may have had it. Returns the settings of which the latter is not known.
+    fn compare(&self, definition: Definition) -> PyResult<Vec<&'static str>> {
+        let asked = definition.spec()?;
+        embedps_client::check_definition(&self.0, &asked).map_err(crate::errors::exception)?;
+        Ok(self.0.spec.unproven_differences(&asked).names().collect())
+    }
+
+    /// The settings that have been altered, or may have been.
+    #[getter]
+    fn altered(&self) -> Vec<&'static str> {
+        self.0.spec.altered_settings().names().collect()
     }
 
     #[getter]
@@ -175,6 +184,7 @@ impl Definition<'_> {
             storage: self.storage.parse().map_err(PyValueError::new_err)?,
             state: self.state.parse().map_err(PyValueError::new_err)?,
             altered: embedps_table::Aspects::NONE,
+            unaltered: embedps_table::SettingSet::NONE,
         })
     }
 }

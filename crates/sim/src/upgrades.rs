@@ -121,6 +121,7 @@ pub(crate) fn level_of(record: &Record) -> Level {
             // Any program can read the entry that raises the map's level, and takes no notice until it is committed.
             Command::Catalog(changes) if !matches!(changes[..], [Change::Level(_)]) => of_changes(changes),
             Command::AddTables(change) => change.level(),
+            Command::KeyedEdit(_) | Command::CreateTables(_) => Level::THIRD,
             Command::TablesOf(_, changes) => Level::of_tables(&changes.defined),
             Command::Split(step) => match &**step {
                 SplitStep::Inherit(_, Bequest::Tables(_, changes)) => Level::of_tables(&changes.defined),

@@ -1,13 +1,14 @@
 //! What can change in a table's definition while it is trained: the optimizer's constants, the lifetime and the wire.
 //!
-//! None of those bears on how a row is laid out, or on what a request that is under way means. A definition remembers which of
-//! the three have ever been altered, and is no longer compared in those. So workers that restart with an earlier one go on.
+//! None of those bears on how a row is laid out, or on what a request that is under way means. A definition remembers which
+//! settings have ever been altered, and is compared in all others. So workers that restart with an earlier one go on, and a job
+//! that asks for something new is refused. Before level 3 it remembered only the aspect, all of whose settings then count as altered.
 
 use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InvalidSpec, TableSpec};
+use crate::{InvalidSpec, SettingSet, TableSpec};
 
 /// A choice among the parts of a definition that can be altered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,17 +56,38 @@ impl Alteration {
             ));
         }
         new.validate()?;
-        let changes = |only: Aspects| spec.with(only, &new) != *spec;
-        let changed = Aspects {
-            optimizer: changes(Aspects { optimizer: true, ..Aspects::NONE }),
-            lifetime: changes(Aspects::LIFETIME),
-            wire: changes(Aspects { wire: true, ..Aspects::NONE }),
-        };
-        Ok(TableSpec { altered: spec.altered.union(changed), ..new })
+        Ok(new.marked(spec.altered_settings().union(SettingSet::between(spec, &new))))
     }
 }
 
 impl TableSpec {
+    /// Those that have been altered, or may have been.
+    pub fn altered_settings(&self) -> SettingSet {
+        SettingSet::of(self.altered).without(self.unaltered)
+    }
+
+    /// The same, but with just these as its altered settings.
+    fn marked(self, settings: SettingSet) -> Self {
+        let altered = settings.aspects();
+        Self { altered, unaltered: SettingSet::of(altered).without(settings), ..self }
+    }
+
+    /// The same, but what is altered in `other` counts as altered here too.
+    pub fn with_marks_of(self, other: &Self) -> Self {
+        self.marked(self.altered_settings().union(other.altered_settings()))
+    }
+
+    /// Leaves only what level 2 remembers of alterations.
+    pub fn coarsen_marks(&mut self) {
+        self.unaltered = SettingSet::NONE;
+    }
+
+    /// The settings in which `asked` differs, and which pass for altered only because nothing is known of their aspect's.
+    pub fn unproven_differences(&self, asked: &Self) -> SettingSet {
+        let proven = self.unaltered.aspects().union(Aspects { wire: true, ..Aspects::NONE });
+        SettingSet::between(self, asked).without(SettingSet::of(proven))
+    }
+
     /// Whether the two differ only where one of them has been altered.
     pub fn is_like(&self, other: &Self) -> bool {
         self.aligned_with(other) == *other
@@ -80,40 +102,24 @@ impl TableSpec {
 
     /// The same, but like `other` wherever an alteration can account for a difference.
     pub fn aligned_with(&self, other: &Self) -> Self {
-        let mut excused = self.altered.union(other.altered);
-        excused.optimizer &= discriminant(&self.optimizer) == discriminant(&other.optimizer);
-        Self { altered: other.altered, ..self.with(excused, other) }
+        let mut excused = self.altered_settings().union(other.altered_settings());
+        if discriminant(&self.optimizer) != discriminant(&other.optimizer) {
+            excused = excused.without(SettingSet::of(Aspects { optimizer: true, ..Aspects::NONE }));
+        }
+        Self { altered: other.altered, unaltered: other.unaltered, ..self.with_settings(excused, other) }
     }
 
     /// The same, but with these aspects of `model`.
     pub fn with(&self, aspects: Aspects, model: &Self) -> Self {
-        let pick = |is_taken| if is_taken { model } else { self };
-        let (optimizer, lifetime) = (pick(aspects.optimizer), pick(aspects.lifetime));
-        // Without `..`, a new field does not compile until it has been given its aspect.
-        Self {
-            dim: self.dim,
-            init: self.init,
-            seed: self.seed,
-            storage: self.storage,
-            state: self.state,
-            altered: self.altered,
-            optimizer: optimizer.optimizer,
-            max_gradient: optimizer.max_gradient,
-            weight_decay: optimizer.weight_decay,
-            decoupled_weight_decay: optimizer.decoupled_weight_decay,
-            initial_accumulator: optimizer.initial_accumulator,
-            admission: lifetime.admission,
-            expire_after_s: lifetime.expire_after_s,
-            capacity: lifetime.capacity,
-            wire: pick(aspects.wire).wire,
-        }
+        let optimizer = if aspects.optimizer { model.optimizer } else { self.optimizer };
+        Self { optimizer, ..self.with_settings(SettingSet::of(aspects), model) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Init, Optimizer, Wire};
+    use crate::{Admission, Capacity, Eviction, Init, Optimizer, Wire};
 
     const FIRST: TableSpec = TableSpec::new(4, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
     const ALL: Aspects = Aspects { optimizer: true, lifetime: true, wire: true };
@@ -133,6 +139,37 @@ mod tests {
             [FIRST.with_lr(0.5), TableSpec { wire: Wire::Int8, ..FIRST }, TableSpec { dim: 8, ..FIRST }]
         {
             assert!(!spec.is_like(&other), "{other:?} passes");
+        }
+    }
+
+    #[test]
+    fn the_other_settings_of_an_altered_aspect_are_still_compared() {
+        let capacity = |max_rows, evict| TableSpec { capacity: Some(Capacity { max_rows, evict }), ..FIRST };
+        let spec = altered(TableSpec { max_gradient: Some(5.0), ..capacity(9, Eviction::Lru) }).unwrap();
+        assert!(spec.altered_settings().names().eq(["max_gradient", "max_rows"]));
+        assert!(spec.is_like(&FIRST) && spec.is_like(&capacity(7, Eviction::Lru)));
+        let (mut coarse, expiring) = (spec, TableSpec { expire_after_s: Some(9), ..FIRST });
+        coarse.coarsen_marks();
+        for other in [FIRST.with_lr(0.5), expiring, capacity(9, Eviction::Lfu)] {
+            assert!(!spec.is_like(&other) && !other.is_like(&spec), "{other:?} passes");
+            assert!(coarse.is_like(&other) && !coarse.unproven_differences(&other).is_empty());
+        }
+    }
+
+    #[test]
+    fn every_earlier_definition_stays_alike() {
+        let admission = |candidates| Some(Admission { pushes: 2, candidates });
+        let capacity = |evict| Some(Capacity { max_rows: 5, evict });
+        let specs = [
+            FIRST,
+            TableSpec { admission: admission(1 << 14), capacity: capacity(Eviction::Lfu), ..FIRST },
+            TableSpec { admission: admission(1 << 20), capacity: capacity(Eviction::Lru), ..FIRST },
+            TableSpec { weight_decay: 0.5, wire: Wire::Int8, ..FIRST.with_lr(0.5) },
+        ];
+        for history in (0..64).map(|nth| [nth / 16, nth / 4 % 4, nth % 4].map(|at| specs[at])) {
+            let alter = |spec, model: &_| Alteration { aspects: ALL, model: *model }.apply(&spec).unwrap();
+            let last = history[1..].iter().fold(history[0], alter);
+            assert!(history.iter().all(|it| it.is_like(&last) && last.is_like(it)), "{history:?}");
         }
     }
 

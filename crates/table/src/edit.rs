@@ -47,13 +47,14 @@ impl TableEdit {
         }
     }
 
-    /// Whether to send it again asks what became of it.
-    pub fn is_keyed(&self) -> bool {
-        matches!(self, Self::KeyedSwap { .. })
+    /// Whether a second one would undo it.
+    pub fn is_swap(&self) -> bool {
+        matches!(self, Self::SwapWith(_) | Self::KeyedSwap { .. })
     }
 
-    /// Whether the table is as this edit leaves it.
-    pub fn shows_in(&self, table: &Table) -> bool {
+    /// Whether what has become of the `old` table in this set is what the edit makes of it.
+    pub fn shows_for(&self, old: &Table, set: &TableSet) -> bool {
+        let Some(table) = set.get(old.id) else { return *self == Self::Drop && set.successor(old).is_none() };
         match self {
             Self::Alter(alteration) => {
                 alteration.apply(&table.spec) == Ok(table.spec)

@@ -40,6 +40,7 @@ mod rate;
 #[cfg(test)]
 mod replay;
 mod rows;
+mod settings;
 mod shrinking;
 mod slab;
 mod spec;
@@ -70,6 +71,7 @@ pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rate::Rate;
 pub use rows::{Backlog, Census, Cutting, Delivery, Growth, Rows};
+pub use settings::SettingSet;
 pub use shrinking::{ShrinkStep, Shrinking, Shrinkings};
 pub use slab::count_small_pages;
 pub use spec::{

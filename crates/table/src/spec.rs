@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
 use crate::store::Mark;
-use crate::{Aspects, Capacity, Rate, StateStorage, Storage, Wire};
+use crate::{Aspects, Capacity, Rate, SettingSet, StateStorage, Storage, Wire};
 
 /// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
 pub const MAX_DIM: u32 = 8192;
@@ -65,7 +65,7 @@ impl Optimizer {
         *self.lr_mut()
     }
 
-    fn lr_mut(&mut self) -> &mut f32 {
+    pub(crate) fn lr_mut(&mut self) -> &mut f32 {
         let (Self::Sgd { lr }
         | Self::RowwiseAdagrad { lr, .. }
         | Self::Adagrad { lr, .. }
@@ -106,6 +106,8 @@ pub struct Admission {
 impl Admission {
     /// With fewer, the rows that share a bucket of counts could be too many for one piece.
     pub const CANDIDATES: RangeInclusive<u32> = 1 << 14..=1 << 26;
+    /// For a user who names no number.
+    pub const DEFAULT_CANDIDATES: u32 = 1 << 20;
 }
 
 /// The value of a row that was never pushed.
@@ -154,6 +156,9 @@ pub struct TableSpec {
     /// What is no longer as the table was created.
     #[serde(default, skip_serializing_if = "Aspects::is_none")]
     pub altered: Aspects,
+    /// The settings of those aspects that are known to be as they were created. Before level 3, none is.
+    #[serde(default, skip_serializing_if = "SettingSet::is_empty")]
+    pub unaltered: SettingSet,
     /// The form of the optimizer's state for each weight on the servers.
     #[serde(default, skip_serializing_if = "StateStorage::is_float32")]
     pub state: StateStorage,
@@ -190,6 +195,7 @@ impl TableSpec {
             decoupled_weight_decay: 0.0,
             initial_accumulator: 0.0,
             altered: Aspects::NONE,
+            unaltered: SettingSet::NONE,
             state: StateStorage::Float32,
         }
     }
@@ -447,10 +453,15 @@ impl TableSet {
         self.tables.iter().filter(move |table| table.staged == Some(key))
     }
 
-    /// Whether any table of this restore has the name of one that is in use.
+    /// The tables in use whose names those of this restore have, in order.
+    pub fn replaced_by(&self, key: u64) -> Vec<TableId> {
+        let names: BTreeSet<_> = self.staged_by(key).map(|table| &table.name).collect();
+        self.visible().filter(|table| names.contains(&table.name)).map(|table| table.id).collect()
+    }
+
+    /// Whether there are any.
     pub fn is_replaced_by(&self, key: u64) -> bool {
-        let names: BTreeSet<_> = self.visible().map(|table| &table.name).collect();
-        self.staged_by(key).any(|table| names.contains(&table.name))
+        !self.replaced_by(key).is_empty()
     }
 
     /// Whether the table existed, and no longer does.

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Aspects, Capacity, StateStorage, Storage, Table, TableSpec};
+use crate::{Aspects, Capacity, SettingSet, StateStorage, Storage, Table, TableSpec};
 
 #[derive(Serialize, Deserialize)]
 enum Tail {
@@ -23,6 +23,8 @@ enum Setting {
     Altered(Aspects),
     /// Since level 2.
     State(StateStorage),
+    /// Since level 3.
+    Unaltered(SettingSet),
 }
 
 /// A table's `staged`, which is written as an `Option` unless it has former names too.
@@ -46,6 +48,7 @@ impl TableSpec {
             unless_zero(self.decoupled_weight_decay).map(Setting::DecoupledWeightDecay),
             unless_zero(self.initial_accumulator).map(Setting::InitialAccumulator),
             Some(self.state).filter(|it| !it.is_float32()).map(Setting::State),
+            Some(self.unaltered).filter(|it| !it.is_empty()).map(Setting::Unaltered),
         ];
         let settings: Vec<_> = settings.into_iter().flatten().collect();
         match self.storage {
@@ -69,6 +72,7 @@ impl TableSpec {
                 Setting::DecoupledWeightDecay(decay) => self.decoupled_weight_decay = decay,
                 Setting::InitialAccumulator(value) => self.initial_accumulator = value,
                 Setting::State(state) => self.state = state,
+                Setting::Unaltered(settings) => self.unaltered = settings,
             }
         }
         self

@@ -6,7 +6,6 @@ table's, and each backward pass then pushes, whether or not anything calls its `
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Any
 
 import torch
@@ -73,17 +72,10 @@ def _optimizers(stand_in: Tensor) -> list[Any]:
 
 
 def _fits(table: Table, theirs: Any) -> bool:
-    """As in `Client.table`, the settings are no longer compared once they have been altered."""
+    """As in `Client.table`, a setting is no longer compared once it has been altered."""
     ours = table.optimizer
     if type(theirs).__name__.replace("AdamW", "Adam").lower() != type(ours).__name__.lower():
         return False
-    if _has_settings(ours, theirs):
-        return True
-    other = replace(table._definition(), optimizer=replace(ours, lr=2 * ours.lr + 1))
-    return table._native.is_defined_as(other)
-
-
-def _has_settings(ours: object, theirs: Any) -> bool:
     given = {key: value for key, value in theirs.defaults.items() if key not in _KERNEL_OPTIONS}
     if "betas" in given:
         given["beta1"], given["beta2"] = given.pop("betas")
@@ -94,4 +86,5 @@ def _has_settings(ours: object, theirs: Any) -> bool:
     return all(
         math.isclose(getattr(ours, key, 0), value, rel_tol=1e-6, abs_tol=_EPS if key == "eps" else 0)
         for key, value in given.items()
+        if key not in table._native.altered
     )

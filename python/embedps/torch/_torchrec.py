@@ -14,6 +14,7 @@ from weakref import WeakSet, WeakValueDictionary
 import torch
 from torch import Tensor
 
+from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
 from embedps._definitions import Uniform
 from embedps._table import Table
@@ -109,7 +110,7 @@ def open_tables(
     for config in configs:
         config.feature_names = config.feature_names or [config.name]
     features = [feature for config in configs for feature in config.feature_names]
-    outputs = {}
+    definitions = {}
     for config in configs:
         own = {
             key: it[config.name] if isinstance(it, Mapping) else it
@@ -117,7 +118,10 @@ def open_tables(
             if not isinstance(it, Mapping) or config.name in it
         }
         own["init"] = own["init"] if "init" in own else _init_of(config)
-        table = client.table(prefix + config.name, config.embedding_dim, **own)
+        definitions[prefix + config.name] = {"dim": config.embedding_dim, **own}
+    timeouts = [it.pop("timeout") for it in definitions.values() if "timeout" in it]
+    tables, outputs = client.open_tables(definitions, max(timeouts, default=DEFAULT_TIMEOUT_S)), {}
+    for config, table in zip(configs, tables.values(), strict=True):
         _claim(opened := Configured(table, config))
         for feature in config.feature_names:
             key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"

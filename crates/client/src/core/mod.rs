@@ -45,8 +45,8 @@ use self::pull::Pulls;
 use self::push::Pushes;
 use self::recoveries::Recoveries;
 pub use self::slow_calls::SlowCall;
-pub use self::tables::TableCall;
 use self::tables::TableCalls;
+pub use self::tables::{TableCall, check_definition, resolve};
 use self::writer_calls::WriterCalls;
 pub use self::writer_calls::{Positions, WriterCall};
 use crate::plan::check_cluster;
@@ -364,11 +364,6 @@ impl Core {
         if !self.closed {
             self.cx.disconnected(node, reason);
         }
-    }
-
-    /// Whether the shard is known to serve nobody. One that is only silent may serve others.
-    pub(crate) fn is_down(&self, shard: ShardId, is_stopped: impl Fn(&Address) -> bool) -> bool {
-        self.cx.is_down(shard, is_stopped)
     }
 
     /// Whether the node has been probed or asked who leads, and has said nothing since.

@@ -120,7 +120,8 @@ impl Pulls {
         skip: Skip,
         deadline: Time,
     ) {
-        let tables_version = cx.map.tables_version(&plan.tables);
+        let tables_version =
+            if plan.is_probe { plan.tables[0].version } else { cx.map.tables_version(&plan.tables) };
         let (messages, rotation) = (entry_nodes(cx, plan), usize::from(cx.rng.random::<u8>()));
         let call_bytes = messages.iter().map(|message| message.bytes).sum();
         messages.iter().for_each(|message| self.latency.expect(message.bytes, call_bytes));

@@ -1,17 +1,16 @@
-//! Creates, opens, lists, alters, renames and drops tables, and changes their learning rates.
+//! The calls to the catalog, which alone says what a name stands for.
 //!
-//! Each call first gets the latest map from the catalog's leader, and changes something only if that map
-//! calls for it. A change names the table's ID and version in that map, and the catalog ignores it at any other. So neither a
-//! late copy nor a race can hit a table that has another name or definition by then.
+//! A call by name first gets the latest map from the catalog's leader. A change names its table's ID and version, and the catalog
+//! ignores it at any other. So neither a late copy nor a race can hit a table that has another name or definition by then.
 
 mod copies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
-use embedps_protocol::{Answer, Decline, Op, RestoreStep, ShardId, Time};
-use embedps_table::{Rate, Table, TableEdit, TableId, TableSpec};
+use embedps_protocol::{Answer, Decline, KeyedEdit, Level, Op, RestoreStep, ShardId, Time};
+use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 
 use self::copies::{Copies, Fate};
 use super::asking::Asking;
@@ -19,23 +18,24 @@ use super::context::{Attempt, Context, Task, Topic};
 use super::{CallId, Output};
 use crate::{Error, Outage};
 
-/// A call to the catalog. Tables are given by name.
+/// A call to the catalog.
 #[derive(Clone, Debug, PartialEq)]
 pub enum TableCall {
     /// Creates the table, or opens it if it has this definition.
     Create(String, TableSpec),
+    /// Opens these tables whatever their definitions, and first creates those that are missing.
+    CreateMissing(Vec<(String, TableSpec)>),
     /// Opens the table whatever its definition.
     Open(String),
     /// Lists all tables.
     List,
-    /// Deletes the table and its rows, or frees a reserved name. It gives no table if the client's map has none for that name.
-    Drop(String),
+    /// Frees a name that is reserved for a table which a restore has dropped, or which is outside the token's prefix.
+    Release(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
     SetRate(Table, Rate),
-    /// Alters or renames the table, with effect as for the learning rate.
-    Edit(Table, TableEdit),
-    /// As [`Self::Edit`], but only to this version of the table. It gives no table if another change has come first.
-    EditVersion(Table, TableEdit),
+    /// Sends a change of this table, with effect as for the learning rate. If that or an earlier copy is applied, it gives
+    /// the table as it now is, or as it was if it is gone. It gives none if another change has come first.
+    Edit(Table, Box<KeyedEdit>),
     /// Records that every shard has forgotten this writer. A cluster of level 1 keeps no such record.
     WriterForgotten(Arc<str>),
 }
@@ -43,50 +43,61 @@ pub enum TableCall {
 impl TableCall {
     pub(super) fn validate(&self) -> Result<(), Error> {
         match self {
-            Self::Create(name, _) if name.is_empty() => Err(Error::Invalid("a table needs a name".into())),
-            Self::Create(name, spec) => {
-                spec.validate().map_err(|why| Error::Invalid(format!("table {name:?}: {why}")))
-            }
-            Self::SetRate(Table { name, spec, .. }, rate) => {
-                Self::Create(name.clone(), spec.with_lr(rate.lr)).validate()
-            }
-            Self::Edit(Table { name, spec, .. }, TableEdit::Alter(alteration))
-            | Self::EditVersion(Table { name, spec, .. }, TableEdit::Alter(alteration)) => alteration
-                .apply(spec)
-                .map(drop)
-                .map_err(|why| Error::Invalid(format!("table {name:?}: {why}"))),
+            Self::Create(name, spec) => validate(name, spec),
+            Self::CreateMissing(tables) => tables.iter().try_for_each(|(name, spec)| validate(name, spec)),
+            Self::SetRate(Table { name, spec, .. }, rate) => validate(name, &spec.with_lr(rate.lr)),
+            Self::Edit(Table { name, spec, .. }, keyed) => match &keyed.edit {
+                TableEdit::Alter(it) => it.apply(spec).map(drop).map_err(|why| invalid(name, why)),
+                _ => Ok(()),
+            },
             _ => Ok(()),
         }
     }
-
-    fn opens(&self, table: Table) -> Result<Vec<Table>, Error> {
-        match self {
-            Self::Create(_, asked) if !asked.is_like(&table.spec) => Err(Error::TableConflict {
-                name: table.name,
-                existing: table.spec.into(),
-                asked: asked.aligned_with(&table.spec).into(),
-            }),
-            _ => Ok(vec![table]),
-        }
-    }
 }
+
+fn validate(name: &str, spec: &TableSpec) -> Result<(), Error> {
+    if name.is_empty() {
+        return Err(Error::Invalid("a table needs a name".into()));
+    }
+    spec.validate().map_err(|why| invalid(name, why))
+}
+
+fn invalid(name: &str, why: embedps_table::InvalidSpec) -> Error {
+    Error::Invalid(format!("table {name:?}: {why}"))
+}
+
+/// Fails unless the table has this definition, its altered settings aside.
+pub fn check_definition(table: &Table, asked: &TableSpec) -> Result<(), Error> {
+    if asked.is_like(&table.spec) {
+        return Ok(());
+    }
+    let (name, asked) = (table.name.clone(), asked.aligned_with(&table.spec).into());
+    Err(Error::TableConflict { name, existing: table.spec.into(), asked })
+}
+
+/// The table that has this name in a map from the catalog's leader.
+pub fn resolve<'a>(tables: &'a TableSet, name: &str) -> Result<&'a Table, Error> {
+    tables.named(name).ok_or_else(|| match tables.formerly_named(name) {
+        Some(table) => Error::TableRenamed { old: name.into(), new: table.name.clone() },
+        None => Error::NoSuchTable(name.into()),
+    })
+}
+
+type Step = ControlFlow<Result<Vec<Table>, Error>, Stage>;
 
 #[derive(Default)]
 pub(super) struct TableCalls {
     calls: BTreeMap<CallId, Call>,
     /// The versions for which a call has sent a change and then given up. It can still happen until the table has a later one.
     in_doubt: BTreeMap<TableId, u64>,
+    /// The keys of the swaps that were sent to a catalog of level 1. It could not tell a repeat with the key that they were made.
+    unkeyed_swaps: BTreeSet<u64>,
 }
 
 enum Stage {
     Look,
     Create(String, TableSpec),
-    Drop(Table),
-    /// A catalog of level 1 cannot check the version of a table that it drops.
-    DropAtFirstLevel(Table),
-    /// Fetches the map without the table, so that its handles fail from now on. If it has changed instead, this begins again.
-    Dropped(Table),
-    /// No table has the name, but it may be reserved for one that a restore has dropped, or that is outside the token's prefix.
+    CreateMany(Vec<(String, TableSpec)>),
     Release(String),
     WriterForgotten(Arc<str>),
     SetRate(Table, Rate),
@@ -94,9 +105,9 @@ enum Stage {
     /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again,
     /// as it is if that change may have been an earlier one of this client.
     RateSet(Table),
-    Edit(Table, TableEdit),
-    /// Fetches the map in which the table has a later version than this, and begins again if the edit was [ignored](copies).
-    Edited(Table, TableEdit),
+    Edit(Box<KeyedEdit>),
+    /// Fetches the map in which the edit is no longer current.
+    Edited(Box<KeyedEdit>),
 }
 
 struct Call {
@@ -106,12 +117,21 @@ struct Call {
     asking: Asking,
     /// Of the last change that it has sent.
     copies: Copies,
+    /// That of its requests. It falls each time that the cluster refuses one for its level.
+    level: Level,
+    /// That of the tables once the last one that it has created by itself existed.
+    created_version: u64,
 }
 
 impl TableCalls {
     pub(super) fn start(&mut self, cx: &mut Context, id: CallId, what: TableCall, deadline: Time) {
         let asking = Asking::new(ShardId::CATALOG, cx.now);
-        self.calls.insert(id, Call { what, stage: Stage::Look, deadline, asking, copies: Copies::default() });
+        let stage =
+            if let TableCall::Edit(_, edit) = &what { Stage::Edit(edit.clone()) } else { Stage::Look };
+        let copies = Copies::new(known(cx).version);
+        let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
+        let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
+        self.calls.insert(id, Call { what, stage, deadline, asking, copies, level, created_version: 0 });
         cx.wake(Task::Table(id));
     }
 
@@ -149,43 +169,28 @@ impl TableCalls {
             return;
         }
         let result = result.map(|answer| match answer {
-            Answer::Refused(it) if !it.is_for_level() && call.copies.hear_refusal(attempt, &it) => {
-                Answer::Done
-            }
+            Answer::Refused(it) if call.copies.hear_refusal(attempt, &it) => Answer::Done,
             other => other,
         });
         let is_latest = matches!(&result, Ok(Answer::WorkerMap(update)) if cx.update_map(update));
+        let is_awaited = attempt == call.asking.attempt;
         let next = match (&call.stage, result) {
-            (Stage::Look, _) if is_latest => {
-                self.in_doubt
-                    .retain(|id, _| cx.map.current.as_ref().is_some_and(|map| !map.tables.has_dropped(*id)));
+            // A late answer may be from before a table that this call has created.
+            (Stage::Look, _) if is_latest && known(cx).version >= call.created_version => {
+                self.in_doubt.retain(|id, _| !known(cx).has_dropped(*id));
                 call.decide(cx, &self.in_doubt)
             }
-            (Stage::Create(..), Ok(Answer::Table { table, tables_version })) => {
+            (Stage::Create(name, _), Ok(Answer::Table { table, tables_version })) if table.name == *name => {
                 cx.map.own_tables_version = cx.map.own_tables_version.max(tables_version);
-                Break(call.what.opens(*table))
+                call.created_version = tables_version;
+                match &call.what {
+                    TableCall::Create(_, asked) => {
+                        Break(check_definition(&table, asked).map(|()| vec![*table]))
+                    }
+                    _ => Continue(Stage::Look),
+                }
             }
-            (Stage::Drop(table) | Stage::DropAtFirstLevel(table), Ok(Answer::Done)) => {
-                Continue(Stage::Dropped(table.clone()))
-            }
-            (Stage::Drop(table), Ok(Answer::Refused(refusal))) if refusal.is_for_level() => {
-                Continue(Stage::DropAtFirstLevel(table.clone()))
-            }
-            (Stage::DropAtFirstLevel(_) | Stage::Dropped(_), Ok(Answer::Refused(late)))
-                if late.is_for_level() =>
-            {
-                return;
-            }
-            (Stage::Dropped(old), _)
-                if is_latest && present(cx, old).is_ok_and(|it| it.version != old.version) =>
-            {
-                call.decide(cx, &self.in_doubt)
-            }
-            (Stage::Dropped(table), _) if is_latest && present(cx, table).is_err() => {
-                let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
-                cx.map.own_tables_version = cx.map.own_tables_version.max(version);
-                Break(Ok(vec![table.clone()]))
-            }
+            (Stage::CreateMany(_), Ok(Answer::Done)) => Continue(Stage::Look),
             (Stage::SetRate(table, _), Ok(Answer::Done | Answer::Edited { .. })) => {
                 Continue(Stage::RateSet(table.clone()))
             }
@@ -203,30 +208,42 @@ impl TableCalls {
                     Err(error) => Break(Err(error)),
                 }
             }
-            (Stage::Edit(table, edit), Ok(Answer::Done | Answer::Edited { .. })) => {
-                Continue(Stage::Edited(table.clone(), edit.clone()))
+            (Stage::Edit(edit), Ok(Answer::Done | Answer::Edited { .. })) => {
+                Continue(Stage::Edited(edit.clone()))
             }
-            (Stage::Edited(old, edit), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
-                call.conclude_edit(cx, old, edit)
+            (Stage::Edited(edit), _) if is_latest && !edit.is_current(known(cx)) => {
+                Break(call.conclude_edit(cx))
             }
-            (Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..), _)
-                if is_latest && attempt == call.asking.attempt && call.copies.refusal.is_some() =>
+            (Stage::RateSet(_) | Stage::Edited(_), _)
+                if is_latest && is_awaited && call.copies.refusal.is_some() =>
             {
                 Break(Err(Error::Refused(call.copies.refusal.take().expect("there is one"))))
             }
             (Stage::Release(_) | Stage::WriterForgotten(_), Ok(Answer::Done)) => Break(Ok(Vec::new())),
             (Stage::Release(name), Ok(Answer::Refused(_))) => Break(Err(Error::NoSuchTable(name.clone()))),
+            (_, Ok(Answer::Refused(it))) if it.is_for_level() && !is_awaited => return,
             (Stage::WriterForgotten(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
                 Break(Ok(Vec::new()))
+            }
+            (Stage::CreateMany(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
+                call.level = Level::SECOND;
+                call.decide(cx, &self.in_doubt)
+            }
+            (Stage::Edit(edit), Ok(Answer::Refused(it)))
+                if it.is_for_level() && call.level > Level::FIRST =>
+            {
+                call.level = Level(call.level.0 - 1);
+                self.unkeyed_swaps
+                    .extend((edit.edit.is_swap() && !edit.has_key_at(call.level)).then_some(edit.key));
+                Continue(Stage::Edit(edit.clone()))
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
             _ => return call.asking.declined(cx, attempt),
         };
         match next {
             Continue(stage) => {
-                if stage.is_change() {
-                    let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
-                    call.copies = Copies::new(version, matches!(&stage, Stage::Edit(_, it) if it.is_keyed()));
+                if matches!(stage, Stage::SetRate(..)) {
+                    call.copies = Copies::new(known(cx).version);
                 }
                 call.stage = stage;
                 call.asking.answered();
@@ -236,12 +253,13 @@ impl TableCalls {
     }
 
     pub(super) fn cancel(&mut self, id: CallId) {
-        if let Some(Stage::SetRate(table, _) | Stage::Edit(table, _)) =
-            self.calls.remove(&id).map(|call| call.stage)
-        {
-            let version = self.in_doubt.entry(table.id).or_default();
-            *version = table.version.max(*version);
-        }
+        let (table, version) = match self.calls.remove(&id).map(|call| call.stage) {
+            Some(Stage::SetRate(table, _)) => (table.id, table.version),
+            Some(Stage::Edit(edit)) => (edit.id, edit.version),
+            _ => return,
+        };
+        let in_doubt = self.in_doubt.entry(table).or_default();
+        *in_doubt = version.max(*in_doubt);
     }
 
     pub(super) fn close(&mut self, cx: &mut Context) {
@@ -255,40 +273,48 @@ impl TableCalls {
     }
 }
 
-impl Stage {
-    fn is_change(&self) -> bool {
-        matches!(self, Self::SetRate(..) | Self::Edit(..) | Self::Drop(_) | Self::DropAtFirstLevel(_))
-    }
-}
-
 impl Call {
-    /// With a map in which the table is no longer the `old` one that the edit was for.
-    fn conclude_edit(
-        &self,
-        cx: &mut Context,
-        old: &Table,
-        edit: &TableEdit,
-    ) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
-        let (now, is_for_version) = (present(cx, old), matches!(self.what, TableCall::EditVersion(..)));
-        let shows = now.as_ref().is_ok_and(|it| edit.shows_in(it));
-        match (self.copies.fate(now.as_ref().ok().map(|it| it.version), shows), now) {
-            (Fate::Ignored, _) if is_for_version => Break(Ok(Vec::new())),
-            (_, Err(error)) if !is_for_version => Break(Err(error)),
-            (Fate::Unknown, _) => Break(Err(overtaken())),
-            // To decide again could drop a table that has since taken the name.
-            (Fate::Ignored, Ok(table)) if !shows => Continue(Stage::Edit(table, edit.clone())),
-            (_, now) => Break(Ok(adopt(cx, now.unwrap_or_else(|_| old.clone())))),
+    /// With a map in which the edit is no longer current.
+    fn conclude_edit(&self, cx: &mut Context) -> Result<Vec<Table>, Error> {
+        let TableCall::Edit(old, keyed) = &self.what else { return Ok(Vec::new()) };
+        let (now, shows) = (present(cx, old).ok(), keyed.edit.shows_for(old, known(cx)));
+        let fate = match keyed.edit {
+            // Nobody can undo a drop, so the map tells all that matters of it.
+            TableEdit::Drop => {
+                if shows {
+                    Fate::Applied
+                } else {
+                    Fate::Ignored
+                }
+            }
+            // A rival's swap shows too, and only the answer to a request with the key tells the two apart.
+            _ if keyed.edit.is_swap() && keyed.has_key_at(self.level) => self.copies.fate(None, false),
+            _ => self.copies.fate(now.as_ref().map(|it| it.version), shows),
+        };
+        match fate {
+            Fate::Ignored => Ok(Vec::new()),
+            Fate::Unknown => Err(overtaken()),
+            Fate::Applied => {
+                let gone = Table { version: known(cx).version, ..old.clone() };
+                Ok(adopt(cx, now.unwrap_or(gone)))
+            }
         }
     }
 
     /// With the latest map: the next stage, or else the call's result.
-    fn decide(
-        &self,
-        cx: &mut Context,
-        in_doubt: &BTreeMap<TableId, u64>,
-    ) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
-        if let TableCall::SetRate(table, rate) = &self.what {
-            return match present(cx, table) {
+    fn decide(&self, cx: &mut Context, in_doubt: &BTreeMap<TableId, u64>) -> Step {
+        match &self.what {
+            TableCall::Create(name, spec) => match resolve(known(cx), name) {
+                Err(Error::NoSuchTable(_)) => Continue(Stage::Create(name.clone(), *spec)),
+                found => {
+                    Break(found.and_then(|table| check_definition(table, spec).map(|()| vec![table.clone()])))
+                }
+            },
+            TableCall::CreateMissing(tables) => self.create_missing(known(cx), tables),
+            TableCall::Open(name) => Break(resolve(known(cx), name).map(|table| vec![table.clone()])),
+            TableCall::List => Break(Ok(known(cx).visible().cloned().collect())),
+            TableCall::Release(name) => Continue(Stage::Release(name.clone())),
+            TableCall::SetRate(table, rate) => match present(cx, table) {
                 Ok(table)
                     if table.rate.lr != rate.lr
                         || (table.has_old_rate() && rate.is_chosen)
@@ -297,65 +323,46 @@ impl Call {
                     Continue(Stage::SetRate(table, *rate))
                 }
                 same => Break(same.map(|table| adopt(cx, table))),
-            };
+            },
+            TableCall::Edit(_, edit) => Continue(Stage::Edit(edit.clone())),
+            TableCall::WriterForgotten(name) => Continue(Stage::WriterForgotten(name.clone())),
         }
-        if let TableCall::WriterForgotten(name) = &self.what {
-            return Continue(Stage::WriterForgotten(name.clone()));
+    }
+
+    fn create_missing(&self, known: &TableSet, wanted: &[(String, TableSpec)]) -> Step {
+        let by_name = BTreeMap::from_iter(known.visible().map(|table| (&table.name, table)));
+        let missing = wanted.iter().filter(|(name, _)| !by_name.contains_key(name));
+        let missing = Vec::from_iter(missing.take(Op::MAX_CREATED_TABLES).cloned());
+        if let Some((name, _)) = missing.iter().find(|(name, _)| known.formerly_named(name).is_some()) {
+            return Break(resolve(known, name).map(|_| Vec::new()));
         }
-        if let TableCall::EditVersion(table, edit) = &self.what {
-            return match present(cx, table) {
-                Ok(now) if now.version == table.version => Continue(Stage::Edit(now, edit.clone())),
-                _ if edit.is_keyed() => Continue(Stage::Edit(table.clone(), edit.clone())),
-                _ => Break(Ok(Vec::new())),
-            };
-        }
-        if let TableCall::Edit(table, edit) = &self.what {
-            return match present(cx, table) {
-                Ok(table) => Continue(Stage::Edit(table, edit.clone())),
-                Err(error) => Break(Err(error)),
-            };
-        }
-        let (TableCall::Create(name, _) | TableCall::Open(name) | TableCall::Drop(name)) = &self.what else {
-            return Break(Ok(cx
-                .map
-                .current
-                .as_ref()
-                .map_or(Vec::new(), |map| map.tables.visible().cloned().collect())));
-        };
-        let renamed = cx.map.current.as_ref().and_then(|map| map.tables.formerly_named(name)).cloned();
-        match (&self.what, named(cx, name), renamed) {
-            (TableCall::Drop(_), Some(table), _) => Continue(Stage::Drop(table)),
-            (_, Some(table), _) => Break(self.what.opens(table)),
-            (TableCall::Drop(_), None, Some(table)) => {
-                Continue(Stage::Edit(table, TableEdit::Free(name.clone())))
+        match missing.first() {
+            None => Break(Ok(wanted.iter().map(|(name, _)| by_name[name].clone()).collect())),
+            Some((name, spec)) if self.level < Level::THIRD || missing.len() == 1 => {
+                Continue(Stage::Create(name.clone(), *spec))
             }
-            (_, None, Some(table)) => Break(Err(Error::TableRenamed { old: name.clone(), new: table.name })),
-            (TableCall::Create(_, spec), None, None) => Continue(Stage::Create(name.clone(), *spec)),
-            (TableCall::Drop(_), None, None) => Continue(Stage::Release(name.clone())),
-            (_, None, None) => Break(Err(Error::NoSuchTable(name.clone()))),
+            Some(_) => Continue(Stage::CreateMany(missing)),
         }
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
         let before = self.asking.attempt;
         let next = self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
-            Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) | Stage::Edited(..) => {
+            Stage::Look | Stage::RateSet(_) | Stage::Edited(_) => {
                 Op::LatestWorkerMap { known: cx.map.known() }
             }
             Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: Box::new(*spec) },
-            Stage::Edit(table, edit) => {
-                Op::EditTable { id: table.id, version: table.version, edit: edit.clone() }
-            }
-            Stage::Drop(table) => {
-                Op::EditTable { id: table.id, version: table.version, edit: TableEdit::Drop }
-            }
+            Stage::CreateMany(tables) => Op::CreateTables(tables.clone()),
+            Stage::Edit(edit) => edit.request(self.level),
             Stage::Release(name) => Op::Restore(RestoreStep::Release { name: name.clone() }),
             Stage::WriterForgotten(name) => Op::WriterForgotten { name: name.clone() },
-            Stage::DropAtFirstLevel(table) => Op::DropTable { id: table.id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         });
-        if self.stage.is_change() && self.asking.attempt != before {
-            self.copies.note_sent(self.asking.attempt);
+        match &self.stage {
+            _ if self.asking.attempt == before => {}
+            Stage::SetRate(..) => self.copies.note_sent(self.asking.attempt, false),
+            Stage::Edit(it) => self.copies.note_sent(self.asking.attempt, it.has_key_at(self.level)),
+            _ => {}
         }
         next
     }
@@ -366,22 +373,17 @@ fn overtaken() -> Error {
     Error::Unavailable(vec![Outage { shard: ShardId::CATALOG, reason: reason.into() }])
 }
 
+fn known(cx: &Context) -> &TableSet {
+    &cx.map.current.as_ref().expect("no call begins without a map").tables
+}
+
 /// The table as the client's map has it now.
 fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
-    let known = &cx.map.current.as_ref().expect("no call begins without a map").tables;
-    known
-        .get(table.id)
-        .filter(|it| it.staged.is_none())
-        .cloned()
-        .ok_or_else(|| Error::of_missing(table, known))
+    known(cx).in_place(table.id).cloned().ok_or_else(|| Error::of_missing(table, known(cx)))
 }
 
 /// Makes the client's later requests wait for this version of the table.
 fn adopt(cx: &mut Context, table: Table) -> Vec<Table> {
     cx.map.own_tables_version = cx.map.own_tables_version.max(table.version);
     vec![table]
-}
-
-fn named(cx: &Context, name: &str) -> Option<Table> {
-    cx.map.current.as_ref()?.tables.named(name).cloned()
 }

@@ -10,18 +10,19 @@ mod handles;
 mod home;
 mod link;
 mod matrices;
-mod names;
 mod panics;
-mod renames;
+mod probes;
 mod seeds;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 mod wires;
 mod writers;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
@@ -46,6 +47,8 @@ use crate::{
 const INIT_GRACE: Duration = Duration::from_secs(1);
 /// How long `close` waits for sessions to end. One that stays open only takes up a little room.
 const GOODBYE: Duration = Duration::from_millis(250);
+/// How long a call waits for the catalog, if it can do without.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How to reach a cluster.
 #[derive(Clone)]
@@ -77,7 +80,8 @@ pub struct Client {
     callers: Arc<[Caller]>,
     /// See [`Client::under_name`].
     writer: Option<Arc<WriterTag>>,
-    renames: Arc<renames::Renames>,
+    unfinished: Arc<unfinished::Unfinished>,
+    has_heard_catalog: Arc<AtomicBool>,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -109,8 +113,16 @@ impl Client {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
         let owner = Arc::new(Owner(Driver::start(config, credentials)));
-        let (client, started) =
-            (Self { owner, callers: Arc::default(), writer: None, renames: Arc::default() }, Instant::now());
+        let (client, started) = (
+            Self {
+                owner,
+                callers: Arc::default(),
+                writer: None,
+                unfinished: Arc::default(),
+                has_heard_catalog: Arc::default(),
+            },
+            Instant::now(),
+        );
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
@@ -152,6 +164,11 @@ impl Client {
         self.driver().map()
     }
 
+    /// Until then the map is from any node, and may list tables that were dropped or renamed long ago.
+    pub fn has_heard_catalog(&self) -> bool {
+        self.has_heard_catalog.load(Ordering::Relaxed)
+    }
+
     /// Waits for the map that a node has [shown](Rows::map_version). That is `None` if it does not come in time.
     pub async fn map_as_of(&self, version: u64, timeout: Duration) -> Result<Option<Arc<WorkerMap>>, Error> {
         let check = |state: &mut State, _, is_late: bool| {
@@ -189,7 +206,34 @@ impl Client {
 
     /// Creates the table, or opens it if it has this definition.
     pub async fn create_table(&self, name: &str, spec: TableSpec, timeout: Duration) -> Result<Table, Error> {
-        Ok(self.ask_catalog(TableCall::Create(name.into(), spec), timeout).await?.remove(0))
+        let table = self.ask_catalog(TableCall::Create(name.into(), spec), timeout).await?.remove(0);
+        self.unfinished.note_created(name);
+        Ok(table)
+    }
+
+    /// Creates those of the tables that do not exist, with a few requests. Returns all in their order, whatever their definitions.
+    pub async fn create_missing(
+        &self,
+        tables: Vec<(String, TableSpec)>,
+        timeout: Duration,
+    ) -> Result<Vec<Table>, Error> {
+        let tables = self.ask_catalog(TableCall::CreateMissing(tables), timeout).await?;
+        tables.iter().for_each(|table| self.unfinished.note_created(&table.name));
+        Ok(tables)
+    }
+
+    /// Opens a table that exists. Only the catalog knows which has the name, so this fails while that is down.
+    pub async fn open_table(&self, name: &str, timeout: Duration) -> Result<Table, Error> {
+        Ok(self.ask_catalog(TableCall::Open(name.into()), timeout).await?.remove(0))
+    }
+
+    /// [What the table stands for](embedps_table::TableSet::present) now or, while the catalog is silent, in the client's map.
+    pub async fn present_table(&self, table: &Table, timeout: Duration) -> Result<Table, Error> {
+        match self.tables(timeout.min(CATALOG_PATIENCE)).await {
+            Ok(_) | Err(Error::Unavailable(_)) => {}
+            Err(error) => return Err(error),
+        }
+        self.map().tables.present(table).cloned().ok_or_else(|| Error::TableDropped(table.name.clone()))
     }
 
     /// All tables, oldest first.
@@ -351,7 +395,9 @@ impl Client {
     }
 
     async fn ask_catalog(&self, what: TableCall, timeout: Duration) -> Result<Vec<Table>, Error> {
-        self.driver().ask_catalog(what, timeout).await
+        let result = self.driver().ask_catalog(what, timeout).await;
+        self.has_heard_catalog.fetch_or(result.is_ok(), Ordering::Relaxed);
+        result
     }
 
     async fn push(

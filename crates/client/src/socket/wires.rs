@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::Client;
 use super::driver::{State, Waiter};
 use super::edits::countdown;
-use crate::TableCall;
+use crate::{Keys, Skip, TableCall};
 
 /// A client that has heard nothing for so long has paused.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -39,7 +39,10 @@ impl Client {
         let patience = PATIENCE.min(timeout / 2);
         let from_shard = async {
             sleep(CATALOG_PATIENCE).await;
-            self.map_by_shards(table, &[0], patience).await
+            let rows =
+                self.prefetch(&[Keys { table, ids: &[0] }], Skip::Unavailable, patience).ok()?.await.ok()?;
+            let version = rows.available(0).contains(&true).then(|| rows.map_version())?;
+            self.map_as_of(version, patience).await.ok()?
         };
         let is_answered = tokio::select! {
             tables = self.tables(patience) => tables.is_ok(),

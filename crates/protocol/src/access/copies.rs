@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use embedps_table::{Optimizer, Table, TableEdit, TableId, TableSet};
 
 use super::Admission;
-use crate::{Decline, WriterTag};
+use crate::{Decline, Op, WriterTag};
 
 /// That of a copy.
 pub const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
@@ -44,9 +44,17 @@ pub fn is_made_by_follower(table: &Table) -> bool {
     table.former_names.iter().any(|former| is_draft_name(former, &table.name)) && is_frozen(table)
 }
 
+/// The table, its version and the edit, in the request of any level.
+pub(super) fn edit_in(op: &Op) -> Option<(TableId, u64, &TableEdit)> {
+    if let Op::KeyedEdit(keyed) = op {
+        return Some((keyed.id, keyed.version, &keyed.edit));
+    }
+    if let Op::EditTable { id, version, edit } = op { Some((*id, *version, edit)) } else { None }
+}
+
 /// `None` unless the edit is one of a follower's. It takes effect only on this version of the table, which is the one that is judged.
 pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableSet) -> Option<Admission> {
-    if !matches!(edit, TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::Drop) {
+    if matches!(edit, TableEdit::Alter(_) | TableEdit::Free(_)) {
         return None;
     } else if version.max(id.0) > tables.version {
         return Some(Break(Err(Decline::Behind)));
@@ -55,11 +63,13 @@ pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableS
     let Some(table) = tables.get(id).filter(|it| it.version == version) else { return Some(Continue(())) };
     let is_allowed = match edit {
         TableEdit::Rename(name) => is_draft_of(table, name) && tables.formerly_named(name).is_none(),
-        TableEdit::SwapWith(draft) => is_made_by_follower(table) && is_draft_name(draft, &table.name),
+        TableEdit::SwapWith(draft) | TableEdit::KeyedSwap { name: draft, .. } => {
+            is_made_by_follower(table) && is_draft_name(draft, &table.name)
+        }
         TableEdit::Drop => {
             is_made_by_follower(table) || (drafted_name(&table.name).is_some() && is_frozen(table))
         }
-        TableEdit::Alter(_) | TableEdit::Free(_) | TableEdit::KeyedSwap { .. } => false,
+        TableEdit::Alter(_) | TableEdit::Free(_) => false,
     };
     is_allowed.then_some(Continue(()))
 }

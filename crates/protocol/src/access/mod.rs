@@ -43,8 +43,9 @@ impl Access {
     pub fn admit(&self, op: &mut Op, map: impl FnOnce() -> Option<Arc<ClusterMap>>) -> Admission {
         let needed = op.needs(self.prefix.is_some());
         if self.role < needed {
-            if let (Role::Train, Op::EditTable { id, version, edit }) = (self.role, &*op)
-                && let Some(admission) = map().and_then(|map| copies::admit(*id, *version, edit, &map.tables))
+            if self.role == Role::Train
+                && let Some((id, version, edit)) = copies::edit_in(op)
+                && let Some(admission) = map().and_then(|map| copies::admit(id, version, edit, &map.tables))
             {
                 return admission;
             }

@@ -12,7 +12,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_table::{TableId, TableSet, batch};
+use embedps_table::{TableEdit, TableId, TableSet, batch};
 use serde::{Deserialize, Serialize};
 
 use super::{Admission, Team, refuse};
@@ -60,6 +60,8 @@ impl Prefix {
         | Op::EditTable { version, .. } = *op
         {
             version
+        } else if let Op::KeyedEdit(edit) = op {
+            edit.version
         } else {
             0
         };
@@ -80,16 +82,15 @@ impl Prefix {
                 within.load(*key)
             }
             Op::CreateTable { name, .. } => within.name(name),
+            Op::CreateTables(tables) => tables.iter().try_for_each(|(name, _)| within.name(name)),
             Op::WriterForgotten { name } => within.name(name),
             Op::SetRate { id, .. } => within.table(*id),
             Op::DropTable { id } => {
                 within.table(*id)?;
                 tables.get(*id).and_then(|it| it.staged).into_iter().try_for_each(|key| within.load(key))
             }
-            Op::EditTable { id, edit, .. } => {
-                within.table(*id)?;
-                edit.other_name().into_iter().try_for_each(|name| within.name(name))
-            }
+            Op::EditTable { id, edit, .. } => within.edit(*id, edit),
+            Op::KeyedEdit(keyed) => within.edit(keyed.id, &keyed.edit),
             Op::Cut { step: CutStep::Take { tables, .. }, .. } => {
                 tables.iter().try_for_each(|id| within.table(*id))
             }
@@ -168,6 +169,11 @@ impl Within<'_> {
     fn table(&self, id: TableId) -> Admission {
         self.await_owner(id)?;
         self.require(self.prefix.has(id, self.tables) || self.tables.has_dropped(id), "the table")
+    }
+
+    fn edit(&self, id: TableId, edit: &TableEdit) -> Admission {
+        self.table(id)?;
+        edit.other_name().into_iter().try_for_each(|name| self.name(name))
     }
 
     fn read(&self, id: TableId) -> Admission {
@@ -267,6 +273,7 @@ impl Within<'_> {
             }
             RestoreStep::Finish { key }
             | RestoreStep::FinishAsNew { key }
+            | RestoreStep::Replace { key, .. }
             | RestoreStep::Abandon { key }
             | RestoreStep::Renew { key } => self.load(*key),
             RestoreStep::Vacate { id, .. } => self.table(*id),

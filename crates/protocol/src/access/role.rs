@@ -57,6 +57,7 @@ impl Op {
             Self::Writers { op: WriterOp::Raise { .. }, .. }
             | Self::DropTable { .. }
             | Self::EditTable { .. }
+            | Self::KeyedEdit(_)
             | Self::Restore(_)
             | Self::MarkLoaded { .. }
             | Self::AwaitTables { .. } => Kind::Manage,
@@ -67,6 +68,7 @@ impl Op {
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }
             | Self::CreateTable { .. }
+            | Self::CreateTables(_)
             | Self::Cut { .. }
             | Self::CutWriters { .. }
             | Self::CutOrigin { .. }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, Level, NodeState, Prefix, Refusal, RestoreStep,
-    Ruling, SplitChange, Team,
+    Address, Answer, Change, ClusterMap, Command, Decline, KeyedEdit, Level, NodeState, Op, Prefix, Refusal,
+    RestoreStep, Ruling, SplitChange, Team,
 };
 use embedps_table::{TableEdit, TableId, TableSpec};
 
@@ -38,10 +38,35 @@ pub(crate) struct Requests<'a> {
 }
 
 impl Requests<'_> {
-    pub(crate) fn create_table(self, name: String, spec: TableSpec) -> Checked {
-        let is_new = self.map.tables.named(&name).is_none();
+    pub(crate) fn create_table(mut self, name: String, spec: TableSpec) -> Checked {
+        self.admit_table(&name, &spec)?;
+        add(Change::CreateTable(name, spec))
+    }
+
+    /// All workers of a job ask for the same tables at once. Only one request enters the log, and the others then find them there.
+    pub(crate) fn create_tables(mut self, mut tables: Vec<(String, TableSpec)>) -> Checked {
+        if tables.len() > Op::MAX_CREATED_TABLES {
+            return Break(Ok(invalid(format!(
+                "one request creates at most {} tables",
+                Op::MAX_CREATED_TABLES
+            ))));
+        }
+        let Some(map) = self.settled_map else {
+            return Break(Err(if self.leads { Decline::Busy } else { Decline::NotLeader }));
+        };
+        tables.retain(|(name, _)| map.tables.named(name).is_none());
+        if tables.is_empty() {
+            return Break(Ok(Answer::Done));
+        }
+        self.map = map;
+        tables.iter().try_for_each(|(name, spec)| self.admit_table(name, spec))?;
+        Continue(Command::CreateTables(tables))
+    }
+
+    fn admit_table(&mut self, name: &str, spec: &TableSpec) -> Checked<()> {
+        let is_new = self.map.tables.named(name).is_none();
         // A worker that restarts would train on an empty table, and take the room that was made for the restore.
-        if self.applied_map.unwrap_or(self.map).tables.awaits_restore(&name) {
+        if self.applied_map.unwrap_or(self.map).tables.awaits_restore(name) {
             return Break(Err(Decline::Busy));
         }
         if self.memory.out_of_memory && is_new {
@@ -53,13 +78,12 @@ impl Requests<'_> {
                 Ok(Answer::Refused(Refusal::OutOfMemory))
             });
         }
-        require(check_table(&name, &spec))?;
-        let change = Change::CreateTable(name.clone(), spec);
+        require(check_table(name, spec))?;
         if is_new {
-            self.check_bounds(&change)?;
-            self.reserve(&format!("create table {name:?}"), |all, case| all.define(case, &name, &spec))?;
+            self.check_bounds(&Change::CreateTable(name.into(), *spec))?;
+            self.reserve(&format!("create table {name:?}"), |all, case| all.define(case, name, spec))?;
         }
-        add(change)
+        Continue(())
     }
 
     /// The log has the last word. But a change that it will refuse must not hold room meanwhile, and at level 1 it checks less.
@@ -77,7 +101,7 @@ impl Requests<'_> {
         add(change)
     }
 
-    pub(crate) fn rule(self, tables_version: u64, ruling: Ruling) -> Checked {
+    pub(crate) fn rule(mut self, tables_version: u64, ruling: Ruling) -> Checked {
         // It would pass the checks for having no effect, and might have one by the time that it is applied.
         if self.applied_map.is_some_and(|map| tables_version > map.tables.version) {
             return Break(Err(Decline::Behind));
@@ -93,9 +117,9 @@ impl Requests<'_> {
     }
 
     /// `what` says what cannot be done if there is no room.
-    fn reserve(self, what: &str, ask: impl FnOnce(&mut Reservations, Case) -> Verdict) -> Checked<()> {
-        let Self { env, map, connection, table_bytes, .. } = self;
-        let Some((reservations, roster)) = self.steward.map(Steward::reservations) else {
+    fn reserve(&mut self, what: &str, ask: impl FnOnce(&mut Reservations, Case) -> Verdict) -> Checked<()> {
+        let Self { env, map, connection, table_bytes, .. } = *self;
+        let Some((reservations, roster)) = self.steward.as_deref_mut().map(Steward::reservations) else {
             return if self.leads { Break(Err(Decline::Busy)) } else { Continue(()) };
         };
         match ask(reservations, Case { env, map, roster, connection, table_bytes }) {
@@ -114,7 +138,19 @@ impl Requests<'_> {
         Self { map, ..self }.reserve("put the tables in place", |all, case| all.place(case, key, team))
     }
 
-    pub(crate) fn edit_table(self, id: TableId, version: u64, edit: TableEdit) -> Checked {
+    /// Only the log can say what became of one that is outdated, and that one needs no room.
+    pub(crate) fn keyed_edit(self, keyed: Box<KeyedEdit>) -> Checked {
+        require(keyed.edit.other_name().map_or(Ok(()), check_name))?;
+        let Some(map) = self.applied_map else {
+            return Break(Err(if self.leads { Decline::Busy } else { Decline::NotLeader }));
+        };
+        if keyed.is_current(&map.tables) {
+            self.edit_table(keyed.id, keyed.version, keyed.edit.clone())?;
+        }
+        Continue(Command::KeyedEdit(keyed))
+    }
+
+    pub(crate) fn edit_table(mut self, id: TableId, version: u64, edit: TableEdit) -> Checked {
         if edit == TableEdit::Drop {
             self.expect_drop_of_version(id, version);
             return Continue(Command::Catalog(vec![Change::EditTable { id, version, edit }]));
@@ -152,7 +188,10 @@ impl Requests<'_> {
             let Some(map) = self.applied_map else { return Break(Err(Decline::Busy)) };
             require(map.vacancy(name).ok_or_else(|| format!("the name {name:?} is not reserved")))?;
         }
-        if let RestoreStep::Finish { key } | RestoreStep::FinishAsNew { key } = step {
+        if let RestoreStep::Finish { key }
+        | RestoreStep::FinishAsNew { key }
+        | RestoreStep::Replace { key, .. } = step
+        {
             self.reserve_for_staged(key)?;
             return edit(Change::Restore(step));
         }

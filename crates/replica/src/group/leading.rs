@@ -217,7 +217,7 @@ impl Replica {
     /// The map, if this replica leads the catalog and neither a change to it nor a halt is under way.
     pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
         let is_change = |entry: &Entry| {
-            matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_) | Command::Halt(_))
+            entry.command.is_judged() || matches!(&entry.command, Command::Catalog(_) | Command::Halt(_))
         };
         self.machine.state().map.as_deref().filter(|_| {
             self.is_in_office() && !self.log().cached_after(self.machine.applied()).any(is_change)

@@ -7,14 +7,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Level, Loss, MapDelta, Position,
-    PushTag, Refusal, SessionId, ShardId, Team, WriterTag,
+    Answer, Change, Claim, Command, Entry, HashRange, History, HistoryAge, Level, Loss, Position, PushTag,
+    Refusal, SessionId, ShardId, Team, WriterTag,
 };
 use embedps_table::{Cursor, Table, TableChanges, TableId, batch, mix};
 
 use super::Machine;
 use crate::RowJob;
-use crate::catalog::check_room;
 use crate::consensus::{Log, is_sound};
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
@@ -174,6 +173,8 @@ impl Machine {
             Command::AddTables(change) => {
                 return Outcome::Other(self.add_tables(step, entry, change));
             }
+            Command::KeyedEdit(edit) => return Outcome::Other(self.apply_keyed_edit(step, entry, edit)),
+            Command::CreateTables(tables) => return Outcome::Other(self.create_tables(step, entry, tables)),
             Command::Record(reports) => {
                 reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
             }
@@ -292,51 +293,6 @@ impl Machine {
         step.out.rows(self.shard, RowJob::ChangeTables { ticket, index, changes, spares_rows });
     }
 
-    /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
-    fn add_tables(&mut self, step: &mut Step, entry: &Entry, change: &Change) -> Answer {
-        if let Some(answer) = self.state.map.as_ref().and_then(|map| self.state.swaps.recall(change, map)) {
-            return answer;
-        }
-        let verdict = self.state.map.as_ref().map_or(Ok(()), |map| {
-            check_room(map, change)?;
-            match map.level {
-                Level::FIRST => map.check_bounds_at_first_level(change),
-                _ => map.check_bounds(change, Team::from_payload(&entry.payload)),
-            }
-        });
-        match verdict {
-            Ok(()) => self.apply_catalog(step, entry.position, std::slice::from_ref(change)),
-            Err(why) => Answer::Refused(Refusal::Invalid(why)),
-        }
-    }
-
-    fn apply_catalog(&mut self, step: &mut Step, to: Position, changes: &[Change]) -> Answer {
-        let Some(map) = &mut self.state.map else { return Answer::Done };
-        let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
-        changes.iter().for_each(|change| self.state.former_nodes.follow(&map.nodes, change));
-        let tables_version = map.tables.version;
-        Arc::make_mut(map).apply(&delta);
-        self.state.updates += 1;
-        step.out.deltas.push(delta);
-        let is_edit = match changes {
-            [Change::EditTable { edit, .. }] => *edit != embedps_table::TableEdit::Drop,
-            other => matches!(other, [Change::SetRate { .. }]),
-        };
-        if is_edit && map.level >= embedps_protocol::Level::SECOND {
-            let is_applied = map.tables.version != tables_version;
-            if is_applied {
-                self.state.swaps.note(&changes[0], map.version);
-            }
-            return Answer::Edited { is_applied };
-        }
-        let created =
-            if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };
-        created.map_or(Answer::Done, |table| Answer::Table {
-            table: table.clone().into(),
-            tables_version: map.tables.version,
-        })
-    }
-
     pub(super) fn begin_applying(&mut self, step: &mut Step, entry: &Entry) -> Ticket {
         let ticket = step.out.ticket();
         self.rows.begin_applying(ticket, entry.cost_bytes());
@@ -379,7 +335,9 @@ fn is_visible(command: &Command) -> bool {
         | Command::Sweep(_)
         | Command::LaggingSweep { .. }
         | Command::Shrink(..)
-        | Command::AddTables(_) => true,
+        | Command::AddTables(_)
+        | Command::KeyedEdit(_)
+        | Command::CreateTables(_) => true,
         Command::Writers { op, .. } => op.is_update(),
         Command::Catalog(changes) => changes.iter().any(is_of_tables),
         _ => false,

@@ -8,16 +8,17 @@ mod ancestors;
 mod ancestry;
 mod apply;
 mod cuts;
+mod edit_keys;
 mod expiry;
 mod fill;
 mod freezing;
 #[cfg(test)]
 mod golden;
 mod load_marks;
+mod map_changes;
 mod room;
 mod row_work;
 mod state;
-mod swaps;
 mod tenancy;
 #[cfg(test)]
 mod tests;
@@ -159,7 +160,7 @@ impl Machine {
         self.state.sessions = Sessions::default();
         self.state.writers.fence_all(position.index);
         // The new map may have undone any swap.
-        self.state.swaps = swaps::Swaps::default();
+        self.state.edit_keys = edit_keys::EditKeys::default();
         map.iter().for_each(|map| self.state.former_nodes.catch_up_with(map));
         self.state.map = map.or(self.state.map.take());
         self.state.note_founding(position.index);

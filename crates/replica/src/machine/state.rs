@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ancestors::Ancestors;
 use super::ancestry::Bounds;
+use super::edit_keys::EditKeys;
 use super::expiry::Holds;
 use super::load_marks::LoadMarks;
-use super::swaps::Swaps;
 use crate::catalog::{FormerNodes, Records};
 use crate::disk::CheckpointHead;
 use crate::push::sessions::Sessions;
@@ -72,7 +72,7 @@ pub(crate) struct State {
     pub(crate) ancestors: Ancestors,
     /// In the catalog's group alone, where they are encoded in the place of a shard's level.
     #[serde(skip)]
-    pub(super) swaps: Swaps,
+    pub(super) edit_keys: EditKeys,
     /// A shard has them from level 3 on.
     #[serde(skip)]
     pub(crate) load_marks: Option<LoadMarks>,
@@ -114,7 +114,7 @@ enum Extension {
     Holding(Level, Option<Claim>, Shrinkings, Holds),
     Writers(Level, Option<Claim>, Shrinkings, Holds, Additions),
     Child(Level, Option<Claim>, Shrinkings, Holds, Option<Additions>, Ancestors),
-    Swaps(Swaps),
+    EditKeys(EditKeys),
 }
 
 impl State {
@@ -158,7 +158,7 @@ impl State {
         let (shrinkings, holds, additions) =
             (self.shrinkings.clone(), self.holds.clone(), self.writers.additions());
         let extension = match (self.level, self.tables_claim, additions) {
-            _ if !self.swaps.is_empty() => Extension::Swaps(self.swaps.clone()),
+            _ if !self.edit_keys.is_empty() => Extension::EditKeys(self.edit_keys.clone()),
             (level, claim, additions) if !self.ancestors.is_empty() => {
                 Extension::Child(level, claim, shrinkings, holds, additions, self.ancestors.clone())
             }
@@ -185,8 +185,8 @@ impl State {
                 Extension::None => (Level::FIRST, None),
                 Extension::TablesClaim(claim) => (Level::FIRST, Some(claim)),
                 Extension::AtLevel(level, claim) => (level, claim),
-                Extension::Swaps(swaps) => {
-                    state.swaps = swaps;
+                Extension::EditKeys(keys) => {
+                    state.edit_keys = keys;
                     (Level::FIRST, None)
                 }
                 Extension::Holding(level, claim, shrinkings, holds) => {

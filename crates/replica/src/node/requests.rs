@@ -110,7 +110,14 @@ impl Node {
         if let Op::Writers { op, .. } = &mut op {
             op.adapt_to(self.cx.levels.active);
         }
+        op.adapt_definitions_to(self.cx.levels.active);
         if op.level() > self.cx.levels.active {
+            // Its client may not reach the leader, and has a request of an earlier level that can be relayed.
+            if asker.route == Route::EntryNode && matches!(op, Op::KeyedEdit(_) | Op::CreateTables(_)) {
+                return Some(Ok(op
+                    .level()
+                    .refuse(&format!("this node is at level {}", self.cx.levels.active))));
+            }
             return self.ask_catalog(map, asker, |it| it.refuse_early(op.level()));
         }
         // A relay of level 1 would pass a team's restore off as an operator's, whose writers have no bound.
@@ -263,6 +270,8 @@ impl Node {
             Op::CreateTable { name, spec } => {
                 return self.ask_catalog(map, asker, |it| it.create_table(name, *spec));
             }
+            Op::CreateTables(tables) => return self.ask_catalog(map, asker, |it| it.create_tables(tables)),
+            Op::KeyedEdit(edit) => return self.ask_catalog(map, asker, |it| it.keyed_edit(edit)),
             Op::Restore(step) => return self.ask_catalog(map, asker, |it| it.restore(step)),
             Op::DropTable { id } => return self.ask_catalog(map, asker, |it| it.drop_table(id)),
             Op::EditTable { id, version, edit } => {

@@ -4,9 +4,12 @@
 //! must stay identical. And each worker has a *dial*, a table that only it edits: it sets `max_gradient`, renames the table, pushes
 //! a larger gradient to a new ID, and must look up just that limit there, whatever became of its earlier edits.
 
+use std::time::Duration;
+
 use embedps_client::{CallId, Error, Gradients, Keys, Output, PullPlan, PushPlan, Skip, TableCall};
+use embedps_protocol::KeyedEdit;
 use embedps_table::{
-    Admission, Alteration, Aspects, Capacity, Init, Optimizer, Table, TableEdit, TableSpec, Wire,
+    Admission, Alteration, Aspects, Capacity, Init, Optimizer, Table, TableEdit, TableSpec, Wire, mix,
 };
 
 use super::steps::{MODEL, ORACLE};
@@ -45,8 +48,18 @@ impl Dial {
     }
 }
 
-fn alter(table: &Table, aspects: Aspects, model: TableSpec) -> TableCall {
-    TableCall::Edit(table.clone(), TableEdit::Alter(Alteration { aspects, model }.into()))
+fn alter(aspects: Aspects, model: TableSpec) -> TableEdit {
+    TableEdit::Alter(Alteration { aspects, model }.into())
+}
+
+impl Worker {
+    /// For the table as the worker's map has it. If that is out of date, the call ends without a table.
+    pub(super) fn edit(&mut self, now: Duration, table: &Table, edit: TableEdit) -> CallId {
+        let map = self.core.map().expect("a table was opened with a map");
+        let (table, key) = (map.tables.latest(table), mix(now.as_nanos() as u64) ^ self.number as u64);
+        let call = TableCall::Edit(table.clone(), KeyedEdit::new(map, table, edit, key).into());
+        self.core.table(self.clock.read(now), call, TABLE_TIMEOUT)
+    }
 }
 
 impl World {
@@ -57,15 +70,15 @@ impl World {
             && self.now < self.alterations_end
         {
             let which = self.dice.pick(&[ORACLE, MODEL, MODEL]);
-            let call = self.draw_alteration(worker.table(which), which == ORACLE);
-            worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT);
+            let table = worker.table(which).clone();
+            worker.edit(self.now, &table, self.draw_alteration(&table, which == ORACLE));
         }
         if worker.dial.call.is_none() {
             self.turn_dial(worker);
         }
     }
 
-    fn draw_alteration(&mut self, table: &Table, is_harmless: bool) -> TableCall {
+    fn draw_alteration(&mut self, table: &Table, is_harmless: bool) -> TableEdit {
         let (dice, scale) = (&mut self.dice, if is_harmless { 1 << 14 } else { 1 });
         let aspects = Aspects {
             optimizer: dice.chance(0.5),
@@ -87,18 +100,18 @@ impl World {
             wire: dice.pick(&[Wire::Float32, Wire::Bfloat16, Wire::Int8]),
             ..table.spec
         };
-        alter(table, aspects, model)
+        alter(aspects, model)
     }
 
     fn turn_dial(&mut self, worker: &mut Worker) {
-        let (now, Worker { core, dial, number, .. }) = (worker.clock.read(self.now), worker);
+        let (now, Worker { core, dial, number, .. }) = (worker.clock.read(self.now), &mut *worker);
         let map = core.map().expect("a step waits for the map").clone();
         let Some(table) = &dial.table else {
             dial.call =
                 Some(core.table(now, TableCall::Create(format!("dial-{number}"), DIAL), TABLE_TIMEOUT));
             return;
         };
-        dial.call = match &mut dial.stage {
+        worker.dial.call = match &mut dial.stage {
             Stage::Alter => {
                 let max_gradient = Some(self.dice.between(1..=GRADIENT - 1) as f32);
                 let model = TableSpec {
@@ -106,11 +119,13 @@ impl World {
                     wire: self.dice.pick(&[Wire::Float32, Wire::Bfloat16]),
                     ..DIAL
                 };
-                Some(core.table(now, alter(table, ALL, model), TABLE_TIMEOUT))
+                let table = table.clone();
+                Some(worker.edit(self.now, &table, alter(ALL, model)))
             }
             Stage::Rename => {
                 let rename = TableEdit::Rename(format!("dial-{number}-{}", self.dice.bits()));
-                Some(core.table(now, TableCall::Edit(table.clone(), rename), TABLE_TIMEOUT))
+                let table = table.clone();
+                Some(worker.edit(self.now, &table, rename))
             }
             Stage::Push(id) => {
                 let plan =
@@ -134,6 +149,7 @@ impl World {
         let Worker { core, dial, .. } = worker;
         dial.call = None;
         match (std::mem::take(&mut dial.stage), output) {
+            (stage, Output::Tables(_, Ok(tables))) if tables.is_empty() => dial.stage = stage,
             (stage, Output::Tables(_, Ok(mut tables))) => {
                 let was_open = dial.table.replace(tables.remove(0)).is_some();
                 dial.stage = match stage {

@@ -10,7 +10,7 @@ mod trials;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embedps_client::{CallId, Core, Error, Output, TableCall};
+use embedps_client::{CallId, Core, Error, Output};
 use embedps_protocol::{Address, Response, ShardId, routing_hash};
 use embedps_table::Table;
 use tracing::{info, trace};
@@ -226,7 +226,8 @@ impl World {
             }
             WorkerEvent::DropScratch if !worker.resting && worker.tables[SCRATCH].is_some() => {
                 self.count("fault: table dropped");
-                worker.core.table(now, TableCall::Drop(TABLES[SCRATCH].0.into()), TABLE_TIMEOUT);
+                let table = worker.table(SCRATCH).clone();
+                worker.edit(self.now, &table, embedps_table::TableEdit::Drop);
             }
             WorkerEvent::Close => {
                 info!("CLOSES");

@@ -1,10 +1,10 @@
 //! Whether a change to a table was applied. It may be made anew only if it surely was not.
 //!
 //! The map cannot tell: another client may have undone the change, or have made the same one. So the catalog says what became
-//! of each copy of the request. One of level 1 does not, and an answer can be lost. A change that shows then passes for
-//! applied, since a second one would do nothing. That is not so for a swap, which therefore has a key.
+//! of each copy of the request, and for one with a key, of all that have it. A change of the rate has none, and before level 3 only
+//! a swap has. If the answer to such a copy is lost, a change that shows passes for applied, since a second one would do nothing.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use embedps_protocol::Refusal;
 
@@ -22,35 +22,35 @@ pub(super) enum Fate {
 pub(super) struct Copies {
     /// Of all tables, before the first was sent.
     tables_version: u64,
-    unanswered: BTreeSet<Attempt>,
+    /// With each, whether it has the key.
+    unanswered: BTreeMap<Attempt, bool>,
     is_applied: bool,
-    is_keyed: bool,
     /// Of one of several. It stands only if the table turns out to be unchanged.
     pub(super) refusal: Option<Refusal>,
 }
 
 impl Copies {
-    pub(super) fn new(tables_version: u64, is_keyed: bool) -> Self {
-        Self { tables_version, is_keyed, ..Self::default() }
+    pub(super) fn new(tables_version: u64) -> Self {
+        Self { tables_version, ..Self::default() }
     }
 
-    pub(super) fn note_sent(&mut self, attempt: Attempt) {
-        self.unanswered.insert(attempt);
+    pub(super) fn note_sent(&mut self, attempt: Attempt, has_key: bool) {
+        self.unanswered.insert(attempt, has_key);
     }
 
-    /// Says whether the answer is to one of them. With a key, it is for them all.
+    /// Says whether the answer is to one of them.
     pub(super) fn hear(&mut self, attempt: Attempt, is_applied: bool) -> bool {
-        let is_own = self.unanswered.remove(&attempt);
-        self.is_applied |= is_own && is_applied;
-        if is_own && self.is_keyed {
-            self.unanswered.clear();
-        }
-        is_own
+        let Some(has_key) = self.unanswered.remove(&attempt) else { return false };
+        self.is_applied |= is_applied;
+        self.unanswered.retain(|_, other_has_key| !(has_key && *other_has_key));
+        true
     }
 
     /// Says whether another copy may have been applied all the same, as before the client's token was narrowed.
+    /// A copy that is too early for the cluster's level is sent again in another form, so nothing is open then.
     pub(super) fn hear_refusal(&mut self, attempt: Attempt, refusal: &Refusal) -> bool {
-        let is_open = self.unanswered.remove(&attempt) && (self.is_applied || !self.unanswered.is_empty());
+        let is_own = self.unanswered.remove(&attempt).is_some();
+        let is_open = is_own && !refusal.is_for_level() && (self.is_applied || !self.unanswered.is_empty());
         if is_open {
             self.refusal = Some(refusal.clone());
         }
@@ -63,9 +63,8 @@ impl Copies {
         match (self.is_applied, self.unanswered.is_empty()) {
             (true, _) => Fate::Applied,
             (_, true) => Fate::Ignored,
-            _ if shows && self.is_keyed => Fate::Unknown,
             _ if shows => Fate::Applied,
-            _ if has_changed_once => Fate::Ignored,
+            _ if has_changed_once && !self.unanswered.values().any(|has_key| *has_key) => Fate::Ignored,
             _ => Fate::Unknown,
         }
     }

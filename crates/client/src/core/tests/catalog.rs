@@ -1,4 +1,5 @@
-use embedps_protocol::{Change, MapDelta};
+use embedps_protocol::{Change, KeyedEdit, MapDelta};
+use embedps_table::TableEdit;
 
 use super::*;
 
@@ -14,6 +15,13 @@ impl Story {
             Some(Output::Tables(_, result)) => result,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// Of table 1.
+    fn edit(&mut self, edit: TableEdit) -> KeyedEdit {
+        let record = KeyedEdit::new(&self.routes(), &table(1, 1), edit, 7);
+        self.ask(TableCall::Edit(table(1, 1), record.clone().into()));
+        record
     }
 
     fn change(&mut self, change: Change) -> Answer {
@@ -62,18 +70,18 @@ fn requests_wait_for_a_table_that_this_client_has_created() {
 #[test]
 fn a_drop_ends_only_when_the_clients_own_map_shows_it() {
     let mut story = Story::new(1, Limits::default());
-    story.ask(TableCall::Drop("t1".into()));
-    let ([look], old_map) = (story.expect(), story.whole_map());
-    story.reply(&look, Ok(old_map.clone()));
+    let (record, old_map) = (story.edit(TableEdit::Drop), story.whole_map());
     let [drop] = story.expect();
-    assert_eq!(drop.1.op, Op::EditTable { id: TableId(1), version: 1, edit: embedps_table::TableEdit::Drop });
-    story.reply(&drop, Ok(Answer::Done));
+    assert_eq!(drop.1.op, Op::KeyedEdit(record.into()));
+    story.reply(&drop, Ok(Answer::Edited { is_applied: true }));
+    let [look] = story.expect();
     story.reply(&look, Ok(old_map));
     assert!(story.ended.is_empty());
 
+    story.wait_ms(100);
     let ([look_again], delta) = (story.expect(), story.change(Change::DropTable(TableId(1))));
     story.reply(&look_again, Ok(delta));
-    assert_eq!(story.tables(), Ok(vec![table(1, 1)]));
+    assert_eq!(story.tables(), Ok(vec![Table { version: 2, ..table(1, 1) }]));
     assert_eq!(story.push(&[0], Skip::Nothing), Err(Error::TableDropped("t1".into())));
 }
 
@@ -88,16 +96,54 @@ fn the_clients_own_map_opens_no_table() {
 }
 
 #[test]
-fn without_a_regrowing_catalog_of_five_no_table_is_opened() {
-    for voters in 2..=4 {
+fn a_change_is_sent_again_as_it_was_and_only_the_catalog_says_what_became_of_it() {
+    for is_applied in [true, false] {
         let mut story = Story::new(1, Limits::default());
-        story.map.settings.replicas = 5;
-        let members = &mut story.map.catalog.members;
-        members.voters.push(Member { id: ReplicaId(4), node: "d".into() });
-        members.voters.truncate(voters);
-        let is_opened = story.routes().saved_table("t1").is_some();
-        assert_eq!(is_opened, voters == 4, "a table that a minority may hold is opened");
+        let record = story.edit(TableEdit::Rename("u".into()));
+        let [lost] = story.expect();
+        // This call's change or a rival's, and then one that undoes it.
+        for (version, name) in [(1, "u"), (2, "t1")] {
+            story.change(Change::EditTable { id: TableId(1), version, edit: TableEdit::Rename(name.into()) });
+        }
+        story.disconnect(&lost.0);
+        story.wait_ms(500);
+        let again = story.take().pop().unwrap();
+        assert_eq!(again.1.op, Op::KeyedEdit(record.into()));
+        story.reply(&again, Ok(Answer::Edited { is_applied }));
+        story.take().iter().for_each(|look| story.reply(look, Ok(story.whole_map())));
+        assert_eq!(story.tables().unwrap().len(), usize::from(is_applied));
     }
+}
+
+#[test]
+fn before_level_3_a_swap_keeps_its_key() {
+    let mut story = Story::new(1, Limits::default());
+    story.edit(TableEdit::SwapWith("t2".into()));
+    let [early] = story.expect();
+    story.reply(&early, Ok(embedps_protocol::Level::THIRD.refuse("it is at level 2")));
+    let [again] = story.expect();
+    assert!(matches!(again.1.op, Op::EditTable { edit: TableEdit::KeyedSwap { key: 7, .. }, .. }));
+}
+
+#[test]
+fn hundreds_of_tables_are_created_with_a_few_requests() {
+    let mut story = Story::new(1, Limits::default());
+    let wanted = Vec::from_iter((1..=200).map(|nth| (format!("t{nth}"), table(1, 1).spec)));
+    story.ask(TableCall::CreateMissing(wanted.clone()));
+    let mut requests = 0;
+    while story.ended.is_empty() {
+        let [request] = story.expect();
+        requests += 1;
+        let Op::CreateTables(tables) = &request.1.op else {
+            story.reply(&request, Ok(story.whole_map()));
+            continue;
+        };
+        story.map.version += 1;
+        tables.iter().for_each(|(name, spec)| story.map.edit(&Change::CreateTable(name.clone(), *spec)));
+        story.reply(&request, Ok(Answer::Done));
+    }
+    assert!(story.tables().unwrap().iter().map(|it| &it.name).eq(wanted.iter().map(|(name, _)| name)));
+    assert_eq!(requests, 9);
 }
 
 #[test]
@@ -175,9 +221,7 @@ fn a_client_without_calls_asks_no_restarted_node_for_the_map() {
 fn a_drop_whose_second_copy_is_refused_fails_only_if_the_first_has_done_nothing() {
     for has_happened in [true, false] {
         let mut story = Story::new(1, Limits::default());
-        story.ask(TableCall::Drop("t1".into()));
-        let [look] = story.expect();
-        story.reply(&look, Ok(story.whole_map()));
+        story.edit(TableEdit::Drop);
         let [lost] = story.expect();
         if has_happened {
             story.change(Change::DropTable(TableId(1)));

@@ -1,6 +1,4 @@
-"""A drop that a stopped shard misses."""
-
-from contextlib import suppress
+"""Only the catalog says what a name stands for, since a shard may have missed any change."""
 
 import pytest
 
@@ -12,7 +10,6 @@ from test_table_races import filled
 
 
 @pytest.mark.isolated
-@pytest.mark.open_bug("A dropped table can be opened beside a shard that is cut off", always=False)
 def test_a_shard_that_returns_cut_off_opens_no_dropped_table(start_cluster: StartCluster) -> None:
     network = Network()
     cluster = start_cluster(6, shards=2, prepare=network.attach)
@@ -26,5 +23,9 @@ def test_a_shard_that_returns_cut_off_opens_no_dropped_table(start_cluster: Star
     network.hide(node for node in cluster.nodes if node not in apart)
     for node in apart:
         node.start()
-    with embedps.connect(apart[0].address, PATIENCE_S) as worker, suppress(embedps.ShardUnavailable):
-        assert worker.table("t", timeout=20) is None, "the dropped table is opened"
+    with embedps.connect(apart[0].address, PATIENCE_S) as worker:
+        with pytest.raises(embedps.ShardUnavailable, match="catalog"):
+            worker.table("t", timeout=10)
+        network.heal()
+        with pytest.raises(embedps.TableNotFound):
+            worker.table("t", timeout=PATIENCE_S)

@@ -110,6 +110,7 @@ lint: .venv/.test
 	CARGO_INCREMENTAL=0 cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
+	$(BIN)/python tests/project/bare_sleeps.py
 	$(BIN)/mypy
 
 fmt: .venv/.test

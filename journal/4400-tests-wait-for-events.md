@@ -37,7 +37,9 @@ staleness, a grace period, the length of an outage, a pace, or a watch that noth
 same durations. Where a sleep was both, such as a lease and then an announcement, the barrier follows it.
 
 Some times still stand for events that nothing shows, such as a push that has reached a leader whose followers are paused. If such an event is
-late, the test passes without its fault, and does not fail.
+late, the test passes without its fault, and does not fail. The tests of recovery, old disks, writers, PyTorch and overload were being rewritten, so their
+56 sleeps only got their reasons. A few of those could be events, such as the wait for the map in `test_tombstones.py`.
+The lint sees neither the scripts that tests hold in strings, nor `tests/promises`, which shares no code with the harness.
 
 **One test never reached its step.** The test of a shard that is recovered during a restore's last step paused the catalog and slept for 3 s.
 A failpoint in that step was not reached in 90 s, because an earlier check of names also needs the catalog. The test had accepted

@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -18,6 +17,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from waiting import elapse
 from web import needs
 
 IDS = np.arange(1000)
@@ -86,7 +86,7 @@ def test_a_read_that_fails_once_at_a_start_deletes_no_log(start_cluster: StartCl
         node.wrapper = failing_reads(node, "1")
         with suppress(AssertionError):  # It may also refuse to start.
             node.start()
-    time.sleep(3)
+    elapse(3, "the time that the nodes run after the failed read")
     for node in cluster.nodes:
         node.kill()
         node.wrapper = []
@@ -182,7 +182,7 @@ def recover_until(cluster: Cluster, node: Node, news: str) -> None:
         try:
             eventually(lambda: re.search(rf"{news}.* shard=0", node.log.read_text()[known:]), news)
             # For whatever it writes then.
-            time.sleep(1)
+            elapse(1, "a watch for its writes")
         finally:
             recover.kill()
 

@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 import urllib.request
 import warnings
 from collections.abc import Callable, Sequence
@@ -15,6 +14,7 @@ import pytest
 
 import embedps
 from cluster import OWN_GROUP, PATIENCE_S, Cluster, Node, StartCluster, eventually, reserve_port
+from waiting import elapse
 from wires import settled_leader, worker
 
 ONE = np.ones((1, 1), np.float32)
@@ -281,7 +281,7 @@ def test_a_push_ends_after_a_rollback_though_the_last_leader_that_it_knew_is_gon
     with worker(cluster) as client:
         table = client.table("counts", dim=2)
         table.push(IDS, MINUS_ONES).result(PATIENCE_S)
-        time.sleep(1)
+        elapse(1, "the time between the push and the rollback")
         for node, disk in disks.items():
             node.power_off()
             node.restore_disk(disk)

@@ -1,7 +1,6 @@
 """Former members return, or `init` runs again. Neither makes a second cluster beside one in reach."""
 
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +15,7 @@ from scenario import assert_holds
 from test_names import Hosts
 from test_recover_plans import reboot_onto, values
 from test_repairs import add, counts
+from waiting import elapse
 
 IDS = np.arange(1000)
 SHORT_GRACE = ["--grace", "2s"]
@@ -54,7 +54,7 @@ def test_former_members_that_have_left_the_list_serve_no_old_rows(start_cluster:
     old_disks, _ = replace_all_nodes(cluster)
     eventually(lambda: len(cluster.status()["nodes"]) == 3, "the former nodes to leave the list")
     reboot_onto(old_disks)
-    time.sleep(15)
+    elapse(15, "the time that the former members are back")
     with suppress(embedps.ShardUnavailable, embedps.ConnectError), embedps.connect(first_address) as client:
         assert set(client.table("counts").pull(IDS, timeout=10).flat) == {2}
 
@@ -67,10 +67,10 @@ def test_former_members_that_took_no_push_halt_nothing(start_cluster: StartClust
     for node in present:
         node.pause()
     reboot_onto(old_disks)
-    time.sleep(5)
+    elapse(5, "the time that only the former members run")
     for node in present:
         node.resume()
-    time.sleep(6)
+    elapse(6, "a watch that no group halts")
     status = cluster.status()
     assert not any(it["halted"] for it in [*status["shards"], status["catalog"]]), status["problems"]
     assert values(cluster, timeout=20) == {2}
@@ -100,7 +100,7 @@ def test_init_right_after_a_sole_seed_has_returned_empty_makes_no_second_cluster
     with ThreadPoolExecutor() as pool:
         again = ["init", "--address", seed.address, "--nodes", "3", "--shards", "4", "--timeout", "30"]
         init = pool.submit(cluster.run, *again, check=False)
-        time.sleep(1)
+        elapse(1, "the time that the other nodes stay paused")
         for node in rest:
             node.resume()
     with embedps.connect(seed.address, timeout=PATIENCE_S) as client:
@@ -147,7 +147,7 @@ def test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_nam
     old.address = old.environment["EMBEDPS_ADDRESS"] = ",".join(it.address for it in old.nodes[:3])
     node.join = new.address
     node.start()
-    time.sleep(5)
+    elapse(5, "the time that both clusters can reach the node")
     done = new.run("init", "--nodes", "3", "--shards", "1", "--timeout", "15", check=False)
     taken = {it["address"]: it["replicas"] for it in old.status()["nodes"] if it["address"] in new.address}
     assert not taken, f"the old cluster has put so many replicas on the new one's nodes: {taken}"
@@ -173,11 +173,11 @@ def test_a_seed_that_restarts_during_init_founds_no_second_cluster(start_cluster
         known = len(late.log.read_text())
         for node in (host, seed, late):
             node.start()
-        time.sleep(3)
+        elapse(3, "the time that the nodes have to meet")
         late.pause()
         with ThreadPoolExecutor() as pool:
             pool.submit(init, host)
-            time.sleep(0.7)
+            elapse(0.7, "the head start of the first init")
             seed.kill()
             late.resume()
         return "joined the cluster" in late.log.read_text()[known:]

@@ -2,13 +2,13 @@
 
 import contextlib
 import os
-import time
 from pathlib import Path
 
 import numpy as np
 
 import embedps
 from cluster import StartCluster, eventually
+from waiting import elapse
 
 DIM = 64
 IDS = np.arange(100)
@@ -59,7 +59,7 @@ def test_one_truncated_log_neither_halts_the_shard_nor_loses_a_push(start_cluste
     a.kill()
     os.truncate(*end)
     a.start()
-    time.sleep(3)
+    elapse(3, "a watch that the shard does not halt")
 
     def outcome() -> str:
         text = cluster.run("status", check=False).stdout

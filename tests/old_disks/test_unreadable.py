@@ -3,7 +3,6 @@
 import re
 import shutil
 import subprocess
-import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -29,6 +28,7 @@ from test_deleting import (
     start_all_and_recover,
     values,
 )
+from waiting import elapse
 
 SMALL_LOG = ["--log-limit", "4MiB"]
 DISK_MIB = 48
@@ -178,7 +178,7 @@ def test_of_five_an_unreadable_log_outlives_the_first_copy(start_cluster: StartC
     source.start()
     recover_until(cluster, unreadable, "copying the shard")
     # The copy takes a few milliseconds, and must not end.
-    time.sleep(2)
+    elapse(2, "far longer than the copy takes")
     source.wipe()
     unreadable.kill()
     unreadable.wrapper = []

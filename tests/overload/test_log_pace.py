@@ -1,7 +1,6 @@
 """The log has room for twice the rows, or else pushes keep to the pace of the checkpoints."""
 
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
 from small_disks import mount
 from test_disk_room import close_quietly, disk_mib
+from waiting import elapse
 
 # A row then takes about a KiB.
 DIM = 256
@@ -46,9 +46,9 @@ def test_pushes_beyond_the_pace_of_a_small_log_cause_no_endless_copies(
 
     with ThreadPoolExecutor(workers) as pool:
         trained = pool.map(train, steps)
-        time.sleep(3)
+        elapse(3, "the workers' head start")
         cluster.nodes[0].pause()
-        time.sleep(4)
+        elapse(4, "the length of the pause")
         cluster.nodes[0].resume()
         list(trained)
     assert cluster.logs(100_000).count("copying the shard") < 2 * 6, (

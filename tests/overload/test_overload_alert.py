@@ -3,7 +3,6 @@
 import re
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -14,6 +13,7 @@ import yaml
 from cluster import PATIENCE_S, ROOT, StartCluster
 from slow_disks import delayed
 from test_regrowth import impatient
+from waiting import elapse
 from web import get, needs, open_http
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
@@ -65,9 +65,9 @@ def test_the_alert_fires_when_workers_wait(start_cluster: StartCluster, tmp_path
         for node in cluster.nodes:
             faults.enter_context(delayed(node, "checkpoints", "pwrite64,write,pwritev,writev", 0.25))
         workers = [pool.submit(work, seed) for seed in range(WORKERS)]
-        time.sleep(WARM_UP_S)
+        elapse(WARM_UP_S, "the workers' warm-up")
         before, first_step = scrape(urls), len(steps)
-        time.sleep(WATCH_S)
+        elapse(WATCH_S, "the span over which the alert is judged")
         after, pace = scrape(urls), (len(steps) - first_step) * STEP_S / WORKERS / WATCH_S
     for worker in workers:
         worker.result()

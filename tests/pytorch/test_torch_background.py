@@ -3,7 +3,6 @@
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,6 +11,7 @@ import pytest
 
 import embedps
 from cluster import Cluster, StartCluster
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -37,7 +37,7 @@ def late_pushes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
 
     def late(*args: Any, **options: Any) -> Any:
         threads.append(threading.current_thread())
-        time.sleep(0.2)
+        elapse(0.2, "how late each push is")
         return send(*args, **options)
 
     monkeypatch.setattr(_Push, "_send", late)
@@ -71,7 +71,7 @@ def test_a_process_that_just_ends_has_pushed(cluster: Cluster, pusher: Embedding
             module(batch).backward()
     """
     subprocess.run([sys.executable, "-c", script], check=True)
-    time.sleep(0.2)
+    elapse(0.2, "the bound on a pull's staleness")
     assert pusher.table.pull([7]).item() == -1
 
 

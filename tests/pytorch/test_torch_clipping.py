@@ -1,6 +1,5 @@
 """What is done to a stand-in's gradient is done to the rows, or refused before any push."""
 
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +10,7 @@ import pytest
 import embedps
 from cluster import Cluster
 from load import STALENESS_S
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -96,7 +96,7 @@ def test_averaging_the_dense_gradients_does_not_scale_the_rows(
     """Two workers have gradients of 2 and 18 for a row each, and `gradient_scale` is a half.
     However the workers average their dense gradients, the rows must move by 1 and 9."""
     on_two_ranks(_average, tmp_path, cluster.address, name, way)
-    time.sleep(1.5 * STALENESS_S)
+    elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     assert counter.table.pull([0, 1]).ravel().tolist() in (pytest.approx([-1, -9]), [0, 0])
 
 
@@ -117,7 +117,7 @@ def test_workers_clip_as_one_process_with_the_whole_batch(
     """Two workers clip to a 2-norm of 1, with `gradient_scale` a half.
     The rows' step must have that norm, as in one process with the whole batch."""
     on_two_ranks(_clip, tmp_path, cluster.address, name, is_same_row)
-    time.sleep(1.5 * STALENESS_S)
+    elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     assert torch.from_numpy(counter.table.pull([0, 1])).norm().item() in (pytest.approx(1, rel=1e-3), 0)
 
 

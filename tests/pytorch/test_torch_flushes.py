@@ -5,7 +5,6 @@ import asyncio
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -19,6 +18,7 @@ from cluster import PATIENCE_S, Cluster, StartCluster
 from embedps._background import _run
 from load import STALENESS_S
 from test_writers import writer
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -44,7 +44,7 @@ def test_a_batch_that_was_never_sent_is_not_passed_over(start_cluster: StartClus
         with suppress(embedps.PushError):
             for batch in batches:
                 if batch == 0:
-                    time.sleep(1)
+                    elapse(1, "the prefetches' head start")
                     node.pause()
                     threading.Timer(3.5, node.resume).start()
                 for _ in range(20):
@@ -88,7 +88,7 @@ def test_threads_that_share_a_writer_keep_their_own_batch_numbers(
                 thread.start()
             thread.join()
             counts = [saved(client, module) for module in modules]
-        time.sleep(1.5 * STALENESS_S)
+        elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     assert counts == [-1, -1]
 
 

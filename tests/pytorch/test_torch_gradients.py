@@ -3,7 +3,6 @@
 Unless a test says otherwise its table has SGD with a rate of 1, so a row is minus the sum of its gradients.
 """
 
-import time
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
@@ -13,6 +12,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from load import STALENESS_S
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -111,7 +111,7 @@ def test_gradients_that_were_cleared_are_never_pushed_under_ddp(
     Rows 0 and 1 must not move, and the step must not raise."""
     table = sums(client, name)
     on_two_ranks(_skip_a_step, tmp_path, cluster.address, name, way)
-    time.sleep(1.5 * STALENESS_S)
+    elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     assert table.pull([0, 1, 3]).ravel().tolist() == [0, 0, -1]
 
 

@@ -1,6 +1,5 @@
 """A prefetch that cannot deliver holds up no lookup, and its rows serve only the batch that they are for."""
 
-import time
 from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path
@@ -13,6 +12,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from load import STALENESS_S
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -49,7 +49,7 @@ def test_a_child_that_is_forked_in_a_prefetch_loop_can_look_up(start_cluster: St
         child = torch.multiprocessing.get_context("fork").Process(target=module, args=[IDS])
         cluster.nodes[0].pause()
         for _ in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
-            time.sleep(0.5)
+            elapse(0.5, "the time that the pull has been under way")
             child.start()
             cluster.nodes[0].resume()
             module(IDS)
@@ -84,7 +84,7 @@ def test_lookups_after_training_are_fresh(client: embedps.Client, pusher: Embedd
     if way == "control":
         del batches
     assert saved(client, pusher) == -3
-    time.sleep(5 * STALENESS_S)
+    elapse(5 * STALENESS_S, "the bound on a pull's staleness")
     with torch.no_grad():
         assert pusher.eval()(IDS).item() == -3
 

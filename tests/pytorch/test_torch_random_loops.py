@@ -6,7 +6,6 @@ weights, norms and loss scales must agree. EMBEDPS_LOOPS sets how many seeds run
 
 import os
 import random
-import time
 from collections.abc import Callable
 from contextlib import nullcontext
 from pathlib import Path
@@ -17,6 +16,7 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster
 from load import STALENESS_S
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -201,7 +201,7 @@ def compare(seed: int, client: embedps.Client, name: str, device: str, workers: 
         client.flush(PATIENCE_S)
         if workers > 1:
             distributed.barrier()
-            time.sleep(1.1 * STALENESS_S)
+            elapse(1.1 * STALENESS_S, "the bound on a pull's staleness")
 
     is_shared = seed % 2 == 0
     tables = [new_table(client, f"{name}-{seed}-{nth}") for nth in (0, 1, 0 if is_shared else 2)]

@@ -6,7 +6,6 @@ Unless a test says otherwise its table has SGD with a rate of 1, so a row is min
 import io
 import math
 import struct
-import time
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -19,6 +18,7 @@ from cluster import PATIENCE_S, Cluster, StartCluster
 from intruder import AS_OWNER
 from load import STALENESS_S
 from raw import EDITED, Raw, frame, var
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -46,7 +46,7 @@ def test_the_rows_rate_does_not_depend_on_what_was_left_in_the_catalog(
             for _ in range(4):
                 step(its, rows)
                 scheduler.step()
-        time.sleep(1.5 * STALENESS_S)
+        elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     module = Embedding(sums(client, name))
     optimizer = SGD(module.parameters(), 0.5)
     if way == "a restore":
@@ -75,7 +75,7 @@ def test_a_rate_that_could_not_be_set_is_set_later(start_cluster: StartCluster, 
         with outage, suppress(embedps.ShardUnavailable, ValueError):
             optimizer.step()
         # A request that timed out may yet be carried out.
-        time.sleep(1)
+        elapse(1, "the time between the failed step and the next")
         with right_or_refused(client, module, -3 * rate):
             for _ in range(3):
                 step(optimizer, module)

@@ -11,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from load import STALENESS_S
 from test_writers import writer
+from waiting import elapse
 
 pytest.importorskip("torch")
 
@@ -26,7 +27,7 @@ def test_batches_count_once_from_backward(
 ) -> None:
     # A thread that sends is then still at work when the next batch has begun.
     wait = _devices.Download.wait
-    monkeypatch.setattr(_devices.Download, "wait", lambda self: time.sleep(0.05) or wait(self))  # type: ignore[func-returns-value]
+    monkeypatch.setattr(_devices.Download, "wait", lambda self: elapse(0.05, "a slow device") or wait(self))
     for batches in range(3), range(1, 5):
         with writer(cluster, name) as worker:
             module = Embedding(sums(worker, name), push_on_backward=way != "step")
@@ -38,7 +39,7 @@ def test_batches_count_once_from_backward(
                         optimizer.step()
                         optimizer.zero_grad()
             assert worker.resume(module.table) == batches.stop, "the batches have lost their numbers"
-    time.sleep(1.5 * STALENESS_S)
+    elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     with cluster.connect() as client:
         assert client.table(name).pull([7]).item() == -11111, "a batch does not count once"
 

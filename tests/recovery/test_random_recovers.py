@@ -32,6 +32,7 @@ from cluster import (
     despite_failed_pushes,
     eventually,
 )
+from waiting import elapse
 
 SEEDS = range(*map(int, os.environ.get("EMBEDPS_TEST_SEEDS", "0..2").split("..")))
 SHARDS, ROUNDS, STEPS = 3, 2, 8
@@ -145,7 +146,7 @@ def disturb(
     else:
         step = "start"
         (node.resume if node.is_running() else node.start)()
-    time.sleep(dice.choice([0, 0.005, 0.03, 0.3, 1]))
+    elapse(dice.choice([0, 0.005, 0.03, 0.3, 1]), "the time between faults")
     return f"{step} {node}"
 
 

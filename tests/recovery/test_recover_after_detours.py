@@ -1,7 +1,5 @@
 """`recover` sees through a writer's name that was used twice, and through a rollback that nobody noticed."""
 
-import time
-
 import numpy as np
 import pytest
 
@@ -10,6 +8,7 @@ from cluster import PATIENCE_S, StartCluster, eventually
 from test_recover_from_snapshot import destroy, first_to_log, snapshot
 from test_recover_plans import IDS, add, counts, reboot_onto, recovering, shard_apart_from_the_catalog, values
 from test_regrowth import MINUS_ONES
+from waiting import elapse
 
 pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
 
@@ -83,6 +82,6 @@ def test_recover_keeps_the_checkpoint_with_the_most_pushes(start_cluster: StartC
     kept.start()
     lost.start()
     eventually(lambda: "embedps recover" in str(cluster.status().get("problems")), "the advice to recover")
-    time.sleep(5)
+    elapse(5, "the time before the operator acts")
     plan = cluster.run("recover", "--yes").stdout
     assert values(cluster) == {103}, f"100 saved pushes that a node had are lost:\n{plan}"

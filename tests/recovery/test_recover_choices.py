@@ -20,6 +20,7 @@ from test_recover_plans import (
     values,
 )
 from test_rollbacks import save
+from waiting import elapse
 
 
 def assert_closed(cluster: Cluster, table: embedps.Table, shard: int) -> None:
@@ -83,7 +84,7 @@ def test_a_closed_shard_has_its_rows_when_its_nodes_return(start_cluster: StartC
     lose_the_catalogs_majority(cluster, catalog)
     assert "LEFT CLOSED" in cluster.run("recover", "--yes", check=False).stdout
     eventually(lambda: cluster.status()["catalog"]["healthy"], "the catalog to be rebuilt")
-    time.sleep(6)  # longer than the grace period
+    elapse(6, "longer than the grace period")
     for node in away:
         node.start()
     assert values(cluster) == {3}
@@ -149,7 +150,7 @@ def test_a_forced_recover_under_load_loses_no_acknowledged_push(
 
     def is_healed() -> bool:
         cluster.run("recover", "--yes", check=False)
-        time.sleep(1)  # so that a leader whose followers have stopped has stepped down
+        elapse(1, "longer than a leader without followers stays in office")
         return bool(cluster.status()["healthy"])
 
     eventually(is_healed, "the shards to serve")

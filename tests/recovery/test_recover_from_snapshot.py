@@ -17,6 +17,7 @@ from snapshots import remote, s3
 from test_deleting import flip_a_byte
 from test_recover_choices import assert_closed, lose_the_catalogs_majority
 from test_recover_plans import IDS, add, counts, recovering, shard_apart_from_the_catalog, values
+from waiting import elapse
 
 __all__ = ["remote", "s3"]  # fixtures
 
@@ -155,10 +156,10 @@ def test_a_fault_during_the_load_shows_no_reader_a_part_of_the_rows(
         destroy(lost)
         with recovering(cluster, "--from", path) as recover:
             node = first_to_log(cluster, moment)
-            time.sleep(0.1 if moment == LOADING else 0)
+            elapse(0.1 if moment == LOADING else 0, "the time that the load has run")
             recover.kill() if fault == "command" else getattr(node, fault)()
             if fault == "pause":
-                time.sleep(6)  # so that a parcel is sent twice
+                elapse(6, "so long that a parcel is sent twice")
                 node.resume()
             elif not node.is_running():
                 node.start()

@@ -21,6 +21,7 @@ from test_recover_plans import (
     shard_apart_from_the_catalog,
     values,
 )
+from waiting import elapse
 
 __all__ = ["follow"]  # a fixture
 
@@ -134,7 +135,7 @@ def test_a_closed_shard_returns_with_nodes_that_were_given_up_for_the_catalog(
     plan = cluster.run("recover", "--yes", check=False).stdout
     assert "LEFT CLOSED" in plan and "Given up" in plan
     eventually(lambda: cluster.status()["catalog"]["healthy"], "the catalog to be rebuilt")
-    time.sleep(6)  # longer than the grace period
+    elapse(6, "longer than the grace period")
     for node in away:
         node.start()
     assert values(cluster) == {3}
@@ -185,7 +186,7 @@ def test_two_forced_runs_amid_moves_lose_no_acknowledged_push(
 
     def is_healed() -> bool:
         cluster.run("recover", "--yes", check=False)
-        time.sleep(1)  # so that a leader whose followers have stopped has stepped down
+        elapse(1, "longer than a leader without followers stays in office")
         return bool(cluster.status()["healthy"])
 
     # The command watches for three seconds before it gives its orders.
@@ -194,7 +195,7 @@ def test_two_forced_runs_amid_moves_lose_no_acknowledged_push(
             recovering(cluster, "--force", "0,1,2,3") as one,
             recovering(cluster, "--force", "0,1,2,3") as other,
         ):
-            time.sleep(delay_s)
+            elapse(delay_s, "the moment at which a node joins")
             cluster.add_node()
             print(*(it.communicate(timeout=2 * PATIENCE_S)[0] for it in (one, other)))
         eventually(is_healed, "the shards to serve")

@@ -19,6 +19,7 @@ import pytest
 import embedps
 from cluster import OWN_GROUP, PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 from test_deleting import flip_a_byte
+from waiting import elapse
 
 IDS = np.arange(1000)
 IN_MEMORY = ["--durability", "memory"]
@@ -379,7 +380,7 @@ def test_two_forced_runs_at_once_and_a_third_lose_no_old_rows(start_cluster: Sta
                 said += one.communicate(timeout=PATIENCE_S)[0]
         os.close(keyboard)
         os.close(terminal)
-        time.sleep(1)
+        elapse(1, "the time before the third run")
         said += cluster.run("recover", "--yes").stdout
         assert values(cluster) == {3}, said
         cluster.wait_settled()
@@ -426,7 +427,7 @@ def test_recover_applies_no_push_that_a_later_leader_has_refused(start_cluster: 
         for node in others:
             node.pause()
         push = table.push(IDS, -ones, PATIENCE_S)
-        time.sleep(1)
+        elapse(1, "the length of the pause")
         for node in cluster.nodes:
             node.kill()
         for node in others:
@@ -485,7 +486,7 @@ def test_recover_of_the_catalog_takes_the_newest_map(start_cluster: StartCluster
     assert before["map_version"] > forgetful_version and all(before["shards"][it]["rows"] for it in sound)
 
     plan = cluster.run("recover", "--yes").stdout
-    time.sleep(3)
+    elapse(3, "a watch that no rows are deleted")
     after = cluster.status()
     assert [after["shards"][it]["rows"] for it in sound] == [before["shards"][it]["rows"] for it in sound], (
         plan
@@ -530,7 +531,7 @@ def test_recover_of_the_catalog_prefers_a_committed_map_to_a_deposed_leaders_log
         node.wipe()
     leader.start()
     plan = cluster.run("recover", "--yes").stdout
-    time.sleep(3)
+    elapse(3, "a watch that no rows are deleted")
     assert all(before) and [cluster.status()["shards"][it]["rows"] for it in sound] == before, plan
 
 

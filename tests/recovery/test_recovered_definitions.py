@@ -1,6 +1,5 @@
 """`recover` of the catalog keeps one line's definitions, and no shard deletes rows for them unconfirmed."""
 
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 from test_rollbacks import save
+from waiting import elapse
 
 IDS = np.arange(20_000)
 Change = Callable[[embedps.Client], object]
@@ -255,10 +255,10 @@ def test_a_node_with_an_old_disk_brings_no_table_back(
         for node in cluster.nodes:
             if node is not lost:
                 node.start()
-        time.sleep(3)
+        elapse(3, "the time before the operator acts")
         cluster.run("recover", "--yes")
         assert [it["name"] for it in cluster.wait_healthy()["tables"]] == ["t"]
         for _ in range(20):
             assert values(table, 0) == {1}
-            time.sleep(0.25)
+            elapse(0.25, "the pace of the pulls")
         assert list(reader.tables(PATIENCE_S)) == ["t"] and values(table, 0) == {1}

@@ -1,6 +1,5 @@
 """A catalog that was rolled back lacks tables, and sound shards keep them all the same."""
 
-import time
 from pathlib import Path
 
 import numpy as np
@@ -8,6 +7,7 @@ import numpy as np
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from test_rollbacks import reboot_onto, save
+from waiting import elapse
 
 IDS = np.arange(1000)
 
@@ -54,7 +54,7 @@ def test_a_catalog_that_was_rolled_back_deletes_no_rows_in_a_sound_shard(start_c
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     eventually(lambda: all(cluster.status()["shards"][it]["healthy"] for it in sound), "the sound shards")
     # The lead goes back to the nodes that the map prefers.
-    time.sleep(8)
+    elapse(8, "a watch that no rows are deleted")
     rows = {it: cluster.status()["shards"][it]["rows"] for it in sound}
     assert sound and all(rows.values()), rows
 

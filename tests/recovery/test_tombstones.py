@@ -1,6 +1,5 @@
 """`recover` brings back no writer that was forgotten, node that was drained, or table that was dropped."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from test_recover_plans import counts
 from test_writers_after_loss import as_writer, held, push
+from waiting import elapse
 
 IN_MEMORY = ["--durability", "memory"]
 
@@ -125,12 +125,12 @@ def test_a_drained_node_returns_drained_after_recover(start_cluster: StartCluste
     drained.stop()
     eventually(lambda: not states(), "the node to leave the map")
     # Until all nodes have that map.
-    time.sleep(2)
+    elapse(2, "several rounds of announcements")
     for node in catalog[:lost]:
         node.wipe()
     for node in catalog[:lost]:
         node.start()
-    time.sleep(3)
+    elapse(3, "the time before the operator acts")
     # It also says that shards on those nodes stay closed.
     cluster.run("recover", "--yes", check=False)
     drained.start()
@@ -159,7 +159,7 @@ def test_a_shards_only_replica_brings_no_table_back_however_old_it_is(start_clus
     for node in cluster.replicas(0):
         node.power_off()
     away.start()
-    time.sleep(3)
+    elapse(3, "the time before the operator acts")
     cluster.run("recover", "--yes", "--force", "all")
     assert [it["name"] for it in cluster.wait_healthy()["tables"]] == ["t"]
 
@@ -176,7 +176,7 @@ def test_a_clone_brings_back_no_writer_that_is_forgotten_meanwhile(start_cluster
         cloning = pool.submit(client.clone_table, "counts", "clone")
         for name in names:
             operator.forget_writer(name, PATIENCE_S)
-            time.sleep(0.2)
+            elapse(0.2, "the pace of the calls")
         if error := cloning.exception():
             assert "nothing was cloned: writer" in str(error)
             client.clone_table("counts", "clone")

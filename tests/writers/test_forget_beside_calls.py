@@ -1,12 +1,12 @@
 """`forget_writer` notices a `recover` during its call, whatever else its client is asked meanwhile."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import embedps
 from cluster import PATIENCE_S, StartCluster
 from test_tombstones import counts, held, train
+from waiting import elapse
 
 
 def test_a_forgotten_names_next_job_skips_no_batch(start_cluster: StartCluster) -> None:
@@ -21,13 +21,13 @@ def test_a_forgotten_names_next_job_skips_no_batch(start_cluster: StartCluster) 
         operator.writers()
         first.pause()
         forgetting = pool.submit(operator.forget_writer, "w", 3 * PATIENCE_S)
-        time.sleep(0.5)
+        elapse(0.5, "the call's head start")
         second.kill()
         first.resume()
-        time.sleep(2)
+        elapse(2, "the time that the first shard is back")
         first.restore_disk(old_disk)
         first.start()
-        time.sleep(2)
+        elapse(2, "the time before the operator acts")
         cluster.run("recover", "--force", "0", "--yes", "--timeout", "10", check=False)
         with suppress(embedps.ShardUnavailable):
             operator.writers(3)

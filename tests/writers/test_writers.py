@@ -19,6 +19,7 @@ import embedps
 import streams
 from cluster import OWN_GROUP, PATIENCE_S, Cluster, StartCluster, eventually
 from load import STALENESS_S
+from waiting import elapse
 
 IDS = np.arange(64)
 ONES = np.ones((len(IDS), 1), np.float32)
@@ -30,7 +31,7 @@ def writer(cluster: Cluster, name: str) -> embedps.Client:
 
 def counts(table: embedps.Table) -> list[float]:
     """How many pushes of `ONES` the rows hold."""
-    time.sleep(1.5 * STALENESS_S)
+    elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
     return sorted(set((-table.pull(IDS, PATIENCE_S)[:, 0]).tolist()))
 
 
@@ -82,7 +83,7 @@ def test_batches_count_once_while_workers_and_servers_are_killed(job: Job) -> No
         old = job.newest[number]
         # With a leader held still, the worker's last batches reach only some of the shards.
         node.pause()
-        time.sleep(dice.uniform(0.0, 0.1))
+        elapse(dice.uniform(0.0, 0.1), "a random moment of the worker's batch")
         old.send_signal(signal.SIGSTOP if turn % 3 == 2 else signal.SIGKILL)
         job.newest[number] = job.start(number)
         for victim in cluster.nodes if turn == 4 else [node]:
@@ -111,7 +112,7 @@ def test_batches_count_once_while_workers_and_servers_are_killed(job: Job) -> No
             {"resume": {"worker": n, "batch": end, "end_ns": time.monotonic_ns()}}
             for n in range(streams.WRITERS)
         ]
-        time.sleep(1.5 * STALENESS_S)
+        elapse(1.5 * STALENESS_S, "the bound on a pull's staleness")
         last.append(streams.read(streams.open_table(client)))
     file = job.folder / "history"
     file.write_text("\n".join([*job.record(), *map(json.dumps, last)]))

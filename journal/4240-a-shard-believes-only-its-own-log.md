@@ -36,6 +36,9 @@ A leader that is given a loaded table without that mark logs `LoadsMissing`, and
 | The shard leaves the table out of its own set. | Every path refuses by itself, but says that the table was dropped. A follower would believe that. |
 | The shard keeps a set of refused tables. | Chosen. A pull tests one empty set. A shard that refuses any table gives no read permits, so its pulls are slower until that is mended. |
 
+The shard parks the table that the load replaced, since those rows are all that it has. It does so only while it has no other parked table, which bounds what a team can take by leaving marks out.
+A parked table whose mark only some shards have is adopted only with `--empty`.
+
 The mark comes before the restore's last check of the shards' histories. A shard that is recovered before the mark fails that check, and one that is recovered from an earlier state afterwards loses the mark.
 
 Level 2 logged no marks, so a shard takes the tables that it has on trust as it reaches level 3. That includes staged ones, whose restore may end a moment later.

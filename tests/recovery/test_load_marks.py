@@ -21,7 +21,7 @@ def read(cluster: Cluster, name: str, timeout: float = 3) -> dict[float, int]:
     return {}
 
 
-@pytest.mark.parametrize("case", ["control", "restore", "clone"])
+@pytest.mark.parametrize("case", ["control", "restore", "clone", "clone_in_the_shorter_line"])
 def test_a_loaded_table_is_never_served_as_initial_values(start_cluster: StartCluster, case: str) -> None:
     """Its rows are 5 at all times. The control's disks are from after the restore."""
     cluster, name = start_cluster(6, shards=2), "copy" if "clone" in case else "counts"
@@ -36,7 +36,7 @@ def test_a_loaded_table_is_never_served_as_initial_values(start_cluster: StartCl
         elif "clone" in case:
             client.clone_table("counts", "copy")
         counts(client, "later")
-    go_back(cluster, old_disks)
+    go_back(cluster, old_disks, new_tables=50 if "shorter" in case else 0)
     assert set(read(cluster, name)) <= {5}
     done = cluster.run("recover", "--yes", "--force", "all", check=False)
     if case == "control":
@@ -79,3 +79,21 @@ def test_only_that_table_is_refused_also_after_a_split(start_cluster: StartClust
             client.clone_table("counts", "copy")
     cluster.wait_healthy()
     assert set(read(cluster, "copy", PATIENCE_S)) == ({0, 5} if way_out == "empty" else {5})
+
+
+def test_the_shard_keeps_the_table_that_a_lost_restore_has_replaced(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(6, shards=2)
+    add(cluster, 5)
+    path = snapshot(cluster)
+    add(cluster, 2)
+    old_disks = save_the_catalogs_nodes(cluster)
+    cluster.run("restore", path)
+    old_shard = go_back(cluster, old_disks)
+    cluster.run("recover", "--yes")
+    eventually(lambda: cluster.status()["parked"], "the shard to park the table")
+    cluster.run("restore", path)
+    cluster.run("tables", "adopt", "counts", "before", "--empty")
+    assert read(cluster, "counts", PATIENCE_S) == {5: len(IDS)}
+    with connected(cluster) as client:
+        table = client.table("before")
+        assert set(tally(table.pull(IDS[table.shard_of(IDS) == old_shard], PATIENCE_S))) == {7}

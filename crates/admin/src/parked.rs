@@ -29,7 +29,7 @@ pub struct ParkedTable {
     pub rows: u64,
     /// All the memory that they take in one replica.
     pub bytes: u64,
-    /// The shards that do not hold it, or could not be asked.
+    /// The shards that do not hold it whole, or could not be asked.
     pub lacking_shards: Vec<ShardId>,
     /// Whether the kept line has dropped or replaced a table with its ID.
     pub was_dropped: bool,
@@ -61,13 +61,20 @@ impl ParkedTable {
                 let tables = &groups.get(&shard)?.foremost()?.tables;
                 tables.iter().find(|(id, _)| *id == table.id).map(|(_, usage)| *usage)
             };
+            // A shard that has parked it in the middle of its restore or clone has only a part of the rows.
+            let is_marked = |shard: ShardId| {
+                Some(groups.get(&shard)?.foremost()?.load_marks.as_ref()?.contains(&table.id))
+            };
+            let is_loaded = map.shard_ids().any(|shard| is_marked(shard) == Some(true));
+            let lacks =
+                |shard: &ShardId| usage(*shard).is_none() || (is_loaded && is_marked(*shard) == Some(false));
             Self {
                 id: table.id.0.to_string(),
                 last_name: table.name.clone(),
                 dim: table.spec.dim,
                 rows: map.shard_ids().filter_map(usage).map(|it| it.rows).sum(),
                 bytes: map.shard_ids().filter_map(usage).map(|it| it.bytes).sum(),
-                lacking_shards: map.shard_ids().filter(|shard| usage(*shard).is_none()).collect(),
+                lacking_shards: map.shard_ids().filter(lacks).collect(),
                 was_dropped: map.tombstones.has_table(table.id),
                 blocks: map.tables.in_place(table.id).map(|it| it.name.clone()),
                 table: table.clone(),
@@ -143,7 +150,7 @@ pub(crate) fn problems(parked: &[ParkedTable], unconfirmed: &[String]) -> Vec<St
 pub(crate) fn warning(parked: &[ParkedTable]) -> Option<String> {
     (!parked.is_empty()).then(|| {
         format!(
-            "`recover` has parked the tables that were {}. Run `embedps tables adopt`, or `drop --parked`",
+            "shards have parked the tables that were {}. Run `embedps tables adopt`, or `drop --parked`",
             quoted(parked.iter().map(|it| &it.last_name).collect())
         )
     })

@@ -66,7 +66,7 @@ pub enum Refusal {
     #[error(
         "the table has rows of a snapshot whose shards disagreed on this writer's position, or since which the \
          writer has gone back, or `recover` has loaded a checkpoint that was damaged or did not record the position, \
-         so some of its batches could count twice or be skipped; \
+         or a shard has missed that the name was forgotten, so some of its batches could count twice or be skipped; \
          call forget_writer(), connect anew, and choose the batch to go on from. If that does not help, the \
          restore left writers out, for lack of room or because they are outside its token's prefix, or the \
          checkpoint did not list them; forget {unlisted:?} too",

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{Claim, ClusterMap, Command, Time, Verdict, WriterOp};
-use embedps_table::TableSet;
+use embedps_table::{Doubt, TableSet};
 
 use crate::machine::State;
 
@@ -104,7 +104,10 @@ impl Tables {
             return None;
         }
         let descends = claim.is_none_or(|claim| map.judge(&claim) != Verdict::Replaced);
-        let next = map.tables_for_shard(tables, descends);
+        let mut next = map.tables_for_shard(tables, descends);
+        for old in state.unreplaced_tables(map, tables) {
+            next.to_mut().put(old.in_doubt(Doubt::Parked));
+        }
         let changes = tables.changes_to(&next);
         let own = match next {
             Cow::Borrowed(_) => None,

@@ -2,12 +2,13 @@
 //!
 //! A shard reaches any version of the tables merely by reading the map, so a version proves nothing. A restore or a clone
 //! therefore logs a mark in every shard, behind its rows, before the catalog puts its tables in place. A shard that is given
-//! such a table without its mark has lost those rows. It refuses that table, where it would otherwise serve initial values.
+//! such a table without its mark has lost those rows. It refuses that table, where it would otherwise serve initial values, and
+//! [parks](embedps_table::Doubt::Parked) the one that it replaced.
 
 use std::collections::BTreeSet;
 
 use embedps_protocol::{ClusterMap, Level, ShardId};
-use embedps_table::{TableId, TableSet};
+use embedps_table::{Table, TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Machine, State};
@@ -51,6 +52,20 @@ impl State {
             |id| self.load_marks.as_ref().map_or(logged.get(id).is_some(), |it| it.loaded.contains(&id));
         let loaded = map.loaded_tables().filter(|_| map.level >= Level::THIRD);
         loaded.map(|table| table.id).filter(|id| !is_marked(*id)).collect()
+    }
+
+    /// The tables that such loads have replaced in the map. Their rows are all that the shard has of them, so it parks them.
+    ///
+    /// It parks none beside others, or a team could take any amount of memory by restores without marks.
+    pub(crate) fn unreplaced_tables<'a>(&self, map: &ClusterMap, logged: &'a TableSet) -> Vec<&'a Table> {
+        let unmarked = self.unmarked_loads(map, logged);
+        if unmarked.is_empty() || logged.tables.iter().any(Table::is_parked) {
+            return Vec::new();
+        }
+        let is_new = |it: &&Table| logged.in_place(it.id).is_none();
+        let heirs = Vec::from_iter(unmarked.iter().filter_map(|id| map.tables.get(*id)).filter(is_new));
+        let has_heir = |old: &Table| heirs.iter().any(|new| new.origin == old.origin || new.name == old.name);
+        logged.visible().filter(|old| map.tables.get(old.id).is_none() && has_heir(old)).collect()
     }
 }
 

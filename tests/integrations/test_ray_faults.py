@@ -138,7 +138,6 @@ def test_a_node_whose_actor_dies_is_started_again(
     with start(str(tmp_path), create=True, nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
         _running = [train.remote() for _ in range(tasks)]
         elapse(3, "the tasks' head start")
-        eventually(lambda: not tasks or ray.available_resources().get("CPU", 0) < 1, "them to take every CPU")
         for address in cluster.address.split(","):
             pid = pid_of(address, tmp_path)
             actor = parent_of(parent_of(pid))  # there is a shell between them

@@ -45,6 +45,9 @@ The lint sees neither the scripts that tests hold in strings, nor `tests/promise
 A failpoint in that step was not reached in 90 s, because an earlier check of names also needs the catalog. The test had accepted
 either outcome "on a loaded machine". It now has both moments as cases, and requires the second to end with the tables in place.
 
+**The conversion itself emptied three Ray tests for a while.** Their tasks called `elapse`, which Ray's workers cannot import, so they held no CPU and
+the tests still passed. A new wait for the CPUs to be taken showed that. It was first mistaken for the error, and taken back.
+
 ## Tests that bound a time
 
 The rule said that no test asserts on speed. Those that do hold a call to its own timeout or to its promise not to wait, or compare a

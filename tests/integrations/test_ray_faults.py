@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import threading
 from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path
@@ -131,13 +132,15 @@ def test_a_node_whose_actor_dies_is_started_again(
 
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
-        elapse(3 * PATIENCE_S, "a task that keeps its CPU for the whole test")
+        # Ray's workers cannot import the harness.
+        threading.Event().wait(3 * PATIENCE_S)
 
     # Otherwise `stop` would wait for a quarter of an hour for an actor that has no CPUs.
     monkeypatch.setattr("embedps.ray._STOP_TIMEOUT_S", 10.0)
     with start(str(tmp_path), create=True, nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
         _running = [train.remote() for _ in range(tasks)]
         elapse(3, "the tasks' head start")
+        eventually(lambda: not tasks or ray.available_resources().get("CPU", 0) < 1, "them to take every CPU")
         for address in cluster.address.split(","):
             pid = pid_of(address, tmp_path)
             actor = parent_of(parent_of(pid))  # there is a shell between them
@@ -176,7 +179,8 @@ def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_it
 ) -> None:
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
-        elapse(3 * PATIENCE_S, "a task that keeps its CPU for the whole test")
+        # Ray's workers cannot import the harness.
+        threading.Event().wait(3 * PATIENCE_S)
 
     with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:
         late = cluster.address.split(",")[0]

@@ -1,5 +1,6 @@
 """Machines that are back in Ray before it has noticed their loss."""
 
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,6 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, eventually
-from waiting import elapse
 
 ray = pytest.importorskip("ray")
 
@@ -32,7 +32,8 @@ def test_machines_whose_raylets_are_restarted_get_their_nodes_back(
 
     @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
     def train() -> None:
-        elapse(3 * PATIENCE_S, "a task that keeps its CPU for the whole test")
+        # Ray's workers cannot import the harness.
+        threading.Event().wait(3 * PATIENCE_S)
 
     retire(machines, machine_of(machines, "127.0.0.6:"))
     with start(str(tmp_path), create=True, nodes=3, port=port) as cluster:

@@ -40,6 +40,7 @@ The command only reserves the parked tables' last names. Without that, a job tha
 - **A table's version seemed to tell a confirmation,** with no new field. But a scheduler's `set_lr` raises it too.
 - **Parking seemed enough when shards are ahead of every map,** as when all logs are lost. Two stories then told running workers that their table was dropped, with no fork at all.
   So a single line is fast-forwarded by the shards' changes, if each provably undoes nothing: a new table, or an edit from the map's own reign or of a table that is as it was created. Otherwise the shards park.
+- **A note among the former names seemed private to shards.** A restore under a reserved name inherited the reservation's note, and every shard refused the restored table.
 - **A map from `init` has no decision at all,** which I took for "unknown". A real cluster then asked needlessly.
 
 ## Splits

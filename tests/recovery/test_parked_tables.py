@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import embedps
@@ -132,3 +133,44 @@ def test_a_table_that_one_line_has_dropped_and_the_other_has_trained(
         cluster.run("recover", "--yes", trained, "--empty")
     with cluster.connect() as client:
         assert [values(client.table("t"), it) for it in (sound, 1 - sound)] == [{0}, {2}]
+
+
+def test_a_snapshot_can_be_restored_under_a_parked_tables_name(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    with (cluster := start_cluster(6, shards=2)).connect() as client:
+        client.table("lost", 1).load(np.full((100, 1), 7))
+        client.snapshot(tmp_path / "snapshot").result(PATIENCE_S)
+        client.drop_table("lost", PATIENCE_S)
+    _, count = park(cluster)
+    cluster.run("restore", str(tmp_path / "snapshot"))
+    with cluster.connect() as client:
+        assert set(client.table("lost").pull(range(100), PATIENCE_S).flat) == {7}
+    assert parked(cluster) == {"lost": count}
+
+
+@pytest.mark.parametrize(
+    "lifetime",
+    [embedps.Lifetime(expire_after=3600), embedps.Lifetime(max_rows=100_000)],
+    ids=["expiry", "bound"],
+)
+def test_a_table_whose_lifetime_is_unconfirmed_is_backed_up_and_cloned_whole(
+    start_cluster: StartCluster, tmp_path: Path, lifetime: embedps.Lifetime
+) -> None:
+    sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))
+    with cluster.connect() as client:
+        fill(client.table("t", 1, lifetime=lifetime), 1 - sound, 2)
+
+    def lift(client: embedps.Client) -> None:
+        (table := client.table("t")).alter(lifetime=embedps.Lifetime(), timeout=PATIENCE_S)
+        fill(table, sound)
+
+    _, bounded = fork(cluster, lift, lambda client: client.table("new", 1, timeout=PATIENCE_S))
+    cluster.run("recover", "--yes", bounded)
+    eventually(lambda: cluster.wait_healthy()["unconfirmed"] == ["t"], "the shard to spare its rows")
+    cluster.run("snapshot", str(tmp_path / "snapshot"))
+    cluster.run("tables", "clone", "t", "clone")
+    cluster.run("restore", str(tmp_path / "snapshot"))
+    with cluster.connect() as client:
+        for table in client.table("t"), client.table("clone"):
+            assert [values(table, it) for it in (sound, 1 - sound)] == [{1}, {2}]

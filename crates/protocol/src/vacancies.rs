@@ -1,4 +1,4 @@
-//! The tables that a restore has dropped to make room, and has yet to replace.
+//! The tables that a restore has dropped to make room, and has yet to replace, and those that `embedps recover` has seen parked.
 //!
 //! Their names stay reserved even if it fails. Otherwise a worker that restarts would create them anew, and train on empty rows.
 
@@ -44,7 +44,9 @@ impl ClusterMap {
             RestoreStep::Begin { key, .. } => {
                 for staged in self.tables.tables.iter_mut().filter(|it| it.staged == Some(*key)) {
                     if let Some(old) = self.vacated.iter().find(|old| old.name == staged.name) {
-                        staged.former_names = old.former_names.iter().chain([&old.name]).cloned().collect();
+                        // A parked table's only former name is the note that says so.
+                        let names = old.former_names.iter().filter(|_| !old.is_parked());
+                        staged.former_names = names.chain([&old.name]).cloned().collect();
                     }
                 }
             }

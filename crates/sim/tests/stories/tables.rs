@@ -122,6 +122,31 @@ fn forget_table_and(
     first: impl FnOnce(&mut World),
     reigns: usize,
 ) {
+    let (table, sound) = recover_two_lines(world, make, first, reigns);
+    if !world.map().unwrap().tables.has_in_place(table.id) {
+        assert!(sound.iter().all(|shard| !has_table(world, *shard, &table)), "a parked table is served");
+        adopt(world, &table);
+    }
+    let later = create(world, "later");
+    for shard in sound {
+        await_tables(world, shard);
+        assert!(has_table(world, shard, &later));
+        assert!(has_table(world, shard, &table), "recover has dropped a table that a shard held");
+    }
+    let map = world.map().unwrap();
+    assert!(
+        map.tables.visible().any(|it| it.id == table.id),
+        "a restored table is staged again, and will be dropped"
+    );
+}
+
+/// Returns the table that was made, and the shards that have followed its line.
+fn recover_two_lines(
+    world: &mut World,
+    make: impl FnOnce(&mut World) -> Table,
+    first: impl FnOnce(&mut World),
+    reigns: usize,
+) -> (Table, Vec<ShardId>) {
     let (catalog, (others, sound)) = (world.voters(ShardId::CATALOG), apart_from_the_catalog(world));
     let disks = save(world, &catalog);
     let table = make(world);
@@ -156,21 +181,7 @@ fn forget_table_and(
     assert!(has_halted(world, ShardId::CATALOG), "the loss goes unnoticed");
 
     world.see_rollback_through();
-    if !world.map().unwrap().tables.has_in_place(table.id) {
-        assert!(sound.iter().all(|shard| !has_table(world, *shard, &table)), "a parked table is served");
-        adopt(world, &table);
-    }
-    let later = create(world, "later");
-    for shard in sound {
-        await_tables(world, shard);
-        assert!(has_table(world, shard, &later));
-        assert!(has_table(world, shard, &table), "recover has dropped a table that a shard held");
-    }
-    let map = world.map().unwrap();
-    assert!(
-        map.tables.visible().any(|it| it.id == table.id),
-        "a restored table is staged again, and will be dropped"
-    );
+    (table, sound)
 }
 
 /// It waits until the catalog has given up a restore of that table, if it takes it for staged.
@@ -204,6 +215,64 @@ fn a_shard_parks_a_table_if_the_operator_keeps_the_other_line() {
     tell(five_nodes, |world| {
         world.kept_line = Some(world.voters(ShardId::CATALOG)[0]);
         go_another_way(world, 0);
+    });
+}
+
+/// Returns a table with three rows in a shard, which has parked it.
+fn park(world: &mut World) -> (Table, ShardId) {
+    world.kept_line = Some(world.voters(ShardId::CATALOG)[0]);
+    let make = |world: &mut World| {
+        let table = create(world, "parked");
+        fill(world, &table, 3);
+        table
+    };
+    let (table, sound) = recover_two_lines(world, make, |_| (), 0);
+    await_tables(world, sound[0]);
+    (table, sound[0])
+}
+
+/// Whether the shard serves the table, and how many rows each of its replicas has.
+fn holding(world: &mut World, shard: ShardId, table: &Table) -> (bool, Vec<u64>) {
+    world.run_for(ms(2000));
+    let rows = |node: &usize| world.replica(*node, shard).unwrap().rows_of(table.id);
+    let rows = world.voters(shard).iter().map(rows).collect();
+    (has_table(world, shard, table), rows)
+}
+
+#[test]
+fn a_shard_parks_a_table_before_an_upgrade_is_finalized() {
+    let stage = |plan: &mut Plan| {
+        five_nodes(plan);
+        plan.limits.levels = Levels::new(1, 2);
+    };
+    tell(stage, |world| {
+        let (table, shard) = park(world);
+        assert_eq!(holding(world, shard, &table), (false, vec![3; 3]));
+    });
+}
+
+/// No seed gives two lines one ID, so an adoption puts the other table into the map.
+#[test]
+fn a_table_with_a_parked_ones_id_gets_none_of_its_rows() {
+    tell(five_nodes, |world| {
+        let (parked, shard) = park(world);
+        let other =
+            Table { name: "other".into(), spec: TableSpec { seed: 1, ..parked.spec }, ..parked.clone() };
+        rule(world, Ruling::Adopt(other.clone().into()));
+        assert_eq!(holding(world, shard, &other), (false, vec![3; 3]), "the two tables are mixed");
+        assert_eq!(world.status().unwrap().parked[0].blocks.as_deref(), Some("other"));
+
+        rule(world, Ruling::Discard(parked.id));
+        assert_eq!(holding(world, shard, &other), (true, vec![0; 3]));
+        let node = world.voters(shard)[0];
+        world.crash(node);
+        world.start(node);
+        world.settle();
+        assert_eq!(
+            holding(world, shard, &other),
+            (true, vec![0; 3]),
+            "a restart brings the parked rows back"
+        );
     });
 }
 

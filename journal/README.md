@@ -110,6 +110,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4280: Calls carry IDs, and only the catalog resolves names](4280-calls-carry-ids.md)
 - [4281: A table remembers which settings were altered](4281-which-settings-were-altered.md)
 - [4282: A catalog of five, and one call for a job's tables](4282-a-catalog-of-five-and-one-call.md)
+- [4283: A snapshot of all tables outlasts a drop](4283-a-backup-outlasts-a-drop.md)
 - [1721: Clones and names](1721-clones-and-names.md)
 - [1850: An hour of new IDs](1850-an-hour-of-new-ids.md)
 - [1851: What a reservation skipped](1851-what-a-reservation-skipped.md)

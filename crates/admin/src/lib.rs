@@ -61,7 +61,7 @@ pub use lately::{EventStatus, HotIdStatus};
 pub use lines::{Line, Lines};
 pub use old_disks::OldDisks;
 pub use outliers::Times;
-pub use pages::{PageRun, Pages};
+pub use pages::{DroppedTables, PageRun, Pages};
 pub use parked::ParkedTable;
 pub use plan::{Force, RecoveryOptions, RecoveryPlan};
 pub use refill::Backup;

@@ -2,12 +2,14 @@
 //!
 //! All shards order a table's rows alike. So when one is split, it and its children go on from the same cursor.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::SignedClaim;
+use embedps_protocol::{Refusal, SignedClaim};
 use embedps_table::batch::Page;
-use embedps_table::{Cursor, Table};
+use embedps_table::{Cursor, Table, TableId};
 
 use crate::{Admin, Error, Owner, Scan};
 
@@ -19,6 +21,22 @@ pub struct Pages<'a> {
     /// The last is being read.
     unread: Vec<Unread>,
     scan: Option<Scan<'a>>,
+    dropped: Option<&'a DroppedTables>,
+}
+
+/// The tables that readings have found to be gone, and so have not read to the end.
+#[derive(Default)]
+pub struct DroppedTables(Mutex<BTreeSet<TableId>>);
+
+impl DroppedTables {
+    /// Whether it is one of them.
+    pub fn contains(&self, id: TableId) -> bool {
+        self.0.lock().expect("nothing panics under it").contains(&id)
+    }
+
+    fn insert(&self, id: TableId) {
+        self.0.lock().expect("nothing panics under it").insert(id);
+    }
 }
 
 struct Unread {
@@ -46,11 +64,20 @@ impl Admin {
     ) -> Pages<'a> {
         let scan = cut.map(|cut| self.scan_cut(owner.map.clone(), owner.shard, cut, patience));
         let unread = Vec::from_iter((!tables.is_empty()).then_some(Unread { owner, nth: 0, hash: 0 }));
-        Pages { admin: self, tables, patience, unread, scan }
+        Pages { admin: self, tables, patience, unread, scan, dropped: None }
     }
 }
 
-impl Pages<'_> {
+impl<'a> Pages<'a> {
+    /// Has it note a table that is gone and go on with the others, where it would otherwise fail.
+    pub fn passing_over(self, dropped: &'a DroppedTables) -> Self {
+        Self { dropped: Some(dropped), ..self }
+    }
+
+    fn is_dropped(&self, table: &Table) -> bool {
+        self.dropped.is_some_and(|it| it.contains(table.id))
+    }
+
     /// The position among the tables, and the cursor's hash, from which rows are still wanted.
     pub fn place(&self) -> (usize, u32) {
         self.unread.iter().map(|it| (it.nth, it.hash)).min().unwrap_or((self.tables.len(), 0))
@@ -59,7 +86,24 @@ impl Pages<'_> {
     /// `None` after the last.
     pub async fn next(&mut self) -> Result<Option<PageRun>, Error> {
         while let Some(Unread { owner, nth, hash }) = self.unread.pop() {
-            let bytes = match self.ask(&owner, nth, hash).await {
+            if self.is_dropped(&self.tables[nth]) {
+                self.unread.extend((nth + 1 < self.tables.len()).then_some(Unread {
+                    owner,
+                    nth: nth + 1,
+                    hash: 0,
+                }));
+                continue;
+            }
+            let then = self.tables[nth + 1..].iter().take_while(|table| !self.is_dropped(table));
+            let (then, first) = (Vec::from_iter(then.map(|table| table.id)), self.tables[nth].id);
+            let bytes = match self.ask(&owner, Cursor { table: first, hash }, &then).await {
+                Err(Error::Refused(Refusal::TableDropped(id)))
+                    if self.dropped.is_some() && (id == first || then.contains(&id)) =>
+                {
+                    self.dropped.into_iter().for_each(|it| it.insert(id));
+                    self.unread.push(Unread { owner, nth, hash });
+                    continue;
+                }
                 Err(Error::Split { map, .. }) => {
                     self.unread.extend(Owner::of(&map, owner.range).into_iter().map(|owner| Unread {
                         owner,
@@ -87,13 +131,12 @@ impl Pages<'_> {
         Ok(None)
     }
 
-    async fn ask(&mut self, owner: &Owner, nth: usize, hash: u32) -> Result<Bytes, Error> {
+    async fn ask(&mut self, owner: &Owner, from: Cursor, then: &[TableId]) -> Result<Bytes, Error> {
         let scan = match &mut self.scan {
             Some(scan) => scan,
             none => none.insert(self.admin.scan(owner.map.clone(), owner.shard, self.patience).await?),
         };
-        let then = Vec::from_iter(self.tables[nth + 1..].iter().map(|table| table.id));
-        scan.pages(Cursor { table: self.tables[nth].id, hash }, &then).await
+        scan.pages(from, then).await
     }
 
     fn place_after(&self, bytes: &[u8], from: (usize, u32)) -> Option<(usize, u32)> {

@@ -30,6 +30,9 @@ pub struct Ticket {
     pub(crate) key: u64,
     pub(crate) notes: Notes,
     pub(crate) tables: Vec<(TableId, Described)>,
+    /// Whether those were all that there were, and not named. One that is dropped is then left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_all_tables: bool,
     /// Which programs must be able to read the snapshot.
     pub(crate) level: Level,
     /// For each shard, the entry at which it was cut.
@@ -160,7 +163,17 @@ async fn try_cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Resul
         (level > Level::FIRST).then_some(CatalogAtCut { tables_version: map.tables.version, origins });
     let origins = tables.iter().map(|table| (table.name.clone(), table.origin)).collect();
     let tables = tables.iter().map(|table| (table.id, Described::new(table))).collect();
-    Ok(Ticket { cluster: map.cluster, key, notes, tables, level, cuts, origins, catalog })
+    Ok(Ticket {
+        cluster: map.cluster,
+        key,
+        notes,
+        tables,
+        has_all_tables: names.is_none(),
+        level,
+        cuts,
+        origins,
+        catalog,
+    })
 }
 
 /// In the order of their IDs, which is that of a cut's cursors.

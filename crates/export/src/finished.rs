@@ -29,12 +29,24 @@ impl Finished {
             parts.iter().all(|part| part.about.notes.is_like(&first.about.notes)),
             "the parts in {location} have different metadata, so they are not of one snapshot"
         );
-        ensure!(!first.about.tables.is_empty(), "the snapshot has no table");
-        Ok(Self { folder, parts })
+        let finished = Self { folder, parts };
+        ensure!(finished.whole_tables().next().is_some(), "the snapshot has no table");
+        Ok(finished)
     }
 
+    /// Those that were cut, at the positions by which the files name them. Only some may be [whole](Self::whole_tables).
     pub(crate) fn tables(&self) -> &[Described] {
         &self.parts[0].about.tables
+    }
+
+    /// Whether no part has left the table out.
+    pub(crate) fn is_whole(&self, table: &Described) -> bool {
+        self.parts.iter().all(|part| !part.about.left_out.contains(&table.table))
+    }
+
+    /// Those that it holds.
+    pub(crate) fn whole_tables(&self) -> impl Iterator<Item = &Described> {
+        self.tables().iter().filter(|table| self.is_whole(table))
     }
 
     /// Another cluster has divided the IDs in another way.
@@ -161,6 +173,7 @@ mod tests {
             let about = Snapshot {
                 notes: Notes { metadata: metadata.into(), dense: None },
                 tables,
+                left_out: Vec::new(),
                 writers: ShardPositions::default(),
                 ranges: Vec::new(),
                 cut_indexes: Vec::new(),

@@ -29,7 +29,10 @@ impl<'a, 'm> Pairing<'a, 'm> {
         same_tables: &[String],
     ) -> Result<Self> {
         let ids = Ticket::tables_in(&snapshot.parts[0].source).filter(|_| snapshot.is_of(map.cluster));
-        let by_id = ids.zip(snapshot.tables()).filter(|(id, _)| tables.has_in_place(*id)).collect();
+        let by_id = ids
+            .zip(snapshot.tables())
+            .filter(|(id, it)| tables.has_in_place(*id) && snapshot.is_whole(it))
+            .collect();
         let mut pairing = Self { snapshot, map, by_id, vouched: BTreeMap::new() };
         for text in same_tables {
             pairing.vouch(tables, text).with_context(|| format!("--same-table {text}"))?;
@@ -75,7 +78,7 @@ impl<'a, 'm> Pairing<'a, 'm> {
     /// Fails if the table is known to have had the name of another of the snapshot's tables.
     fn namesake(&self, table @ Table { name, .. }: &Table) -> Result<&'a Described> {
         let restored_as = self.map.loads.get(&table.id).and_then(|load| load.restored_as);
-        let restored = self.snapshot.tables().iter().find(|it| Some(name_hash(&it.table)) == restored_as);
+        let restored = self.snapshot.whole_tables().find(|it| Some(name_hash(&it.table)) == restored_as);
         let mut former = self.with_origin_of(table).into_iter().chain(restored.map(|it| &it.table));
         let advice =
             format!("Say which table it has gone on from, with --same-table {name}=NAME_IN_SNAPSHOT");
@@ -91,7 +94,7 @@ impl<'a, 'm> Pairing<'a, 'm> {
     }
 
     fn named(&self, name: &str) -> Option<&'a Described> {
-        self.snapshot.tables().iter().find(|it| it.table == name)
+        self.snapshot.whole_tables().find(|it| it.table == name)
     }
 
     /// The name in the snapshot of the table that restores have replaced with this one.

@@ -84,7 +84,8 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     let before = job.client.map();
     options.check_origins(&before.tables).context(NOTHING_RESTORED)?;
     let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
-    let chosen = choose_tables(snapshot.tables(), options.tables.as_deref()).context(NOTHING_RESTORED)?;
+    let chosen = choose_tables(snapshot.whole_tables().collect(), options.tables.as_deref())
+        .context(NOTHING_RESTORED)?;
     let objects =
         before.tables.visible().filter_map(|table| Some((table, *options.objects.get(&table.name)?)));
     snapshot.check_identities(&before, objects).context(NOTHING_RESTORED)?;
@@ -195,20 +196,19 @@ pub async fn snapshot_notes(
     location: &str,
     writer: Option<&str>,
 ) -> Result<(Notes, BTreeMap<String, (TableSpec, u64)>)> {
-    let mut finished = Finished::open(location, MANIFEST_PATIENCE).await?;
+    let finished = Finished::open(location, MANIFEST_PATIENCE).await?;
     let positions = writer.map(|it| finished.positions().furthest(it)).unwrap_or_default();
-    let about = finished.parts.remove(0).about;
     let position = |table: &str| positions.get(table).copied().unwrap_or(0);
-    let tables = about.tables.into_iter().map(|it| (it.table.clone(), (it.definition, position(&it.table))));
-    Ok((about.notes, tables.collect()))
+    let tables = finished.whole_tables().map(|it| (it.table.clone(), (it.definition, position(&it.table))));
+    Ok((finished.parts[0].about.notes.clone(), tables.collect()))
 }
 
-fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<Vec<&'a Described>> {
-    let Some(names) = names else { return Ok(held.iter().collect()) };
+fn choose_tables<'a>(held: Vec<&'a Described>, names: Option<&[String]>) -> Result<Vec<&'a Described>> {
+    let Some(names) = names else { return Ok(held) };
     ensure!(!names.is_empty(), "the list of tables is empty; leave it out to restore all");
     if let Some(name) = names.iter().find(|name| held.iter().all(|it| it.table != **name)) {
         let held: Vec<_> = held.iter().map(|it| format!("{:?}", it.table)).collect();
         bail!("the snapshot has no table {name:?}; it holds {}", embedps_client::abridge(&held));
     }
-    Ok(held.iter().filter(|it| names.contains(&it.table)).collect())
+    Ok(held.into_iter().filter(|it| names.contains(&it.table)).collect())
 }

@@ -110,7 +110,7 @@ async fn tables_in(job: &Job<'_>, folder: &Folder) -> Result<BTreeSet<String>> {
 }
 
 fn table_names(snapshot: &Finished) -> BTreeSet<String> {
-    snapshot.tables().iter().map(|it| it.table.clone()).collect()
+    snapshot.whole_tables().map(|it| it.table.clone()).collect()
 }
 
 /// The manifest goes first, so that what an interruption leaves is no snapshot. The mark goes last, so that the next run ends the work.

@@ -3,6 +3,8 @@
 //! The files are [published](crate::publish) at the end, so a part is whole and of one run, or has no manifest.
 
 use anyhow::{Result, ensure};
+use embedps_admin::DroppedTables;
+use embedps_client::abridge;
 use embedps_protocol::{Level, ShardId, SignedClaim};
 use embedps_table::{Cursor, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -71,8 +73,43 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
     };
     let writing = async { if is_whole { writing.await.map(Ok) } else { Ok(writing.await) } };
     let ours = hold(job, ticket.key, &shards, writing).await??;
-    let (rows, tables) = (ours.files.iter().map(|file| file.rows).sum::<u64>(), ours.about.tables.len());
-    Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part})."))
+    let (rows, tables) = (
+        ours.files.iter().map(|file| file.rows).sum::<u64>(),
+        ours.about.tables.len() - ours.about.left_out.len(),
+    );
+    let gone = Vec::from_iter(ours.about.left_out.iter().map(|name| format!("{name:?}")));
+    let note = if gone.is_empty() {
+        String::new()
+    } else {
+        format!(" Left out, since dropped meanwhile: {}.", abridge(&gone))
+    };
+    Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part}).{note}"))
+}
+
+/// The names of the tables that were dropped before they had been read. It fails if the snapshot cannot do without one.
+async fn left_out(
+    job: &Job<'_>,
+    ticket: &Ticket,
+    all: &[Table],
+    dropped: &DroppedTables,
+) -> Result<Vec<String>> {
+    let gone = Vec::from_iter(all.iter().enumerate().filter(|(_, table)| dropped.contains(table.id)));
+    if gone.is_empty() {
+        return Ok(Vec::new());
+    }
+    job.client.tables(job.patience).await?;
+    let now = &job.client.map().tables;
+    for (nth, Table { id, name, .. }) in &gone {
+        let origin = ticket.catalog.as_ref().and_then(|it| it.origins.get(*nth)).unwrap_or(id);
+        // A restored table is still in use, and whoever goes back to this snapshot would expect it to go back too.
+        let is_in_use = now.visible().any(|it| it.origin == *origin) || now.awaits_restore(name);
+        ensure!(!is_in_use, "table {name:?} was restored before the snapshot had read it; take another");
+        ensure!(
+            ticket.has_all_tables && gone.len() < all.len(),
+            "table {name:?} was dropped or replaced before the snapshot had read it"
+        );
+    }
+    Ok(gone.into_iter().map(|(_, table)| table.name.clone()).collect())
 }
 
 /// Tells `on_read` how far the cut at each position has been read.
@@ -91,6 +128,7 @@ async fn draft(
     let (is_shared, prefix) = (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
     let schema = Schema::of_rows(&all, true);
     let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
+    let dropped = DroppedTables::default();
 
     let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {
         let mut drafts = Vec::new();
@@ -99,7 +137,10 @@ async fn draft(
             let label = table.map_or("tables".into(), |name| format!("{first}-{}", file_name(name)));
             let files =
                 Files { publisher, tables, first, schema, prefix: format!("{prefix}{label}-"), bar: &bar };
-            let pages = job.admin.pages(range.owner(job.client.map()), Some(*cut), tables, job.patience);
+            let pages = job
+                .admin
+                .pages(range.owner(job.client.map()), Some(*cut), tables, job.patience)
+                .passing_over(&dropped);
             let cursor = |(nth, hash): (usize, u32)| {
                 all.get(first + nth).map_or(Cursor::END, |it| Cursor { table: it.id, hash })
             };
@@ -109,6 +150,9 @@ async fn draft(
                 drafted.into_iter().map(|(file, rows)| (Listed { table: table.cloned(), ..file }, rows)),
             );
         }
+        if !ticket.has_all_tables {
+            left_out(job, ticket, &all, &dropped).await?;
+        }
         anyhow::Ok(drafts)
     });
     let (mut files, mut shared_rows) = (Vec::new(), vec![0; if is_shared { all.len() } else { 0 }]);
@@ -116,6 +160,8 @@ async fn draft(
         counts.into_iter().filter(|_| is_shared).for_each(|(nth, rows)| shared_rows[nth] += rows);
         files.push(file);
     }
+    let left_out = left_out(job, ticket, &all, &dropped).await?;
+    files.retain(|file| file.table.as_ref().is_none_or(|name| !left_out.contains(name)));
     files.sort_by(|a, b| a.name.cmp(&b.name));
     let (tables, ranges) = (
         ticket.tables.iter().map(|(_, it)| it.clone()).collect(),
@@ -131,6 +177,7 @@ async fn draft(
     let about = Snapshot {
         notes: ticket.notes.clone(),
         tables,
+        left_out,
         writers,
         ranges,
         cut_indexes,

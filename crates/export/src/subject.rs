@@ -85,6 +85,9 @@ pub(crate) struct Snapshot {
     #[serde(flatten)]
     pub(crate) notes: Notes,
     pub(crate) tables: Vec<Described>,
+    /// Those of them that were dropped before this part had read them, and so are not in the snapshot. Since format 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) left_out: Vec<String>,
     pub(crate) writers: ShardPositions,
     /// Those of this part's shards. Format 1 names none, and its shards have equal ones in the order of their numbers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -151,6 +154,9 @@ impl Subject for Snapshot {
 
     /// One that is taken at level 1 names no ranges, and has the format of release 0.3.0.
     fn format(&self) -> u32 {
+        if !self.left_out.is_empty() {
+            return Self::FORMAT;
+        }
         if !self.cut_origins.is_empty() {
             Self::FORMAT
         } else if self.level() > Level::FIRST {

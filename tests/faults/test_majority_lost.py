@@ -10,6 +10,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from handles import carried_over
 from load import ORACLE_IDS, StartLoad
 
 
@@ -39,13 +40,15 @@ def test_other_shards_serve_and_status_says_what_is_missing(
     lost = [shard for shard in load.shards if set(gone) < set(cluster.replicas(shard))]
     others = [shard for shard in load.shards if shard not in lost]
     assert others
+    with cluster.connect() as client:
+        table = client.table(load.name)
     for node in gone:
         node.kill()
     load.assert_refused(lost)
     load.advance(others)
 
     with cluster.connect() as client, pytest.raises(embedps.ShardUnavailable) as raised:
-        client.table(load.name).pull(ORACLE_IDS, timeout=3)
+        carried_over(table, client).pull(ORACLE_IDS, timeout=3)
     assert raised.value.shards == lost
     status = cluster.status()
     assert not status["healthy"] and "no majority" in status["problems"][0]

@@ -8,6 +8,7 @@ import pytest
 
 import embedps
 from cluster import StartCluster, eventually
+from handles import carried_over
 
 DIM = 64
 
@@ -51,11 +52,10 @@ def test_old_checkpoints_on_one_disk_neither_lose_a_push_nor_halt_the_shard(
     c.start()
     deadline, has_read_old_rows = time.monotonic() + 12, False
     with cluster.connect() as client:
-        # If all of B's checkpoints are old, no group can serve, not even to open the table.
-        table = None if "log/*" in old_files else client.table("t")
+        # If B's checkpoint of the catalog is old too, no table can be opened by name.
+        table = carried_over(table, client)
         while time.monotonic() < deadline and not has_read_old_rows:
             with contextlib.suppress(embedps.ShardUnavailable):
-                table = client.table("t", timeout=3) if table is None else table
                 has_read_old_rows = (table.pull(cold, timeout=1) != 1).any()
             time.sleep(0.1)
     assert not has_read_old_rows, "a pull lacks a push that was acknowledged seconds earlier"

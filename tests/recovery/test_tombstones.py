@@ -8,6 +8,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from handles import carried_over
 from test_recover_plans import counts
 from test_writers_after_loss import as_writer, held, push
 from waiting import elapse
@@ -105,7 +106,9 @@ def test_one_call_does_not_forget_the_names_next_job(start_cluster: StartCluster
                 node.pause()
             forgetting = pool.submit(operator.forget_writer, "w", 3 * PATIENCE_S)
             eventually(is_fenced, "the shard to forget the name")
-        train(cluster, "w", 3)
+        with embedps.connect(cluster.address, PATIENCE_S, writer="w") as new:
+            for batch in range(3):
+                push(carried_over(table, new), batch)
         for node in others:
             node.resume()
         forgetting.result()

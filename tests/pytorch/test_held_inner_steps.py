@@ -63,7 +63,9 @@ def test_a_batch_is_whole_after_a_restart(
     eventually(lambda: rows(client, name) == [-1, -1], "the whole batch")
 
 
-@pytest.mark.parametrize(("sequel", "expected"), [("other optimizer", [-1, -1]), ("same step", [-2, -1])])
+@pytest.mark.parametrize(
+    ("sequel", "expected"), [("other optimizer", [-1, -1]), ("same step", [-2, -1]), ("same batch", [-1, -1])]
+)
 def test_a_writer_keeps_the_inner_step_however_it_goes_on(
     cluster: Cluster, client: embedps.Client, name: str, sequel: str, expected: list[int]
 ) -> None:
@@ -80,4 +82,8 @@ def test_a_writer_keeps_the_inner_step_however_it_goes_on(
         elif sequel == "same step":
             with writer.batch(1):
                 optimizer.step()
+        else:
+            with writer.batch(0), pytest.raises(ValueError, match="batch"):
+                optimizer.step()
+                writer.flush(PATIENCE_S)
     eventually(lambda: rows(client, name) == expected, "the writer's pushes")

@@ -123,7 +123,9 @@ def test_a_computed_gradient_that_comes_to_zero_is_refused(counter: Embedding, c
     counter(ids).sum().backward()
     with pytest.raises(RuntimeError, match=r"cannot be given to|are gone"):
         exec(change, {"p": p, "grad": p.grad, "rows": counter, "ids": ids})
-    with nullcontext() if p.grad is None else pytest.raises(RuntimeError, match="until zero_grad"):
+    is_cleared = change.endswith(("0.5 * grad", "copy.mean()"))
+    assert (p.grad is None) == is_cleared
+    with nullcontext() if is_cleared else pytest.raises(RuntimeError, match="until zero_grad"):
         optimizer.step()
     assert row(counter) == 0
     step(optimizer, counter)

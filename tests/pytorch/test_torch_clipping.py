@@ -19,7 +19,7 @@ from torch import Tensor, distributed, nn
 from torch.optim import SGD
 
 from embedps.torch import Embedding
-from torch_loops import IDS, REFUSALS, on_two_ranks, right_or_refused, saved
+from torch_loops import IDS, REFUSALS, on_two_ranks, right_or_refused, row, saved
 from torch_loops import counter as counter
 
 CLIPS: dict[str, Callable[[Any], Any]] = {
@@ -175,6 +175,7 @@ def test_gradients_that_are_assigned_by_hand_are_refused(counter: Embedding) -> 
     for refused in lambda: setattr(counter.stand_in, "grad", torch.ones(1)), optimizer.step:
         with pytest.raises(RuntimeError, match="replaced"):
             refused()
+    assert row(counter) == 0
 
 
 @pytest.mark.parametrize("way", ["one of them", "one by one", "by value"])

@@ -150,20 +150,28 @@ WRITES: dict[str, Callable[[Any, Tensor], Any]] = {
 
 
 @pytest.mark.parametrize("write", WRITES)
-def test_a_write_to_the_parameters_is_refused(counter: Embedding, write: str) -> None:
+@pytest.mark.parametrize("then", ["a lookup", "an evaluation", "a step", "a cast"])
+def test_a_write_to_the_parameters_is_refused(counter: Embedding, write: str, then: str) -> None:
     step(optimizer := SGD(counter.parameters(), 1.0), counter)
     with pytest.raises(RuntimeError, match="cannot be used on the stand_in"):
         WRITES[write](counter.stand_in, torch.ones(1))
+    assert row(counter) == -1
+    if then == "a cast":
+        counter.double()
+    elif then != "a step":
+        with torch.set_grad_enabled(then == "a lookup"):
+            assert counter(IDS).item() == -1
     with pytest.raises(RuntimeError, match="until zero_grad"):
         optimizer.step()
     assert row(counter) == -1
 
 
 @pytest.mark.parametrize("term", [lambda it: 1e-8 * it.square().sum(), lambda it: 0 * it.sum()])
-def test_a_penalty_on_the_parameters_is_refused(counter: Embedding, term: Callable[[Tensor], Tensor]) -> None:
+@pytest.mark.parametrize("lookups", range(3))
+def test_a_penalty_on_the_parameters_is_refused(counter: Embedding, term: Any, lookups: int) -> None:
     optimizer = SGD(counter.parameters(), 1.0)
     with pytest.raises(RuntimeError, match="weight_decay"):
-        (counter(IDS) + sum(map(term, counter.parameters()))).backward()
+        (sum(counter(IDS) for _ in range(lookups)) + sum(map(term, counter.parameters()))).backward()
     optimizer.step()
     assert row(counter) == 0
 

@@ -125,6 +125,7 @@ def test_no_mean_or_root_is_taken_with_a_size_that_is_unknown(counter: Embedding
     for refused in lambda: formula(counter.stand_in), optimizer.step:
         with pytest.raises(RuntimeError, match="no number of rows"):
             refused()
+    assert row(counter) == 0
 
 
 def test_a_count_of_the_parameters_does_not_hinder_scaling(counter: Embedding) -> None:

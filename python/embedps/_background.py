@@ -15,7 +15,7 @@ from typing import TypeVar
 
 from embedps import _native
 from embedps._ending import OwnThread
-from embedps._errors import ShardUnavailable
+from embedps._errors import Error, ShardUnavailable
 
 T = TypeVar("T")
 
@@ -86,7 +86,9 @@ class Background:
         self._push: Future[None] | None = None
         # Whether that one was accepted while another was unsent.
         self._is_queued = False
-        self._lock = threading.Lock()
+        self._is_closed = False
+        # A signal's handler may close the client on the thread that has it.
+        self._lock = threading.RLock()
         self._threads = _Threads()
 
     def is_sending(self) -> bool:
@@ -105,10 +107,17 @@ class Background:
             last = self._push
             wait_for_turn()
             with self._lock:
+                if self._is_closed:
+                    raise Error("the client is closed")
                 if self._push is last:
                     self._is_queued = self.is_sending()
                     self._push = self._threads.start(partial(after, last))
                     return
+
+    def refuse_pushes(self) -> None:
+        """One that was accepted after a close had waited for the last would be lost."""
+        with self._lock:
+            self._is_closed = True
 
     def wait_for_push(self, timeout: float) -> float | None:
         """Returns the seconds left, or nothing if they did not suffice."""

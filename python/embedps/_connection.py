@@ -53,6 +53,7 @@ class _Own:
                 raise late.error
 
     def close(self, timeout: float) -> None:
+        self.background.refuse_pushes()
         left_s = self.background.wait_for_push(timeout)
         try:
             self.raise_late(is_flush=True)
@@ -72,7 +73,9 @@ class _Own:
 
     def _report_last_push(self) -> None:
         """One that was still on its way to the client fails once that is closed."""
-        self.background.wait_for_push(math.inf)
+        # The wait has a limit, since a signal's handler may have interrupted the holder of a lock it needs.
+        if self.background.wait_for_push(DEFAULT_TIMEOUT_S) is None:
+            raise still_unsent(DEFAULT_TIMEOUT_S)
         self.late.pop(current_thread(), None)
         self.native.flush(0.0)
 

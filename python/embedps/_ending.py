@@ -5,6 +5,7 @@ any process. But a worker forgets those that it has when it begins, and runs the
 threads.
 """
 
+import atexit
 import os
 import threading
 import weakref
@@ -19,13 +20,21 @@ class OwnThread(threading.Thread):
     """One of the package's. The interpreter waits for it, but it keeps no client open."""
 
 
+class Errand(threading.Thread):
+    """One that finishes a call of the program's. A successful exit waits for it, with the clients open."""
+
+
 # With each, the process that may call it, and the reference that calls it at a collection.
 _open: dict[Callable[[], None], tuple[tuple[int, int], weakref.ref[object]]] = {}
 _finalizer: util.Finalize | None = None
 
 
 def close_with(owner: object, close: Callable[[], None]) -> None:
-    """Calls `close` once, and in this process alone. It must not hold on to `owner`."""
+    """Calls `close` in this process alone. It must not hold on to `owner`.
+
+    An exit that begins while `close` runs, on another thread or in a signal's handler, calls it again, so
+    that the process does not end first.
+    """
     _open[close] = _native.this_process(), weakref.ref(owner, lambda _: _close(close))
     _arm()
     # The finalizers may be over. In the main process the threads then are too.
@@ -81,6 +90,19 @@ def _close_all_later() -> None:
         close_all()
 
 
+def close_early() -> None:
+    """For an exit that waits for none of the program's threads."""
+    if (this := threading.current_thread()) is not threading.main_thread():
+        # The main thread may now fail on a closed client, and must not end the process with its own code.
+        atexit.register(this.join)
+    try:
+        for thread in threading.enumerate():
+            if isinstance(thread, Errand) and thread is not this and thread.is_alive():
+                thread.join()
+    finally:
+        close_all()
+
+
 def close_all() -> None:
     # Ctrl-C in one does not leave the others' failures untold.
     with ExitStack() as closing:
@@ -89,8 +111,11 @@ def close_all() -> None:
 
 
 def _close(close: Callable[[], None]) -> None:
-    if (entry := _open.pop(close, None)) and entry[0] == _native.this_process():
-        close()
+    try:
+        if (entry := _open.get(close)) and entry[0] == _native.this_process():
+            close()
+    finally:
+        _open.pop(close, None)
 
 
 os.register_at_fork(after_in_child=_native.note_fork)

@@ -51,8 +51,12 @@ def cover_os_exit() -> None:
         is_success = operator.index(status) % 256 == 0
         try:
             if is_success:
-                _ending.close_all()
+                _ending.close_early()
+        except BaseException as error:
+            fail(f"pushes or a snapshot may be lost, because the exit was cut short by {error!r}")
         finally:
             leave(_native.exit_code(status))
 
+    # So that it is pickled as the function that it replaces.
+    close_and_leave.__module__, close_and_leave.__qualname__ = "os", "_exit"
     os._exit = close_and_leave

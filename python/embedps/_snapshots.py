@@ -4,7 +4,6 @@ import atexit
 import json
 import operator
 import os
-import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -128,7 +127,7 @@ def write_part(
         _see_through(transfer, location, failure)
     else:
         # The interpreter waits for this thread before it exits.
-        threading.Thread(
+        _ending.Errand(
             target=_see_through, args=(transfer, location, failure), name="embedps-snapshot", daemon=False
         ).start()
     return Handle(connection, transfer, lambda: None, failure)

@@ -330,6 +330,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [3917: The checks before 0.4.0](3917-the-checks-before-0.4.0.md)
 - [4022: Seven failing seeds](4022-seven-failing-seeds.md)
 - [4300: The sealed stand-in](4300-the-sealed-stand-in.md)
+- [4410: A second tester of the PyTorch layer and of exits](4410-silent-differences-and-racing-exits.md)
 - [4320: Copies that appear whole, and go with their source](4320-copies-that-appear-whole.md)
 - [4321: A manifest without a number of pods, and a snapshot that other programs can read](4321-manifests-and-snapshot-folders.md)
 - [4400: Tests wait for events](4400-tests-wait-for-events.md)

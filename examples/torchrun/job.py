@@ -108,6 +108,9 @@ def train(client: embedps.Client, device: torch.device, options: argparse.Namesp
     distributed.all_reduce(position, distributed.ReduceOp.MIN)
     if (start := int(position)) < saved:
         raise SystemExit("this cluster's rows are older than the checkpoint; restore them with --roll-back")
+    if saved < start == options.steps:
+        # The job was killed in its last save, which follows a step.
+        start -= 1
     if rank == 0:
         print(f"starting at step {start}, with the dense layers of step {saved}", flush=True)
 

@@ -19,9 +19,13 @@ class Replays:
         self._allowed = max(LEAST_ALLOWED, 2 * max_unacknowledged)
         self._replayed: set[int] = set()
         self._asked_for: list[int] = []
+        # Whether the last batch was new to the rows.
+        self._is_past = False
 
     def begin_again(self) -> None:
-        self._replayed.clear()
+        """For a new reading of the positions. A replay that is under way goes on counting."""
+        if self._is_past:
+            self._replayed.clear()
 
     @contextmanager
     def allow(self, number: int) -> Iterator[None]:
@@ -31,9 +35,9 @@ class Replays:
         finally:
             self._asked_for.remove(number)
 
-    def admit(self, number: int) -> None:
-        """For a batch that the rows have had."""
-        if number in self._asked_for or number in self._replayed:
+    def admit(self, number: int, is_replay: bool) -> None:
+        self._is_past = not is_replay
+        if not is_replay or number in self._asked_for or number in self._replayed:
             return
         if len(self._replayed) >= self._allowed:
             raise ValueError(

@@ -110,3 +110,21 @@ def test_a_long_replay_that_is_asked_for_leaves_the_rows_and_damages_the_dense_l
         job.train(SAVED, CRASHED, replay=True)
         assert (job.table.pull(range(10)) == rows).all()
         assert job.loss_on_new_data() > 1.2 * before
+
+
+def test_asking_for_the_position_does_not_lengthen_a_replay(cluster, name, tmp_path):
+    crash(cluster, name, tmp_path)
+    with embedps.connect(cluster.address, writer=name) as client:
+        job = restart(client, name, tmp_path)
+        with pytest.raises(ValueError, match=f"have had batch {SAVED + ALLOWED} "):
+            for step in range(SAVED, CRASHED, 10):
+                client.resume(job.table)
+                job.train(step, step + 10)
+
+
+def test_short_replays_do_not_add_up(cluster, name):
+    with embedps.connect(cluster.address, writer=name) as client:
+        job = Job(client, name)
+        for position in range(0, 100, 25):
+            assert client.resume(job.table) == position
+            job.train(max(0, position - 20), position + 25)

@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from cluster import ROOT, Cluster, StartCluster, eventually
+import embedps
+from cluster import PATIENCE_S, ROOT, Cluster, StartCluster, eventually
 
 pytest.importorskip("torch")
 
@@ -40,6 +41,12 @@ def rows_and_positions(cluster: Cluster) -> tuple[Any, Any]:
         return [client.table(it).pull(range(1000)) for it in TABLES], client.writers()
 
 
+def position_of(cluster: Cluster, writer: str) -> int:
+    """To take the name stops whatever the last process still had under way."""
+    with embedps.connect(cluster.address, PATIENCE_S, writer=writer) as client:
+        return client.resume(*map(client.table, TABLES))
+
+
 def test_the_job_is_killed_resumed_and_moved(
     start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
 ) -> None:
@@ -53,13 +60,13 @@ def test_the_job_is_killed_resumed_and_moved(
             assert job.wait() != 0
         finally:
             job.terminate()
-        pushed = min(position for writer in WRITERS for position in client.writers()[writer].values())
+        pushed = min(position_of(cluster, writer) for writer in WRITERS)
         steps = client.writers()[WRITERS[0]]["users"] + 50
 
     status, output = run(cluster, tmp_path, f"--steps={steps}")
     assert status == 0
     first, saved = map(int, re.match(r"starting at step (\d+), with .* of step (\d+)", output).groups())
-    assert 200 <= saved <= first and first >= pushed > 200
+    assert 200 <= saved <= first and first == pushed > 200
     # Without the rows, the best loss is 0.64.
     assert float(output.split()[-1]) < 0.2
     rows, positions = rows_and_positions(cluster)
@@ -83,4 +90,16 @@ def test_another_number_of_workers_is_refused_before_any_roll_back(
     rows, _ = rows_and_positions(cluster)
     assert run(cluster, tmp_path, "--steps=5", "--roll-back", workers=1)[0] != 0
     assert "need 2 workers" in capfd.readouterr().err
+    assert_array_equal(rows_and_positions(cluster)[0], rows)
+
+
+def test_a_job_that_is_killed_in_its_last_save_makes_that_checkpoint(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    assert run(cluster, tmp_path, "--steps=5", "--save-every=3")[0] == 0
+    (tmp_path / "latest").write_text(next(tmp_path.glob("step-3-*")).name)
+    rows, _ = rows_and_positions(cluster)
+    assert run(cluster, tmp_path, "--steps=5")[0] == 0
+    assert (tmp_path / "latest").read_text().startswith("step-5-")
     assert_array_equal(rows_and_positions(cluster)[0], rows)

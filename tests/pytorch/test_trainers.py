@@ -170,3 +170,13 @@ def test_hugging_faces_best_model_is_not_joined_with_the_last_rows(models: Model
         trainer.train()
     load({"model": ours}, Path(trainer.state.best_model_checkpoint) / "rows", models.client)
     models.assert_alike(ours, plain)
+
+
+def test_a_resume_does_not_let_the_best_model_be_joined_with_the_last_rows(
+    models: Models, tmp_path: Path
+) -> None:
+    hugging_faces_trainer(models, models.ours(), tmp_path).train()
+    load({"model": (resumed := models.ours())}, tmp_path / "checkpoint-4/rows", models.client)
+    trainer = hugging_faces_trainer(models, resumed, tmp_path / "resumed", load_best_model_at_end=True)
+    with keep_rows(), pytest.raises(RuntimeError, match="has trained"):
+        trainer.train(str(tmp_path / "checkpoint-4"))

@@ -23,7 +23,7 @@ from embedps._table import Table
 from embedps.torch._dense import Dense, open_folder, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
-from embedps.torch._state_dict import keeps_rows
+from embedps.torch._state_dict import keeps_rows, refuse_late_load
 
 # That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v3-"
@@ -133,6 +133,7 @@ def load(
     notes: dict[Connection, tuple[str, str | None, dict[str, _native.SavedTable]]] = {}
 
     def prepare() -> tuple[str, str, Dense, dict[str, _native.SavedTable]]:
+        refuse_late_load()
         for each in model.clients():
             native, left_s = each._connection.in_order(timeout)
             native.settle(left_s)

@@ -5,14 +5,14 @@ The tables of one dim and wire lie in one matrix, and one kernel serves all its 
 
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
@@ -79,6 +79,14 @@ class Collection(RemoteModule):
     def tables(self) -> dict[str, Table]:
         """Each feature's table."""
         return dict(zip(self._features, self._link.tables, strict=True))
+
+    def parameters(self, recurse: bool = True) -> Iterator[nn.Parameter]:
+        """A loop over each layer's own parameters means each table by itself.
+
+        Clipping takes only a generator for a whole model's parameters (`_norms.py`), and so refuses these.
+        """
+        parameters: Iterator[nn.Parameter] = super().parameters(recurse)
+        return parameters if recurse else iter(list(parameters))
 
     def extra_repr(self) -> str:
         return "\n".join(f"{key}: {table.name!r}, {table.dim}" for key, table in self.tables.items())

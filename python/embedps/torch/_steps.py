@@ -178,6 +178,7 @@ class _PlainStep:
     def end(self, _: Any, error: BaseException | None, __: Any) -> None:
         self.set_open(False)
         if error is None:
+            self._unscale()
             for member in self._members:
                 member.link.held.end_step()
             if not self._has_pushed:
@@ -185,6 +186,13 @@ class _PlainStep:
                     f"the rows of {self._members[0].link.held.names} were not pushed, because the optimizer "
                     "has stepped without calling its closure; call step() without one"
                 )
+
+    def _unscale(self) -> None:
+        """A fused step that a GradScaler has lent its scale leaves the gradients unscaled."""
+        scale = getattr(self._optimizer, "grad_scale", None)
+        if scale is not None and not getattr(self._optimizer, "found_inf", None):
+            for held in _helds(self._members):
+                held.unscale(1 / scale)
 
 
 @contextmanager

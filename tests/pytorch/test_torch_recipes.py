@@ -1,0 +1,125 @@
+"""Recipes that reach for a module's weights by name or by convention raise, where they would do nothing."""
+
+import copy
+from collections.abc import Callable
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import embedps
+
+pytest.importorskip("torch")
+
+import torch
+from torch import Tensor, nn
+from torch.optim import SGD
+
+from embedps.torch import Embedding, EmbeddingCollection, keep_rows, load, save
+from torch_loops import IDS, new_scaler, row, step, sums
+from torch_loops import counter as counter
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+SETTINGS: dict[str, Callable[[Any], Any]] = {
+    "pretrained weights": lambda it: setattr(it, "weight", nn.Parameter(torch.ones(8, 1))),
+    "weights tied to the output": lambda it: setattr(it, "weight", nn.Linear(1, 8).weight),
+    "a registered weight": lambda it: it.register_parameter("weight", nn.Parameter(torch.ones(8, 1))),
+    "frozen weights": lambda it: it.register_buffer("weight", torch.ones(8, 1)),
+    "max_norm": lambda it: setattr(it, "max_norm", 1.0),
+    "scale_grad_by_freq": lambda it: setattr(it, "scale_grad_by_freq", True),
+}
+
+
+@pytest.mark.parametrize("setting", SETTINGS)
+def test_a_setting_that_no_lookup_would_use_is_refused(counter: Embedding, setting: str) -> None:
+    with pytest.raises(TypeError, match="would ignore"):
+        SETTINGS[setting](counter)
+    counter.max_norm, counter.scale_grad_by_freq = None, False
+    assert list(counter.state_dict()) == ["stand_in"]
+
+
+def test_a_reset_between_folds_is_refused(counter: Embedding) -> None:
+    def reset() -> None:
+        for module in nn.Sequential(counter).modules():
+            if hasattr(module, "reset_parameters"):
+                module.reset_parameters()
+
+    reset()
+    step(SGD(counter.parameters(), 1.0), counter)
+    with pytest.raises(RuntimeError, match="cannot be reset"):
+        reset()
+
+
+def test_a_lax_load_of_pretrained_rows_is_refused(counter: Embedding) -> None:
+    pretrained = nn.Sequential(nn.Embedding(8, 1)).state_dict()
+    with pytest.raises(RuntimeError, match=r"0\.weight.*load\(\)"):
+        nn.Sequential(counter).load_state_dict(pretrained, strict=False)
+
+
+WRITES: dict[str, Callable[[Tensor, Tensor], Any]] = {
+    "a copy": lambda own, saved: own.copy_(saved),
+    "through data": lambda own, saved: own.data.copy_(saved),
+    "detached": lambda own, saved: own.detach().mul_(0.9).add_(saved, alpha=0.1),
+    "an operator": lambda own, saved: own.__iadd__(saved),
+    "an index": lambda own, saved: own.__setitem__(..., saved),
+    "an initializer": lambda own, _: nn.init.normal_(own),
+    "as a result": lambda own, saved: torch.lerp(own, saved, 0.1, out=own),
+    "many at once": lambda own, saved: torch._foreach_lerp_([own], [saved], 0.1),
+}
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("keeps_rows", [False, True])
+def test_a_load_by_hand_into_a_state_dict_is_refused(
+    counter: Embedding, write: str, keeps_rows: bool
+) -> None:
+    best = copy.deepcopy(counter.state_dict())
+    step(SGD(counter.parameters(), 1.0), counter)
+    with keep_rows() if keeps_rows else pytest.raises(RuntimeError, match="restores no rows"):
+        for key, own in counter.state_dict().items():
+            WRITES[write](own, best[key])
+    assert row(counter) == -1
+
+
+@pytest.mark.parametrize("way", ["load_state_dict", "load"])
+@pytest.mark.parametrize("has_own_block", [False, True])
+def test_keeping_the_rows_for_a_resume_does_not_cover_a_load_after_training(
+    client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, has_own_block: bool
+) -> None:
+    def go_back() -> Any:
+        return load({"model": counter}, tmp_path, client) if way == "load" else counter.load_state_dict(best)
+
+    best = copy.deepcopy(counter.state_dict())
+    save({"model": counter}, tmp_path, client).result()
+    with keep_rows():
+        go_back()
+        step(SGD(counter.parameters(), 1.0), counter)
+        with keep_rows() if has_own_block else pytest.raises(RuntimeError, match="has trained"):
+            go_back()
+    assert row(counter) == -1
+
+
+@pytest.mark.parametrize("recurse", [False, True])
+def test_a_collection_is_clipped_as_a_whole_but_not_as_one_layer(
+    client: embedps.Client, name: str, recurse: bool
+) -> None:
+    """In TorchRec, a collection has all its tables' weights, and each of its layers has one."""
+    both = EmbeddingCollection(tables := {key: sums(client, name + key) for key in "ab"})
+    optimizer, outputs = SGD(both.parameters(), 1.0), both({"a": IDS, "b": IDS})
+    (3 * outputs["a"] + 4 * outputs["b"]).backward()
+    with nullcontext() if recurse else pytest.raises(RuntimeError, match="each table by itself"):
+        nn.utils.clip_grad_norm_(both.parameters(recurse), 1.0)
+        optimizer.step()
+    client.flush()
+    rows = [it.pull([7]).item() for it in tables.values()]
+    assert rows == pytest.approx([-0.6, -0.8] if recurse else [0, 0])
+
+
+def test_a_fused_step_leaves_the_gradients_unscaled(counter: Embedding) -> None:
+    optimizer, scaler = SGD(counter.parameters(), 1.0, fused=True), new_scaler()
+    scaler.scale(3 * counter(IDS)).backward()
+    scaler.step(optimizer)
+    scaler.update()
+    assert (counter.stand_in.grad.norm(), row(counter)) == (3, -3)

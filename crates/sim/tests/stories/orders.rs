@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan, Restart};
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, Refusal, ShardId, Source};
+use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, Refusal, Ruling, ShardId, Source};
 use embedps_sim::{Host, Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
 
@@ -106,10 +106,12 @@ fn dropped_table(world: &mut World) -> Table {
     table
 }
 
-/// As `recover` does for a table of a contradicting map. The table then gets a row.
+/// As an operator does for a table that other shards have parked. The table then gets a row.
 fn bring_back(world: &mut World, table: &Table) {
     let (node, restart) = forced(world, ShardId::CATALOG);
-    world.give_order(node, &Restart { tables: vec![table.clone()], ..restart });
+    world.give_order(node, &restart);
+    let (tables_version, ruling) = (world.map().unwrap().tables.version, Ruling::Adopt(table.clone().into()));
+    assert_eq!(insist(world, ShardId::CATALOG, &Op::Rule { tables_version, ruling }), Answer::Done);
     add_rows(world, table, 1);
 }
 

@@ -4,10 +4,11 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, StartCluster
+from handles import carried_over
 from old_shards import go_back, save_the_catalogs_nodes
 from tallies import connected, count, tally
 from test_recover_plans import IDS, counts
-from test_tombstones import forget, position, train, use_three_names
+from test_tombstones import forget, train, use_three_names
 
 pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
 
@@ -20,14 +21,16 @@ def test_an_acknowledged_batch_of_a_reused_name_is_applied(start_cluster: StartC
     forget(cluster, "w")
     if case == "after_a_next_job":
         train(cluster, "w", 1)
+    with cluster.connect() as client:
+        opened = counts(client)
     go_back(cluster, old_disks, new_tables=50 if case == "on_another_line" else 0)
     if case == "control":
         cluster.run("recover", "--yes")
-    with connected(cluster, writer="w") as job:
-        table = job.table("counts", timeout=PATIENCE_S)
-        with pytest.raises(embedps.Error, match="forget_writer"):
-            count(table, batch=1).result(PATIENCE_S)
-    assert [position(cluster, it) for it in ("kept", "reused")] == [5, 2]
+    with connected(cluster, writer="w") as job, pytest.raises(embedps.Error, match="forget_writer"):
+        count(carried_over(opened, job), batch=1).result(PATIENCE_S)
+    for name, position in ("kept", 5), ("reused", 2):
+        with connected(cluster, writer=name) as job:
+            assert job.resume(carried_over(opened, job), timeout=PATIENCE_S) == position
     if case == "control":
         forget(cluster, "w")
         with connected(cluster, writer="w") as job:

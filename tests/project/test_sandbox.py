@@ -31,6 +31,7 @@ def test_each_core_goes_to_one_worker(cores: int, workers: int) -> None:
     assert all(shares) and [core for share in shares for core in share] == list(range(cores))
 
 
+@pytest.mark.heavy
 def test_two_workers_have_nothing_in_common(tmp_path: Path) -> None:
     if os.geteuid() != 0 or len(os.sched_getaffinity(0)) < 2:
         pytest.skip("needs root and two cores")

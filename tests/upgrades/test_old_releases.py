@@ -133,6 +133,8 @@ def test_a_name_that_was_reused_before_the_upgrade_is_blocked_after_recover_from
     cluster.run("split", "--shards", "8")
     cluster.wait_settled()
     destroy(cluster.replicas(0))
+    # A snapshot of level 1 cannot be compared with a replica, so the shards that have one are started first.
+    assert cluster.run("recover", "--yes", check=False).returncode == 1, "shard 0 should stay closed"
     cluster.run("recover", "--yes", "--from", path)
     cluster.wait_healthy()
     with pytest.raises(embedps.Error, match="forget_writer"):

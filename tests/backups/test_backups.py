@@ -21,8 +21,8 @@ from snapshots import remote, s3, stored_rows
 __all__ = ["proxies", "remote", "s3"]  # fixtures
 
 IDS = np.arange(3000)
-# A request with a cluster, an ID, no relay and no epoch, for `Op::Restore(RestoreStep::Finish)`.
-FINISH = re.compile(rb".{8}\x01.{8}[\x80-\xff]*[\0-\x7f]\0\0{8}\x14\x01.{1,10}\0", re.DOTALL)
+# A request with a cluster, an ID, no relay and no epoch, for `Op::Restore(RestoreStep::Replace)`.
+FINISH = re.compile(rb".{8}\x01.{8}[\x80-\xff]*[\0-\x7f]\0\0{8}\x14\x08.{3,21}\0", re.DOTALL)
 
 
 def count(table: embedps.Table, ids: Any = IDS, **more: Any) -> Any:

@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "Shards on {{ $labels.instance }} have lost acknowledged pushes and refuse everybody; see `embedps status`"
 
+      - alert: EmbedpsFilesSetAside
+        expr: embedps_set_aside > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps files that may hold pushes which the cluster has lost; see `embedps status`"
+
       # A pod that is gone has no `up`, and a job may have any name, so a day's memory tells which jobs are clusters.
       - alert: EmbedpsNoNodeAnswers
         expr: |

@@ -54,6 +54,8 @@ tests:
     input_series:
       - {series: 'embedps_out_of_memory{job="bad"}', values: 1x30}
       - {series: 'embedps_out_of_memory{job="good"}', values: 0x30}
+      - {series: 'embedps_set_aside{job="bad"}', values: 2x30}
+      - {series: 'embedps_set_aside{job="good"}', values: 0x30}
       - {series: 'embedps_disk_trouble{job="bad"}', values: 1x30}
       - {series: 'embedps_disk_trouble{job="good"}', values: 0x30}
       - {series: 'embedps_ready{job="bad"}', values: 0x30}
@@ -81,6 +83,7 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="EmbedpsOutOfMemory", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsFilesSetAside", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsDiskTrouble", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsNodeNotReady", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsMemoryNearLimit", job="bad"}', value: 1}

@@ -4,6 +4,12 @@ from planted.bug import GROUP, Bug, Edit, story
 
 BUGS = [
     Bug(
+        "copy-overwrites-what-it-lacks",
+        "A new replica takes the place of files without looking whether it holds their pushes.",
+        [Edit("crates/replica/src/erasure/contents.rs", "it.index == 0 || successor.has_entry(it)", "true || @")],
+        story("erasures", "a_recover_that_has_lost_pushes_can_be_undone", "the last copy of a push is erased"),
+    ),
+    Bug(
         "damaged-entry-costs-the-rows",
         "A replica drops its sound rows because it cannot read an old entry for another.",
         [Edit(f"{GROUP}/log.rs", "Err(Damaged) if ", "@false && ")],

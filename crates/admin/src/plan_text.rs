@@ -85,7 +85,11 @@ impl Restart {
             })
         };
         let held = self.remains.iter().filter(|it| it.competes()).filter(is_last).map(|it| {
-            let kind = if matches!(it.source, Source::Replica(_)) { "replica" } else { "checkpoint" };
+            let kind = match it.source {
+                _ if it.set_aside_at.is_some() => "replica that was set aside,",
+                Source::Replica(_) => "replica",
+                _ => "checkpoint",
+            };
             let age = if it.is_replaced { ", from before an earlier `recover`" } else { "" };
             (it.name(), format!("a {kind} with {} pushes{age}", it.pushes))
         });
@@ -107,6 +111,7 @@ impl Restart {
         let count = |it: &Remains| {
             let kind = match it.source {
                 _ if it.is_partial => " (only a part of the rows)",
+                Source::Relic(_) if it.set_aside_at.is_some() => " (set aside)",
                 Source::Relic(_) => " (checkpoint)",
                 Source::DamagedRelic(_) => " (damaged checkpoint)",
                 Source::Replica(_) | Source::Nothing | Source::Snapshot => "",

@@ -87,11 +87,6 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         "the disk gave an error when a replica was read, which may still be sound. The node keeps trying. Mend the disk, and \
          restart the node if that takes it, before you accept any loss. Until then its log grows, and may fill the disk",
     );
-    note(
-        &|node| node.keeps_unjudged,
-        "keeps a replica too old for the members to check, and takes no other of that shard. Unless jobs have pushed to it \
-         apart from this cluster, stop it while the others are up, empty its folder, and start it again",
-    );
 
     let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     if active < settings.replicas as usize {

@@ -16,7 +16,7 @@ use crate::snapshot_cuts::SnapshotCut;
 /// What `--keep` calls the snapshot of `--from`.
 pub const SNAPSHOT: &str = "snapshot";
 
-/// A whole replica, or a checkpoint on a node that has none.
+/// A whole replica, a checkpoint on a node that has none, or a replica that was set aside.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remains {
     /// Where it is.
@@ -37,6 +37,8 @@ pub struct Remains {
     pub predates_all_tables: bool,
     /// Whether an earlier `recover` has replaced its history with one that grew to a majority.
     pub is_replaced: bool,
+    /// If it was set aside, the index of its last entry, which tells it from all else on its node.
+    pub set_aside_at: Option<u64>,
 }
 
 /// What the operator brings to the choice for one group.
@@ -61,7 +63,8 @@ pub(crate) enum Pick {
 impl Remains {
     /// What `--keep` calls it.
     pub fn name(&self) -> String {
-        self.node.to_string()
+        self.set_aside_at
+            .map_or_else(|| self.node.to_string(), |index| format!("{}/aside-{index}", self.node))
     }
 
     /// Whether it holds all that the other does, in a group that has not halted.
@@ -210,6 +213,7 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
                     map.tables.visible().all(|table| table.id.0 > version || loaded_ids.contains(&table.id))
                 }),
                 is_replaced: members.history.replaces(history.id) && !group.is_a_minority(),
+                set_aside_at: None,
             }
         };
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
@@ -220,12 +224,14 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
         let remains = describe(node, source, ancestry, history, state, it.updates);
         (remains, history, (it.last, true, it.applied))
     });
-    let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
+    let relics =
+        group.relics.iter().filter(|(node, it)| it.is_set_aside || whole().all(|(other, _)| other != node));
     let relics = relics.map(|&(node, it)| {
         let ancestry = or_last_entry(&it.ancestry, it.position, it.updates > 0);
         let source = if it.damaged { Source::DamagedRelic(it.position) } else { Source::Relic(it.position) };
         let state = (it.tenancy, it.tables_version, it.load_marks.as_ref());
         let remains = describe(node, source, ancestry, &it.history, state, it.updates);
+        let remains = Remains { set_aside_at: it.is_set_aside.then_some(it.position.index), ..remains };
         (remains, &it.history, (it.position, false, it.position.index))
     });
     let mut all = Vec::from_iter(replicas.chain(relics));

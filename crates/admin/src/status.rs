@@ -10,6 +10,7 @@ use embedps_table::{Table, TableSpec, Tally, Usage};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
+use crate::purge::{self, SetAsideStatus};
 use crate::split::{SplitStatus, decided_ranges};
 use crate::upgrade::active_level;
 use crate::{
@@ -31,6 +32,10 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Slow nodes, hot shards and risks, and what to do about them. They break no promise.
     pub warnings: Vec<String>,
+    /// Files that may hold lost pushes, and what to do about them. They last until `embedps purge`, and hold nothing up.
+    pub alarms: Vec<String>,
+    /// Those files.
+    pub set_aside: Vec<SetAsideStatus>,
     pub cluster: String,
     /// The active one. See `embedps upgrade`.
     pub level: Level,
@@ -95,8 +100,6 @@ pub struct NodeStatus {
     pub disk_is_outgrown: bool,
     /// Whether it has given up replicas after an error of the disk, and nothing has replaced them yet.
     pub unreadable: bool,
-    /// Whether it keeps a replica that is no member, and older than the members remember.
-    pub keeps_unjudged: bool,
     pub counters: Counters,
     pub load: Load,
     pub times: Times,
@@ -244,6 +247,8 @@ impl Status {
             moving: groups.values().any(Group::is_moving),
             problems,
             warnings,
+            alarms: purge::alarms(reports),
+            set_aside: purge::set_aside(reports),
             cluster: map.cluster.to_string(),
             map_version: map.version,
             replicas: map.settings.replicas,
@@ -296,7 +301,6 @@ impl NodeStatus {
             disk_is_outgrown: report.is_some_and(|report| report.disk_is_outgrown),
             copy_lacks_room: report.is_some_and(|report| report.copy_lacks_room),
             unreadable: report.is_some_and(|report| !report.unreadable.is_empty()),
-            keeps_unjudged: report.is_some_and(|report| report.keeps_unjudged),
             counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
             load,
             times: Times::default(),
@@ -360,6 +364,6 @@ impl TableStatus {
     }
 }
 
-fn number_or_name<S: Serializer>(id: &ShardId, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn number_or_name<S: Serializer>(id: &ShardId, serializer: S) -> Result<S::Ok, S::Error> {
     if *id == ShardId::CATALOG { serializer.collect_str(id) } else { serializer.serialize_u32(id.0) }
 }

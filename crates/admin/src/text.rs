@@ -38,8 +38,9 @@ impl Display for Status {
         write!(f, "Nodes up: {up} of {nodes}. Shards: {shards}. Replicas of each: {replicas}, {kept}.")?;
         writeln!(f, " {}", self.versions())?;
         self.split.iter().try_for_each(|split| writeln!(f, "It is {split}."))?;
-        if !self.problems.is_empty() || !self.warnings.is_empty() {
+        if !self.problems.is_empty() || !self.warnings.is_empty() || !self.alarms.is_empty() {
             writeln!(f)?;
+            self.alarms.iter().try_for_each(|alarm| writeln!(f, "! ALARM: {alarm}."))?;
             self.problems.iter().chain(&self.warnings).try_for_each(|problem| writeln!(f, "! {problem}."))?;
         }
 
@@ -229,7 +230,7 @@ fn group_line(group: &GroupStatus) -> [String; 4] {
     [group.id.to_string(), rows, load, group.members.iter().map(member).collect::<Vec<_>>().join(" ")]
 }
 
-fn columns<const N: usize>(head: [&str; N], lines: impl Iterator<Item = [String; N]>) -> String {
+pub(crate) fn columns<const N: usize>(head: [&str; N], lines: impl Iterator<Item = [String; N]>) -> String {
     let lines: Vec<_> = [head.map(String::from)].into_iter().chain(lines).collect();
     let widths: [usize; N] =
         std::array::from_fn(|at| lines.iter().map(|line| line[at].len()).max().unwrap_or(0));

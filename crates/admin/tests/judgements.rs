@@ -40,6 +40,7 @@ fn relic(index: u64, updates: u64) -> Relic {
         is_committed: true,
         committed_updates: 0,
         tables_version: None,
+        is_set_aside: false,
         ancestry: Default::default(),
         load_marks: None,
     }

@@ -60,6 +60,7 @@ fn reports(replica: Ancestry, checkpoint: Option<Ancestry>) -> Reports {
         is_committed: ancestry.committed >= ancestry.last_update,
         committed_updates: 0,
         tables_version: None,
+        is_set_aside: false,
         ancestry,
     }));
     reports

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 
 use bytesize::ByteSize;
-use embedps_admin::RecoveryOptions;
+use embedps_admin::{Force, PurgeOptions, RecoveryOptions};
 use embedps_export::SnapshotBackup;
 use embedps_net::signals::{SIGINT, Signals};
 use embedps_net::{Credentials, Terms};
@@ -166,6 +166,26 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         return Err("some shards do not serve; try again soon".into());
     }
     plan.closed_text().map_or(Ok(()), |closed| Err(format!("some shards stay closed: {closed}").into()))
+}
+
+pub(crate) async fn purge(args: args::Purge) -> Outcome {
+    Credentials::from_env()?.require_owner()?;
+    let shards =
+        if let Some(Force::Groups(shards)) = args.shards { Vec::from_iter(shards) } else { Vec::new() };
+    let admin = args.cluster.admin()?;
+    let purge = admin.plan_purge(&PurgeOptions { nodes: args.node, shards, force: args.force }).await?;
+    show(&purge)?;
+    if !purge.files.is_empty() {
+        if !args.yes {
+            confirm()?;
+        }
+        admin.purge(&purge).await?;
+        show("They are deleted.\n")?;
+    }
+    if purge.spared.is_empty() {
+        return Ok(());
+    }
+    Err("some files stay; wait until `embedps status` shows their shards healthy, or pass --force".into())
 }
 
 fn confirm() -> Outcome {

@@ -79,6 +79,12 @@ pub(crate) enum Command {
     /// again with their disks, do that instead: nothing is lost then. A shard that still serves refuses, unless
     /// --force names it.
     Recover(Recover),
+    /// Delete the replicas and logs that nodes have set aside, which ends their alarm
+    ///
+    /// A node keeps such files when nothing proves that the cluster holds their pushes, as after a `recover` that lost some.
+    /// The command lists them, and asks before it deletes anything. Those of a shard that is not healthy stay, since
+    /// `recover` may need them.
+    Purge(Purge),
     /// Write a table to Parquet files, while training goes on
     ///
     /// The files hold every push that was acknowledged before the export began, and each row whole with its
@@ -345,6 +351,24 @@ pub(crate) struct Recover {
     /// How long to wait for the shards to serve again
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = duration)]
     pub(crate) timeout: Duration,
+}
+
+#[derive(Args)]
+pub(crate) struct Purge {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// Delete them without being asked
+    #[arg(long)]
+    pub(crate) yes: bool,
+    /// Only those on this node; may be repeated
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) node: Vec<Address>,
+    /// Only those of these shards: numbers or `catalog`, with commas
+    #[arg(long, value_name = "SHARDS", value_parser = forced)]
+    pub(crate) shards: Option<Force>,
+    /// Also those of shards that are not healthy, even if they are the last copy
+    #[arg(long)]
+    pub(crate) force: bool,
 }
 
 #[derive(Args)]

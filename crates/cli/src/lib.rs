@@ -51,6 +51,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Drain(args) => block_on(admin::drain(args)),
         Command::Split(args) => block_on(admin::split(args)),
         Command::Repairs(args) => block_on(admin::repairs(args)),
+        Command::Purge(args) => block_on(admin::purge(args)),
         Command::Recover(args) => block_on(admin::recover(args)),
         Command::Export(args) => block_on(transfer::export(args)),
         Command::Import(args) => block_on(transfer::import(args)),

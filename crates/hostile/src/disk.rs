@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Entry, FolderLevels, ShardId};
 use embedps_replica::disk::{
-    CheckpointHead, CheckpointOp, Damaged, DiskEvent, Found, LogOp, Meta, Record, Trust,
+    Aside, AsideOp, CheckpointHead, CheckpointOp, Damaged, DiskEvent, Found, LogOp, Meta, Record, Trust,
 };
 use embedps_table::Piece;
 
@@ -49,7 +49,12 @@ impl Disk {
                 self.entries.get_mut(&shard)?.retain(|entry| entry.position.index > through);
                 None
             }
-            LogOp::Park { .. } => None,
+            LogOp::Aside(AsideOp::Keep { shard, id, .. }) => {
+                let kept =
+                    Aside { shard: Some(shard), head: None, record: None, is_unreadable: true, bytes: 0 };
+                Some(DiskEvent::SetAside { shard, id, kept: Some(kept.into()) })
+            }
+            LogOp::Park { .. } | LogOp::Aside(_) => None,
             LogOp::Read { shard, ticket, from, to, .. } => {
                 let all = self.entries.get(&shard).into_iter().flatten();
                 let wanted = all.skip_while(|entry| entry.position.index != from).zip(from..=to);

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod demotion;
+mod erasure;
 mod last_voter;
 mod own_log;
 mod parking;

@@ -2,7 +2,7 @@
 //!
 //! A node has one log, shared by its replicas, and at most one finished checkpoint for each shard.
 //! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
-//! Only a write that waits for room may be overtaken, by a trim, a parking or a read that does not depend on it.
+//! Only a write that waits for room may be overtaken, by any other request that does not depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -210,6 +210,57 @@ pub enum LogOp {
     /// Reads synced entries in `from..=to`: the first, and more while under `max_bytes`. Then
     /// [`DiskEvent::Entries`]. It need not hold up later writes.
     Read { shard: ShardId, ticket: Ticket, from: u64, to: u64, max_bytes: usize },
+    /// It need not hold up later writes.
+    Aside(AsideOp),
+}
+
+/// Names files that a node keeps for lack of proof that others hold their pushes. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AsideId(pub u64);
+
+/// A request about files that are kept where no replica overwrites them. They take effect in the order given.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum AsideOp {
+    /// Keeps the shard's finished checkpoint, and `with_log` its [`Meta`] and entries, durably and all or none. They also stay
+    /// where they are. Then [`DiskEvent::SetAside`].
+    Keep {
+        shard: ShardId,
+        id: AsideId,
+        with_log: bool,
+    },
+    /// As [`CheckpointOp::Read`].
+    ReadPiece {
+        shard: ShardId,
+        id: AsideId,
+        ticket: Ticket,
+        number: u64,
+    },
+    /// As [`LogOp::Read`]. An entry that is not there is damage.
+    ReadEntries {
+        shard: ShardId,
+        id: AsideId,
+        ticket: Ticket,
+        from: u64,
+        to: u64,
+        max_bytes: usize,
+    },
+    Erase(AsideId),
+}
+
+/// What has been set aside: a replica, or a whole log that failed its checks.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Aside {
+    /// `None` for such a log.
+    pub shard: Option<ShardId>,
+    /// If it has a checkpoint, and that is sound.
+    pub head: Option<CheckpointHead>,
+    /// As in [`Found::replicas`].
+    pub record: Option<(Meta, Vec<Entry>)>,
+    /// Whether one of those is missing because it cannot be read.
+    pub is_unreadable: bool,
+    /// The size of its files.
+    pub bytes: u64,
 }
 
 /// Everything in a checkpoint but the rows.
@@ -280,6 +331,8 @@ pub enum DiskEvent {
     Head { shard: ShardId, ticket: Ticket, head: Result<CheckpointHead, Damaged> },
     /// A piece that does not exist is damage too.
     Piece { shard: ShardId, ticket: Ticket, piece: Result<Piece, Damaged> },
+    /// `None` if it has failed, say on a full disk.
+    SetAside { shard: ShardId, id: AsideId, kept: Option<Box<Aside>> },
 }
 
 /// What a store has lately measured of its disk.
@@ -324,6 +377,8 @@ pub struct Found {
     pub unreadable: BTreeSet<ShardId>,
     /// From the sound parts of the logs that this start or an earlier one has set aside.
     pub traces: Traces,
+    /// Those logs, and the replicas that were set aside.
+    pub aside: BTreeMap<AsideId, Aside>,
     /// The size of the log.
     pub log_bytes: u64,
 }

@@ -261,6 +261,12 @@ impl Lineage {
         Position { index: before.saturating_add(1), ..self.last() }
     }
 
+    /// The entry at this index, unless that is forgotten or ahead.
+    pub fn at(&self, index: u64) -> Option<Position> {
+        let end = self.ends.get(self.ends.partition_point(|end| end.index < index))?;
+        (index > self.forgotten_through).then_some(Position { index, ..*end })
+    }
+
     /// How many reigns have begun since this entry, if it is part of the state.
     pub fn reigns_since(&self, position: Position) -> Option<usize> {
         self.ends

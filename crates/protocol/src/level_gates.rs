@@ -171,7 +171,7 @@ impl Op {
             Self::MarkLoaded { .. } => Level::THIRD,
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
-            Self::CutOrigin { .. } => Level::THIRD,
+            Self::CutOrigin { .. } | Self::Purge(_) => Level::THIRD,
             Self::KeyedEdit(_) | Self::CreateTables(_) => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),

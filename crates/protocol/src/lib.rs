@@ -60,7 +60,9 @@ pub use parking::{Ruling, Rulings};
 pub use position::{Position, Reign};
 pub use quota::{MAX_TABLES, Reserved};
 pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};
-pub use report::{Counters, DiskSize, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
+pub use report::{
+    Counters, DiskSize, Doubt, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport, SetAside,
+};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use room::{Shortfall, export_limit_bytes, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use routing::{Routing, routing_hash};

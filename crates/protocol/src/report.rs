@@ -44,8 +44,11 @@ pub struct NodeReport {
     pub copy_lacks_room: bool,
     /// The shards whose replicas or checkpoints it has given up after an error of the disk. The next start tries them again.
     pub unreadable: Vec<ShardId>,
-    /// Whether it keeps a replica that is no member, and older than the members remember.
-    pub keeps_unjudged: bool,
+    /// Whether `set_aside` has any. Before level 3 that list is left out.
+    #[serde(rename = "keeps_unjudged")]
+    pub has_set_aside: bool,
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub set_aside: Vec<SetAside>,
     pub counters: Counters,
     pub replicas: Vec<ReplicaReport>,
     pub relics: Vec<Relic>,
@@ -273,7 +276,7 @@ pub struct Relic {
     /// `None` if no split has touched the shard, which then owns its [first range](crate::ClusterMap::first_range).
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tenancy: Option<Tenancy>,
-    /// The version of its tables. A node that has a whole replica does not say.
+    /// The version of its tables. A node does not say it of a whole replica's own checkpoint.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub tables_version: Option<u64>,
     /// For [`crate::Op::InspectAncestry`], likewise.
@@ -282,6 +285,36 @@ pub struct Relic {
     /// As [`ReplicaReport::load_marks`]. Such a node does not say either.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub load_marks: Option<BTreeSet<TableId>>,
+    /// Whether it has made way for another replica, beside which it may lie. It then stands for its log too.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub is_set_aside: bool,
+}
+
+/// Files that a node keeps until `embedps purge`, since they may hold pushes that the cluster lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    /// What `purge` names them by. It may change when the node restarts.
+    pub id: crate::disk::AsideId,
+    /// `None` for a whole log.
+    pub shard: Option<ShardId>,
+    /// Why they are kept.
+    pub doubt: Doubt,
+    /// Their size, if it is known.
+    pub bytes: Option<u64>,
+}
+
+/// Why nothing proves that the cluster holds the pushes in some files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// The members lack their last update, have forgotten it, or do not answer.
+    Unconfirmed,
+    /// The disk gives errors for them.
+    Unreadable,
+    /// They are a log that failed its checks.
+    DamagedLog,
+    /// They are of a split that was given up, and the parent may lack their rows.
+    AbandonedChild,
 }
 
 /// The room that a node has on its disk.

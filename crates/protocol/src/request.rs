@@ -179,6 +179,8 @@ pub enum Op {
     /// To the catalog's leader, for [`Answer::Done`] or [`Answer::Refused`]: creates those that do not exist, all or none.
     /// Since level 3.
     CreateTables(Vec<(String, TableSpec)>),
+    /// To any node, for [`Answer::Done`]: erases those of the files that it reports as [set aside](NodeReport::set_aside).
+    Purge(Vec<crate::disk::AsideId>),
 }
 
 impl Request {

@@ -92,7 +92,7 @@ impl Stage {
 /// Why a replica ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
-    /// A majority of the full count goes on without it.
+    /// A majority of the full count holds all that is in its files.
     Removed,
     /// What is left on the disk may still be the best there is.
     Abandoned,

@@ -25,6 +25,9 @@ pub(crate) fn input(input: &Input) {
             (op, id) => trace!("<- {from} #{id} {op:?}"),
         },
         Input::Frame(frame) => notes(&format!("<- {}", frame.from), frame),
+        Input::Disk(DiskEvent::SetAside { shard, id, kept }) => {
+            trace!(%shard, "{id:?} is set aside: {}", kept.is_some())
+        }
         Input::Disk(DiskEvent::Entries { shard, ticket, entries }) => {
             trace!(%shard, "disk read {ticket:?}: {:?}", entries.as_deref().map(span));
         }
@@ -69,6 +72,7 @@ pub(crate) fn output(output: &Output) {
         Output::Log(op @ (LogOp::Trim { shard, .. } | LogOp::Park { shard } | LogOp::Read { shard, .. })) => {
             trace!(%shard, "{op:?}")
         }
+        Output::Log(LogOp::Aside(op)) => trace!("{op:?}"),
         Output::Checkpoint(shard, op) => match op {
             CheckpointOp::Begin(head) => trace!(%shard, "checkpoint Begin {:?}", head.position),
             CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),

@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::Duration;
 
-use embedps_protocol::{
-    Address, Answer, Durability, MAX_STALENESS, NodeState, Op, Phase, Placement, ShardId,
-};
+use embedps_protocol::{Address, Answer, MAX_STALENESS, NodeState, Op, Phase, Placement, ShardId};
 use embedps_table::Cursor;
 use tracing::info;
 
@@ -153,6 +151,7 @@ impl World {
             });
         }
         self.ledger.judge_finally();
+        self.eventually(|world| world.check_nothing_is_left());
         if self.plan.splits {
             self.require_no_foreign_rows();
         }
@@ -240,7 +239,6 @@ impl World {
             if used.len() < wanted.min(zones.len()) {
                 return complain("a group is in too few zones");
             }
-            let is_on_disk = map.settings.durability == Durability::Disk;
             let mut leaders = 0;
             for machine in &self.machines {
                 let node = &machine.address;
@@ -249,7 +247,7 @@ impl World {
                     reports.get(node).and_then(|it| it.replicas.iter().find(|it| it.shard == shard));
                 match (voter, replica) {
                     (None, None) if machine.disk.image.meta(shard).is_none() => {}
-                    (None, None) if is_on_disk && machine.disk.image.is_in_doubt(shard, members) => {}
+                    (None, None) if self.is_alarmed_by(self.numbers[node], shard) => {}
                     (None, _) => return complain(&format!("a stray replica stays: on {node}")),
                     (Some(voter), Some(it)) if it.id == voter.id && it.fresh && it.members == *members => {
                         leaders += usize::from(it.phase == Phase::Leading);

@@ -29,6 +29,7 @@ mod describe;
 mod dice;
 mod disaster;
 mod disk;
+mod erasures;
 mod fault_model;
 mod faults;
 mod healing;

@@ -330,6 +330,7 @@ impl World {
         describe::output(&output);
         self.add_to_fingerprint(&output);
         let node = pid.node;
+        self.check_erasure(node, &output);
         match output {
             Output::Response(OPERATOR, response) => self.respond(node, Host::Operator, response),
             Output::Response(to, response) => self.respond(node, Host::Worker(to.0 as usize), response),

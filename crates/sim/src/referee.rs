@@ -16,6 +16,7 @@ use embedps_replica::disk::Record;
 
 use crate::Host;
 use crate::agreement::{Agreement, Group};
+use crate::erasures::Erasures;
 use crate::spread::Spread;
 use crate::tenancies::Tenancies;
 
@@ -98,6 +99,7 @@ pub(crate) struct Referee {
     agreement: Agreement,
     spread: Spread,
     pub(crate) tenancies: Tenancies,
+    pub(crate) erasures: Erasures,
     /// By shard and term.
     leaders: BTreeMap<(Group, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
@@ -138,6 +140,7 @@ impl Referee {
             agreement: Agreement::default(),
             spread: Spread::default(),
             tenancies: Tenancies::default(),
+            erasures: Erasures::default(),
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
@@ -347,6 +350,7 @@ impl Referee {
         let (shard, push) = match request.op {
             Op::Pull { shard, .. } => (shard, None),
             Op::Push { shard, tag, .. } => (shard, Some(tag)),
+            Op::Recover(_) => return self.erasures.expects_alarms = true,
             _ => return,
         };
         self.asked.entry((node, from, request.id)).or_insert(Asked { shard, at: now, push });
@@ -364,6 +368,7 @@ impl Referee {
             );
         }
         let (Some(tag), Ok(Answer::Saved { claim, .. })) = (push, &response.result) else { return };
+        self.erasures.saw_acknowledged(shard, claim.claim.position);
         let index = &claim.claim.position.index;
         let acknowledged = self.acknowledged.entry(shard).or_default();
         if !self.is_rolled_back && acknowledged.last().is_none_or(|(_, highest)| highest < index) {

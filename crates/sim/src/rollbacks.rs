@@ -129,7 +129,8 @@ impl World {
 
     /// From now on a group may halt. Reads are still held to every promise.
     pub fn allow_halts(&mut self) {
-        (self.has_rolled_back, self.referee.may_halt) = (true, true);
+        (self.has_rolled_back, self.referee.may_halt, self.referee.erasures.expects_alarms) =
+            (true, true, true);
     }
 
     /// From now on a halt is a false alarm again.

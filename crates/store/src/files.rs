@@ -6,7 +6,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind, IoSlice, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -53,6 +53,11 @@ fn make_private(folder: &Path) {
     if is_open && let Err(cause) = fs::set_permissions(folder, fs::Permissions::from_mode(FOLDER_MODE)) {
         tracing::warn!("cannot close {} to other users: {cause}; run `chmod 700` on it", folder.display());
     }
+}
+
+/// Whether the file has a second name, as when it has been set aside. It must not be overwritten then.
+pub(crate) fn is_linked(file: &Path) -> bool {
+    file.metadata().is_ok_and(|it| it.nlink() > 1)
 }
 
 pub(crate) fn random() -> u64 {
@@ -165,6 +170,21 @@ impl Disk {
             Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => fs::rename(from, to),
             result => Ok(result?),
         })
+    }
+
+    /// Gives a file a second name. Where the filesystem cannot, it makes a durable copy.
+    pub(crate) fn link(&self, from: &Path, to: &Path) -> Result<()> {
+        let is_copy = self.step(Action::Create, to, || match fs::hard_link(from, to) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Err(cause),
+            Err(_) => fs::copy(from, to).map(|_| true),
+            Ok(()) => Ok(false),
+        })?;
+        if is_copy { self.sync(to) } else { Ok(()) }
+    }
+
+    /// Removes a folder with all that is in it.
+    pub(crate) fn remove_folder(&self, path: &Path) -> Result<()> {
+        self.step(Action::Remove, path, || fs::remove_dir_all(path))
     }
 
     /// Removes a file, and says whether there was one.

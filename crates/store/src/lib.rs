@@ -6,11 +6,12 @@
 //! log/0000000042.log        the log of all the node's replicas
 //! checkpoints/7.checkpoint  the rows of shard 7
 //! spools/3.spool            the old rows of a cut, until it ends or the node restarts
-//! damaged-1/                a log that failed its checks, kept for a person to look at
+//! aside/7-00c0ffee00c0ffee/ a replica of shard 7 that may have pushes which its members lack
+//! damaged-1/                a log that failed its checks
 //! ```
 //!
-//! Three threads do the work, so that no kind of it waits for another: one appends to the log, one reads from
-//! it, and one writes and reads checkpoints. Large reads are passed on to further [readers]. The queues have no bound
+//! Four threads do the work, so that no kind of it waits for another: one appends to the log, one reads from
+//! it, one writes and reads checkpoints, and one has what is set aside. Large reads are passed on to further [readers]. The queues have no bound
 //! of their own, because the node bounds in bytes what it has asked for and not yet heard about.
 
 mod checkpoint;
@@ -160,9 +161,10 @@ impl Store {
             let (writer, found) = log::open(disk, identity, mark.clone(), options.log_file_bytes)?;
             // The log itself now says what the mark did.
             mark.note_life(None);
-            Ok((checkpoints, writer, Found { checkpoints: heads, unreadable, ..found }))
+            let (asides, aside) = log::Asides::open(disk, folder, disk_id)?;
+            Ok((checkpoints, writer, asides, Found { checkpoints: heads, unreadable, aside, ..found }))
         };
-        let (checkpoints, writer, found) = load().inspect_err(|error| {
+        let (checkpoints, writer, asides, found) = load().inspect_err(|error| {
             if matches!(error, OpenError::File(error) if error.is_sync()) {
                 mark.revoke();
             }
@@ -170,10 +172,14 @@ impl Store {
 
         let (log, log_ops) = mpsc::channel();
         let (reader, reads) = mpsc::channel();
+        let (aside, aside_jobs) = mpsc::channel();
         let (checkpoint_queue, checkpoint_ops) = mpsc::channel();
         let (disk, written_bytes) = (disk.clone(), Arc::clone(&disk.written_bytes));
         let replaced_bytes = Arc::clone(&checkpoints.replaced_bytes);
-        threads.start("log-writer", &outbox, move |outbox| log::serve(writer, &log_ops, &reader, outbox))?;
+        threads.start("log-writer", &outbox, move |outbox| {
+            log::serve(writer, &log_ops, (&reader, &aside), outbox)
+        })?;
+        threads.start("aside", &outbox, move |outbox| asides.serve(&aside_jobs, outbox))?;
         threads
             .start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &readers, &reads, outbox))?;
         threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;

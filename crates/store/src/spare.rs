@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use crate::files::{Disk, Result};
+use crate::files::{Disk, Result, is_linked};
 
 /// A spare that no draft has taken by then is deleted. It holds room, and rows that may have been deleted since.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ impl Spare {
     /// able to find it as a checkpoint any more.
     pub(crate) fn keep(&mut self, file: &Path, now: Instant) -> Result<()> {
         let bytes = byte_len(file);
-        if bytes > byte_len(&self.path) && self.disk.rename(file, &self.path).is_ok() {
+        if bytes > byte_len(&self.path) && !is_linked(file) && self.disk.rename(file, &self.path).is_ok() {
             self.kept = Some((now, bytes));
             return Ok(());
         }

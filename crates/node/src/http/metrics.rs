@@ -120,6 +120,7 @@ fn register_node(registry: &mut Registry, view: &View) {
         ("log_bytes", node.log_bytes, "Log on disk that is still needed"),
         ("out_of_memory", node.out_of_memory.into(), "1 while new rows are refused for lack of memory"),
         ("disk_trouble", node.disk_trouble.into(), "1 while the disk is full or does not answer"),
+        ("set_aside", node.set_aside.len() as u64, "Replicas and logs that may hold lost pushes, and are kept until `embedps purge`"),
         ("busiest_shard", busiest.0.into(), "The shard of which the most rows were pulled here lately"),
         ("busiest_shard_pulled_rows_per_second", busiest_rows_per_s, "How many that were"),
     ] {

@@ -122,6 +122,7 @@ impl Prefix {
             | Op::Split { .. }
             | Op::Init { .. }
             | Op::Turn { .. }
+            | Op::Purge(_)
             | Op::RaiseFloor(_)
             | Op::RaiseLevel { .. }
             | Op::Fill(_)

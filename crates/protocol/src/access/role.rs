@@ -85,6 +85,7 @@ impl Op {
             | Self::Split { .. }
             | Self::Init { .. }
             | Self::Turn { .. }
+            | Self::Purge(_)
             | Self::RaiseFloor(_)
             | Self::RaiseLevel { .. }
             | Self::Fill(_)

@@ -161,6 +161,11 @@ impl Log {
         self.position(commit.max(start.unwrap_or(&self.base).index)).filter(|_| self.last_update > commit)
     }
 
+    /// The last update, if it comes after that index.
+    pub(crate) fn update_after(&self, commit: u64) -> Option<Position> {
+        self.position(self.last_update).filter(|it| it.index > commit)
+    }
+
     /// The first index from which every entry is in memory.
     pub(crate) fn cached_from(&self) -> u64 {
         self.last.index + 1 - self.cache.len() as u64

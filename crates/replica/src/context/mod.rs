@@ -27,6 +27,7 @@ use crate::Config;
 use crate::asker::Asker;
 use crate::buffers::Buffers;
 use crate::disk::{Found, LogOp, Record, Ticket};
+use crate::erasure::Asides;
 use crate::given_up::GivenUp;
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub(crate) congestion: Congestion,
     pub(crate) arrival: Arrival,
     pub(crate) given_up: GivenUp,
+    pub(crate) asides: Asides,
     pub(crate) transfers: Transfers,
     pub(crate) chores: Chores,
     pub(crate) rng: Xoshiro256PlusPlus,
@@ -77,6 +79,7 @@ impl Context {
             congestion: Congestion::default(),
             arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
             given_up: GivenUp::default(),
+            asides: Asides::default(),
             transfers: Transfers::new(&config.limits),
             chores: Chores::default(),
             rng,

@@ -10,10 +10,11 @@ use crate::Output;
 use crate::consensus::{Engine, Log, MAX_INDEX};
 use crate::context::{Context, nonce, not_understood};
 use crate::disk::{CheckpointHead, Damaged, LogOp, Meta, Origin, Ticket};
+use crate::erasure::Proof;
 use crate::given_up::Read;
 use crate::machine::State;
 use crate::stage::{Fate, Stage};
-use crate::transfer::{Build, Checkpoints, Copy, Filling, Load, Means, spares};
+use crate::transfer::{Build, Checkpoints, Copy, Filling, Load, Means};
 use crate::trust::{Pairing, Takeover, pair};
 use crate::view::Peer;
 
@@ -37,6 +38,7 @@ impl Replica {
         match pairing {
             Pairing::Sound(head, log) => {
                 replica.storage.reopen();
+                replica.take_place(Proof::Successor);
                 replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
                 // The checkpoint may yet prove damaged, but without the one before it these entries would not help.
                 replica.record_checkpoint(cx, head.position);
@@ -56,7 +58,7 @@ impl Replica {
             // It has confirmed nothing since its copy began, so its log holds only what it had from others.
             Pairing::NoCheckpoint => {
                 cx.cover("restart in the middle of a copy");
-                replica.hollow_out(cx, origin.position());
+                replica.hollow_out(cx, origin.position(), Proof::NoPushes);
             }
         }
         // While it was given up, it has not heard of the maps that its node took.
@@ -90,7 +92,10 @@ impl Replica {
         let Stage::Loading(load) = &mut self.stage else { return };
         if load.is_complete() {
             let stamp = load.intake().newest_stamp();
-            if !self.storage.journal().is_open() {
+            let log = self.engine.log();
+            let has_log = self.storage.journal().is_open()
+                || (self.storage.aside().is_some() && log.last() > log.base());
+            if !has_log {
                 self.machine.take_in_gains(load.take_gains());
                 self.machine.impose_tables(&mut cx.out);
             } else if !load.goes_with(self.engine.log(), &self.meta) {
@@ -100,7 +105,7 @@ impl Replica {
             self.stage = Stage::Replaying;
         } else {
             while load.wants_piece(cx, &cx.transfers) && self.machine.await_room_for_piece(cx, &cx.memory) {
-                load.read_next(&mut cx.out, self.shard);
+                load.read_next(&mut cx.out, self.shard, self.storage.aside());
             }
         }
     }
@@ -126,7 +131,10 @@ impl Replica {
                 }
             }
             Err(Damaged) => {
-                cx.given_up.note_damage(self.shard, self.machine.applied());
+                match self.storage.aside() {
+                    Some(id) => cx.asides.note_damage(id, true),
+                    None => cx.given_up.note_damage(self.shard, self.machine.applied()),
+                }
                 self.give_up(cx, "a piece of its checkpoint is damaged");
             }
         }
@@ -177,7 +185,7 @@ impl Replica {
     /// A voter may do so because its log lacks that committed entry: a majority without it hold the entry,
     /// and so everything before it. A new member may, because a majority has committed that it is one. The checkpoint
     /// stays until that of the whole copy replaces it.
-    pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position) {
+    pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position, proof: Proof) {
         tracing::info!(shard = %self.shard, "copying the shard from another replica");
         self.leave_group(cx);
         self.checkpoints.disown_all(self.shard, &mut cx.out);
@@ -187,7 +195,8 @@ impl Replica {
         self.machine.replace(State::default(), 0);
         self.stage = Stage::Copying(Copy::default());
         self.machine.reset_rows(&cx.env, &mut cx.out, false);
-        self.restart_journal(cx, Origin::Copy(committed));
+        (self.place, self.log_fate) = Default::default();
+        self.restart_journal(cx, Origin::Copy(committed), proof);
     }
 
     /// Such a copy ends only with a checkpoint.
@@ -195,15 +204,16 @@ impl Replica {
         self.is_durable() && matches!(self.stage, Stage::Copying(_))
     }
 
-    pub(super) fn continue_copy(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
-        let may_end = !(self.has_all_rows() && spares(&self.view(cx), &cx.given_up, on_disk))
-            && self.secure_before_erasing(cx);
+    pub(super) fn continue_copy(&mut self, cx: &mut Context) {
+        let proof = self.place.filter(|_| self.secure_before_erasing(cx));
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if may_end && copy.becomes_whole(self.machine.applied()) {
+        if let Some(proof) = proof
+            && copy.becomes_whole(self.machine.applied())
+        {
             if self.checkpoints.covered() < self.machine.applied() {
                 self.checkpoints.disown_all(self.shard, &mut cx.out);
             }
-            self.restart_journal(cx, Origin::Draft(self.applied_position()));
+            self.restart_journal(cx, Origin::Draft(self.applied_position()), proof);
         }
         let is_whole = self.is_whole();
         if is_whole && self.checkpoints.secure(view!(self, cx), &mut cx.out, &mut cx.transfers) {
@@ -334,7 +344,7 @@ impl Replica {
 
     pub(super) fn restart_copy(&mut self, cx: &mut Context) {
         cx.cover("copy starts over");
-        self.hollow_out(cx, self.meta.origin.position());
+        self.hollow_out(cx, self.meta.origin.position(), Proof::NoPushes);
     }
 
     pub(super) fn handle_fetch(&mut self, cx: &Context, from: ReplicaId, fetch: Fetch) {

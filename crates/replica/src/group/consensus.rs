@@ -260,8 +260,11 @@ impl Replica {
         }
         self.learn_commit(position);
         if self.meta.commit < position.index {
-            cx.cover("voter copies in place");
-            return self.hollow_out(cx, position);
+            if let Some(proof) = self.ask_for_proof(cx, from) {
+                cx.cover("voter copies in place");
+                self.hollow_out(cx, position, proof);
+            }
+            return;
         }
         // Raft answers an append from before its commit index with that index, and the leader goes on from there.
         self.handle_raft(

@@ -5,7 +5,8 @@ use embedps_protocol::{Command, Entry, Position};
 use super::Replica;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Damaged, Origin, Record, Ticket};
-use crate::stage::{Fate, Stage};
+use crate::erasure::Proof;
+use crate::stage::Stage;
 use crate::storage::Needs;
 use crate::transfer::Checkpoints;
 
@@ -42,12 +43,15 @@ impl Replica {
     }
 
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
-    ///
-    /// The record that this erases is of no more use: a checkpoint that the operator has ordered covers it, or the replica
-    /// is about to [copy](Self::hollow_out), or it holds no entry yet.
-    pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
+    pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin, proof: Proof) {
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
-        self.storage.erase(&mut cx.out, &mut cx.disk, &mut cx.given_up, matches!(origin, Origin::Copy(_)));
+        self.storage.erase(
+            &mut cx.out,
+            &mut cx.disk,
+            &mut cx.given_up,
+            matches!(origin, Origin::Copy(_)),
+            proof,
+        );
         if self.is_durable() {
             self.save_meta(cx);
             self.storage.write_after(
@@ -319,7 +323,7 @@ impl Replica {
         }
         cx.cover("replica in memory moves to the disk");
         self.storage.make_durable();
-        self.restart_journal(cx, origin);
+        self.restart_journal(cx, origin, self.place.unwrap_or(Proof::NoPushes));
     }
 
     /// Whether the replica is where it belongs while in its group. If not, it works towards that.
@@ -345,14 +349,6 @@ impl Replica {
             for voter in self.meta.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
                 self.excuse(cx, voter.id);
             }
-        }
-    }
-
-    /// Another replica takes this one's place, and in memory mode will write nothing over its record. It is not whole,
-    /// so that record holds no entry.
-    pub(crate) fn make_way(&mut self, cx: &mut Context) {
-        if self.is_durable() && cx.is_in_memory(self.shard) {
-            self.end(cx, Fate::Abandoned);
         }
     }
 

@@ -8,7 +8,8 @@ use embedps_protocol::{
 use super::Replica;
 use crate::consensus::{is_sound, is_valid_id};
 use crate::context::Context;
-use crate::disk::{CheckpointHead, LogOp, Origin, Trace};
+use crate::disk::{CheckpointHead, Origin};
+use crate::erasure::Proof;
 use crate::leader::steering;
 use crate::machine::State;
 use crate::stage::{Fate, Stage};
@@ -94,14 +95,13 @@ impl Replica {
             Stage::Invited { .. } => {
                 self.adopt_members(cx, members);
                 if is_member {
-                    self.hollow_out(cx, Position::default());
+                    self.hollow_out(cx, Position::default(), Proof::NoPushes);
                 }
             }
             _ if is_member => self.adopt_members(cx, members),
             _ if self.awaits_map_for(&members, &holder) => {}
-            _ if self.may_have_forked_from(cx, &members) => self.begin_parting(cx, members),
-            _ if self.is_replaced_only_in_map(&members, &holder) => self.retire(cx),
-            _ => self.give_way_to(cx, &members),
+            _ if self.can_part_from(&members) => self.begin_parting(cx, members),
+            _ => self.retire(cx),
         }
     }
 
@@ -127,14 +127,12 @@ impl Replica {
         self.tell_members(cx, id);
     }
 
-    /// Whether it may have saved pushes that these members, of which it is none, lack. The catalog has its map for that.
-    fn may_have_forked_from(&self, cx: &Context, members: &Membership) -> bool {
+    /// Whether it can show these members, of which it is none, a committed entry of their history. The catalog is held to its maps instead.
+    fn can_part_from(&self, members: &Membership) -> bool {
         self.shard != ShardId::CATALOG
             && members.history.id == self.history().id
             && self.is_whole()
             && !(self.is_retiring() || matches!(self.stage, Stage::Founding | Stage::Copying(_)))
-            && !members.position().covers(self.view(cx).proven_position())
-            && !self.view(cx).has_entry(members.position())
     }
 
     /// A replica of the catalog cannot tell later members from former ones that have gone their own way. Its node's map can.
@@ -144,20 +142,8 @@ impl Replica {
             && members.may_lack_pushes_of(&self.meta.members)
     }
 
-    /// A map may outlast every disk of the later history that it shows. So the rows stay until that answers (`node/spares.rs`).
-    fn is_replaced_only_in_map(&self, members: &Membership, holder: &Holder) -> bool {
-        self.shard != ShardId::CATALOG
-            && *holder == Holder::Catalog
-            && members.history.id != self.history().id
-    }
-
     pub(super) fn is_parting(&self) -> bool {
         self.parting.is_under_way(&self.meta) && self.takeover.is_none()
-    }
-
-    /// Whether it parts for good, since the members cannot tell whether they have its pushes.
-    pub(crate) fn is_unjudged(&self) -> bool {
-        self.parting.is_kept_aside() && self.is_parting()
     }
 
     fn begin_parting(&mut self, cx: &mut Context, members: Membership) {
@@ -186,11 +172,13 @@ impl Replica {
     }
 
     fn dismiss(&self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
-        // It asks whether it may delete a checkpoint, which could be the last or the newest one (`node/spares.rs`).
+        // It asks whether it may delete a checkpoint, which could be the last or the newest one.
         let lacks_own = self.checkpoints.covered() == 0 || self.checkpoints.has_failed();
         let is_needed = last_update.index == 0 && cx.is_in_memory(self.shard) && lacks_own;
-        if self.view(cx).are_members_settled() && !is_needed {
-            let is_sure = last_update.index == 0 || self.view(cx).has_entry(last_update);
+        let view = self.view(cx);
+        let speaks_for_majority = self.is_whole() && view.are_members_settled() && view.hears_majority();
+        if speaks_for_majority && last_update.index <= self.meta.commit && !is_needed {
+            let is_sure = last_update.index == 0 || view.has_entry(last_update);
             let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
             // A checkpoint may have been copied to another node than that of its replica.
             cx.send(node, self.note_for(cx, id, Body::Dismissed { members, last_update, is_sure, pushes }));
@@ -208,7 +196,8 @@ impl Replica {
         match self.parting.judge_note(view!(self, cx), &mut cx.out, &self.stage, from, shown, body) {
             Reaction::Read => return false,
             Reaction::Ignore => {}
-            Reaction::GiveWay(members) => self.give_way_to(cx, members),
+            Reaction::GiveWay(members) if cx.is_held_by_majority(members) => self.end_as_dismissed(cx),
+            Reaction::GiveWay(_) | Reaction::Retire => self.retire(cx),
             Reaction::Dismiss(last_update) => self.dismiss(cx, (from, node), last_update),
         }
         true
@@ -219,11 +208,13 @@ impl Replica {
         matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
     }
 
-    /// The map shows a majority without it. Its disk may lack room for the last checkpoint, so its node asks whether that is needed.
+    /// The map shows a majority without it.
     pub(crate) fn is_overdue_to_retire(&self, cx: &Context) -> bool {
         self.is_retiring()
             && cx.placement(self.shard).is_some_and(|it| {
-                it.members.history.replaces(self.history().id) && cx.is_held_by_majority(&it.members)
+                !self.meta.members.is_newer_than(&it.members)
+                    && !it.members.contains(self.meta.id)
+                    && cx.is_held_by_majority(&it.members)
             })
     }
 
@@ -232,14 +223,10 @@ impl Replica {
         self.is_retiring() || self.takeover.is_some()
     }
 
-    /// The group goes on with these members, of which this replica is none.
-    pub(crate) fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
-        if cx.is_held_by_majority(members) {
-            tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
-            self.end(cx, Fate::Removed);
-        } else {
-            self.retire(cx);
-        }
+    /// A majority of the full count holds its last update, and goes on without it.
+    pub(crate) fn end_as_dismissed(&mut self, cx: &mut Context) {
+        tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
+        self.end(cx, if self.has_place() { Fate::Removed } else { Fate::Abandoned }, Proof::Members);
     }
 
     /// An order is about to replace these histories. A replica that has halted saves nothing as it is.
@@ -256,20 +243,16 @@ impl Replica {
         self.fate().is_none() && !self.is_filling() && !(is_out && self.view(cx).is_meta_synced())
     }
 
-    /// Its rows are deleted only if a majority of the full count holds the group.
+    /// It is no member, and has no [proof](crate::erasure) that a majority of the full count holds its pushes.
     ///
     /// After `recover` the members may be one disk, and the replicas that it replaced are all that stands behind it. Such a
     /// replica *retires*: it falls silent, and writes all that it has to a last checkpoint, which it leaves behind. That frees the
-    /// node's log, which the other shards need, and its place for a replica of the new history. The checkpoint stays until a whole
-    /// copy has taken its place on the disk, or a voter of that majority answers. Until then another `recover` can start from it.
-    ///
-    /// Of five replicas, the first copy makes only two. It is a gain all the same, unless the checkpoint has more pushes than
-    /// the new history, or may have since it cannot be read. Then the copy *spares* it, and stays in memory until another makes the majority.
+    /// node's log, which the other shards need, and its place for a new replica. Another `recover` can start from the checkpoint.
     ///
     /// A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
     fn retire(&mut self, cx: &mut Context) {
         if !self.is_whole() {
-            self.end(cx, Fate::Abandoned);
+            self.end(cx, Fate::Abandoned, Proof::NoPushes);
         } else if !self.is_retiring() {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
             cx.cover("replica retires");
@@ -305,22 +288,9 @@ impl Replica {
         }
         if self.checkpoints.covered() >= self.machine.applied() {
             cx.cover("retired replica leaves its checkpoint");
-            self.end(cx, Fate::Abandoned);
+            self.end(cx, Fate::Abandoned, Proof::Successor);
         } else {
             self.checkpoints.hurry(view!(self, cx), &mut cx.out, &mut cx.transfers);
-        }
-    }
-
-    /// At each tick. Two copies that spare their checkpoints may be a majority together.
-    pub(super) fn tell_other_learners(&self, cx: &mut Context) {
-        let members = &self.meta.members;
-        if matches!(self.stage, Stage::Copying(_))
-            && self.has_all_rows()
-            && members.voters.len() < cx.majority()
-        {
-            for learner in members.learners.iter().filter(|it| it.id != self.meta.id) {
-                self.excuse(cx, learner.id);
-            }
         }
     }
 
@@ -331,21 +301,9 @@ impl Replica {
             "giving up the replica, because {why}; it is rebuilt if the others are a majority, and else tried again"
         );
         cx.cover("damaged replica given up");
-        if self.is_durable() && !matches!(self.stage, Stage::Invited { .. }) {
-            let offset = if self.storage.journal().is_open() {
-                cx.disk.log_offset() - self.pinned_log_bytes(cx)
-            } else {
-                0
-            };
-            cx.given_up.keep_record(self.shard, &self.meta, offset);
-            cx.log(LogOp::Park { shard: self.shard });
-            if let Some((map, proof)) = cx.map.as_ref().zip(self.proof_of_pushes(cx)) {
-                let trace = Trace { cluster: map.cluster, members: self.meta.members.clone(), proof };
-                cx.given_up.traces.insert((self.shard, self.meta.id), trace);
-            }
-            if self.is_retiring() && !self.view(cx).is_meta_synced() {
-                cx.given_up.note_retirement(self.shard, self.storage.journal().last_meta_write());
-            }
+        if let Some(id) = self.storage.aside() {
+            cx.asides.note_damage(id, false);
+            return self.shut_down(cx, Fate::Abandoned);
         }
         if cx.given_up.has_failed_read(self.shard) {
             cx.given_up.rereads.schedule(
@@ -355,18 +313,7 @@ impl Replica {
                 self.storage.journal().last_write(),
             );
         }
-        self.shut_down(cx, Fate::Abandoned);
-    }
-
-    /// See [`Trace::proof`].
-    fn proof_of_pushes(&self, cx: &Context) -> Option<Position> {
-        if self.leaves_history() {
-            return None;
-        }
-        let found = cx.given_up.rereads.outlines(self.shard).and_then(|it| self.meta.proof_of_pushes(it));
-        found.max(
-            self.log().reign_of_update_after(self.machine.applied()).or(self.machine.state().updated_reign),
-        )
+        self.leave_files(cx);
     }
 
     /// Whether it lacks rows, and hears no voter that could send them.
@@ -389,17 +336,6 @@ impl Replica {
         tracing::warn!(%shard, "the disk now reads what it gave an error for");
         let (meta, outlines) = cx.given_up.take_back(shard)?;
         Some(Self::reopen(cx, shard, meta, outlines, checkpoint))
-    }
-
-    /// Ends the replica, and erases its log.
-    pub(super) fn end(&mut self, cx: &mut Context, fate: Fate) {
-        let has_record = self.is_durable()
-            && !matches!(self.stage, Stage::Invited { .. })
-            && !cx.given_up.has_record(self.shard);
-        self.shut_down(cx, fate);
-        if has_record {
-            cx.given_up.clear_record(&mut cx.out, &mut cx.disk, self.shard);
-        }
     }
 
     pub(super) fn shut_down(&mut self, cx: &mut Context, fate: Fate) {

@@ -24,6 +24,7 @@ macro_rules! view {
 
 mod catching_up;
 mod consensus;
+mod files;
 mod layouts;
 mod leading;
 mod log;
@@ -36,12 +37,14 @@ mod trust;
 use embedps_protocol::peer::Lives;
 use embedps_protocol::{Address, Answer, Decline, History, Membership, Position, ReplicaId, ShardId};
 
+use self::files::LogFate;
 pub(crate) use self::trust::FIRST_POSITION;
 use crate::RowResult;
 use crate::consensus::{Engine, Log, Role};
 use crate::context::Context;
-use crate::disk::{self, CheckpointHead, Meta, Origin, Ticket};
+use crate::disk::{self, Meta, Origin, Ticket};
 use crate::elections::{Arrears, Detours, Elections, try_lane_to_leader};
+use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::machine::{Applied, Event, Host, Machine};
 use crate::push::Granted;
@@ -70,6 +73,9 @@ pub(crate) struct Replica {
     pushed_rows: u64,
 
     checkpoints: Checkpoints,
+    /// Why it may overwrite what the disk had of its shard. Without that it writes no checkpoint and no entry.
+    place: Option<Proof>,
+    log_fate: LogFate,
     source: Source,
     setbacks: Setbacks,
 
@@ -117,6 +123,8 @@ impl Replica {
             storage: Storage::new(shard, !cx.is_in_memory(shard)),
             reads: Reads::default(),
             checkpoints: Checkpoints::new(0, cx.now),
+            place: None,
+            log_fate: LogFate::default(),
             source: Source::default(),
             setbacks: Setbacks::default(),
             leader: None,
@@ -188,7 +196,7 @@ impl Replica {
             return self.tick_filling(cx);
         }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
-            return self.end(cx, Fate::Abandoned);
+            return self.end(cx, Fate::Abandoned, Proof::NoPushes);
         }
         self.machine.tick(&cx.limits);
         let log_rate = self.log_rate(cx);
@@ -207,7 +215,6 @@ impl Replica {
         self.tick_halted(cx);
         self.tick_parting(cx);
         self.call_for_majority(cx);
-        self.tell_other_learners(cx);
         if self.trust.can_prove(view!(self, cx), &self.stage) {
             self.reads.renew_proof(view!(self, cx), &mut cx.links);
         }
@@ -227,8 +234,8 @@ impl Replica {
         self.peers.forget_strangers(&self.meta.members, self.machine.members());
     }
 
-    /// Does all that the inputs since the last call have made possible. `on_disk` is the shard's finished checkpoint.
-    pub(crate) fn advance(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
+    /// Does all that the inputs since the last call have made possible.
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
         if self.fate().is_some() || self.is_filling() {
             return;
         }
@@ -240,7 +247,7 @@ impl Replica {
         }
         match self.stage {
             Stage::Replaying => self.continue_replay(cx),
-            Stage::Copying(_) => self.continue_copy(cx, on_disk),
+            Stage::Copying(_) => self.continue_copy(cx),
             Stage::Whole if self.takeover.is_some() => self.continue_takeover(cx),
             Stage::Founding => self.continue_founding(cx),
             _ => {}
@@ -283,6 +290,7 @@ impl Replica {
             self.serve_tails(cx);
         }
         self.outgrow_damage(cx);
+        assert!(self.has_place() || !self.checkpoints.is_under_way(), "a checkpoint would replace another's");
         self.checkpoints.advance(view!(self, cx), &mut cx.out, &mut cx.transfers);
         self.read_back_wanted(cx);
         self.trim_if_alone(cx);

@@ -62,7 +62,7 @@ impl Replica {
             Body::Ask { nonce } => self.handle_ask(cx, (from, sender.via), nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender), nonce, testimony),
             Body::WantTail { after, floor } => self.trust.want_tail(from, after, floor),
-            Body::Tail(tail) => self.take_tail(cx, *tail),
+            Body::Tail(tail) => self.take_tail(cx, from, *tail),
             Body::Fetch(fetch) => self.handle_fetch(cx, from, fetch),
             Body::Parcel { nonce, number, parcel } => self.handle_parcel(cx, from, (nonce, number), parcel),
             Body::Complaint(complaint) => self.handle_complaint(cx, from, complaint),
@@ -81,7 +81,7 @@ impl Replica {
             }
             Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
             Body::IsHeld(position) => self.confirm_if_held(cx, from, position),
-            Body::Held(position) => self.skip_what_does_not_fit(cx, position, committed.position),
+            Body::Held(position) => self.handle_held(cx, position, committed.position),
             Body::Absent | Body::Halted(_) | Body::Dismissed { .. } | Body::Parting { .. } => {}
         }
     }
@@ -362,18 +362,14 @@ impl Replica {
         }
     }
 
-    fn confirm_if_held(&self, cx: &mut Context, to: ReplicaId, position: Position) {
-        if self.engine.is_in_group() && !self.view(cx).lacks_entry(&self.view(cx).claim_at(position)) {
-            self.send(cx, to, Body::Held(position));
-        }
-    }
-
-    /// The one that has `committed` so much has the entry at `held`.
-    fn skip_what_does_not_fit(&mut self, cx: &mut Context, held: Position, committed: Position) {
-        if self.is_stuck_behind(cx, committed) && held == self.view(cx).proven_position() {
+    /// The one that has `committed` so much has answered.
+    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, committed: Position) {
+        if let Some(proof) = self.proof_for_log(cx).filter(|_| self.is_stuck_behind(cx, committed)) {
             cx.cover("replica without room for its log takes a copy");
             match self.stage {
-                Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => self.hollow_out(cx, committed),
+                Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => {
+                    self.hollow_out(cx, committed, proof)
+                }
                 Stage::Copying(_) => self.restart_copy(cx),
                 _ => {}
             }

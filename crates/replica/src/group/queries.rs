@@ -228,9 +228,6 @@ impl Replica {
         let is_late = self.oldest_unanswered().is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if self.machine.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
-            _ if self.is_unjudged() => {
-                "it is no member, and too old for the members to tell whether they have its pushes; empty the folder to give those up"
-            }
             _ if !self.engine.is_in_group() => return None,
             _ if self.view(cx).has_disk_trouble() => "its disk does not finish writes",
             None if self.engine.followed().is_none() => "it knows no leader",

@@ -9,7 +9,7 @@ use embedps_table::Delivery;
 use super::Replica;
 use crate::context::Context;
 use crate::disk::Ticket;
-use crate::stage::{Fate, Stage};
+use crate::stage::Stage;
 
 impl Replica {
     /// One of a child's first voters.
@@ -30,8 +30,8 @@ impl Replica {
 
     /// The map says that it is of a child which will never own a row.
     pub(crate) fn abandon(&mut self, cx: &mut Context) {
-        tracing::info!(shard = %self.shard, "the split was given up, so the replica is deleted");
-        self.end(cx, Fate::Removed);
+        tracing::info!(shard = %self.shard, "the split was given up, so the replica ends");
+        self.leave_files(cx);
     }
 
     /// In office. Returns whether the log is sealed.

@@ -15,6 +15,7 @@ use crate::consensus::{Engine, Log, MAX_INDEX, Role};
 use crate::context::Context;
 use crate::disk;
 use crate::disk::{CheckpointHead, MarkedLife, Origin};
+use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::stage::Stage;
 use crate::trust::{Objection, Question, TailUse, Takeover, judge_claims, lives_with, shows_fork};
@@ -174,11 +175,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn take_tail(&mut self, cx: &mut Context, tail: Tail) {
+    pub(super) fn take_tail(&mut self, cx: &mut Context, from: ReplicaId, tail: Tail) {
         match self.trust.judge_tail(&self.view(cx), &self.stage, tail) {
             Some(TailUse::Copy { after }) => {
-                cx.cover("recovery takes a copy");
-                self.hollow_out(cx, after);
+                if let Some(proof) = self.ask_for_proof(cx, from) {
+                    cx.cover("recovery takes a copy");
+                    self.hollow_out(cx, after, proof);
+                }
             }
             Some(TailUse::Append { entries, commit, end }) => {
                 if !entries.is_empty() {
@@ -317,7 +320,7 @@ impl Replica {
         let is_catalog = shard == ShardId::CATALOG;
         if members.index > FIRST_POSITION.index || (is_catalog && cx.map_version() > FIRST_POSITION.index) {
             cx.cover("founder comes late");
-            replica.hollow_out(cx, FIRST_POSITION);
+            replica.hollow_out(cx, FIRST_POSITION, Proof::NoPushes);
         } else {
             let map = cx.map.clone().filter(|_| is_catalog);
             replica.machine.reset_rows(&cx.env, &mut cx.out, true);
@@ -399,9 +402,11 @@ impl Replica {
 
     /// What the replica was made from stays on the disk until the new checkpoint has replaced it.
     pub(super) fn continue_founding(&mut self, cx: &mut Context) {
-        if self.checkpoints.secure(view!(self, cx), &mut cx.out, &mut cx.transfers) {
+        if let Some(proof) = self.place
+            && self.checkpoints.secure(view!(self, cx), &mut cx.out, &mut cx.transfers)
+        {
             self.stage = Stage::Whole;
-            self.restart_journal(cx, Origin::Checkpoint(self.applied_position()));
+            self.restart_journal(cx, Origin::Checkpoint(self.applied_position()), proof);
         }
     }
 }

@@ -16,7 +16,7 @@ pub(crate) struct Bounds {
 }
 
 impl State {
-    fn last_update_index(&self) -> u64 {
+    pub(crate) fn last_update_index(&self) -> u64 {
         self.bounds.last_update.unwrap_or_else(|| match self.updated_reign {
             None if self.updates == 0 => 0,
             reign => reign.and_then(|it| self.lineage.end_of_reign(it)).unwrap_or(self.lineage.last()).index,
@@ -46,6 +46,18 @@ impl State {
         }
     }
 
+    /// Of the state as of `applied`, and its log, which is known to be `committed` up to that index.
+    pub(crate) fn ancestry_with(&self, log: &Log, applied: u64, committed: u64) -> Ancestry {
+        let mut ancestry = self.ancestry(Ancestry::MAX_REIGNS);
+        for end in log.ends_of_reigns().filter(|end| end.index > applied) {
+            ancestry.lineage.extend(end, Ancestry::MAX_REIGNS);
+        }
+        if log.last_update() > applied {
+            ancestry.last_update = log.last_update();
+        }
+        Ancestry { committed: self.bounds.committed.unwrap_or(committed), ..ancestry }
+    }
+
     /// For a snapshot that is cut at the applied entry.
     pub(super) fn cut_origin(&self) -> CutOrigin {
         let ancestry = Ancestry { inherited: Vec::new(), ..self.ancestry(Ancestry::MAX_SNAPSHOT_REIGNS) };
@@ -56,14 +68,7 @@ impl State {
 impl Machine {
     /// Of the state and its log, which is known to be committed up to that index.
     pub(crate) fn ancestry(&self, log: &Log, committed: u64) -> Ancestry {
-        let mut ancestry = self.state.ancestry(Ancestry::MAX_REIGNS);
-        for end in log.ends_of_reigns().filter(|end| end.index > self.applied) {
-            ancestry.lineage.extend(end, Ancestry::MAX_REIGNS);
-        }
-        if log.last_update() > self.applied {
-            ancestry.last_update = log.last_update();
-        }
-        Ancestry { committed: self.state.bounds.committed.unwrap_or(committed), ..ancestry }
+        self.state.ancestry_with(log, self.applied, committed)
     }
 
     /// The replica begins to retire, and knows its log to be committed up to this index.

@@ -34,9 +34,8 @@ pub(crate) use self::apply::{Applied, Event, Host};
 use self::cuts::Cuts;
 pub(crate) use self::room::Weight;
 use self::row_work::RowWork;
-pub(crate) use self::state::{
-    State, ancestry_in, describe_checkpoint, map_in, may_hold_other_pushes, proof_of_pushes, tables_in,
-};
+pub use self::state::lineage_in;
+pub(crate) use self::state::{State, ancestry_in, describe_checkpoint, map_in, tables_in};
 use crate::consensus::Log;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;

@@ -240,6 +240,13 @@ pub(crate) fn map_in(head: &CheckpointHead) -> Option<Arc<ClusterMap>> {
     State::decode(&head.state)?.map.filter(|map| !map.shards.is_empty())
 }
 
+/// The entries that have led to a checkpoint.
+pub fn lineage_in(head: &CheckpointHead) -> Option<Lineage> {
+    let ((_, lineage), _) =
+        postcard::take_from_bytes::<(Membership, _)>(take_tenancy(&head.state)?.1).ok()?;
+    Some(lineage)
+}
+
 /// The tables of a shard's checkpoint, and the claim of the map that they are from.
 pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim>)> {
     State::decode(&head.state).map(|state| (Arc::unwrap_or_clone(state.tables), state.tables_claim))
@@ -265,27 +272,10 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
         committed_updates: head.committed_updates,
         tenancy,
         tables_version: None,
+        is_set_aside: false,
         ancestry: Ancestry::default(),
         load_marks: None,
     })
-}
-
-/// Whether a shard's checkpoint may be of [former members](crate::trust::Parting) that have gone another way than these.
-pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, members: &Membership) -> bool {
-    shard != ShardId::CATALOG
-        && !members.position().covers(head.position)
-        && take_tenancy(&head.state)
-            .and_then(|(_, rest)| postcard::take_from_bytes(rest).ok())
-            .is_some_and(|(own, _)| members.may_lack_pushes_of(&own))
-}
-
-/// An entry that the members hold if they have a checkpoint's pushes, and whether it was surely committed.
-///
-/// The checkpoint's own position need not be, if its replica retired. `None` if it has no pushes, or cannot be loaded.
-pub(crate) fn proof_of_pushes(head: &CheckpointHead) -> Option<(Position, bool)> {
-    let state = State::decode(&head.state).filter(|it| it.updates > 0)?;
-    let reign = state.updated_reign.filter(|it| !state.lineage.has_forgotten(*it));
-    Some((reign.unwrap_or(head.position), reign.is_some()))
 }
 
 #[cfg(test)]

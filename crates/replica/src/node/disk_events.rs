@@ -44,6 +44,7 @@ impl Node {
             DiskEvent::Entries { shard, ticket, entries } => {
                 self.with(shard, |replica, cx| replica.handle_entries(cx, ticket, entries));
             }
+            DiskEvent::SetAside { shard, id, kept } => self.handle_set_aside(shard, id, kept.map(|it| *it)),
             DiskEvent::Written { shard, ticket, ok } => {
                 self.with(shard, |replica, cx| replica.handle_written(cx, ticket, ok));
             }

@@ -4,7 +4,6 @@ use embedps_protocol::peer::{Body, Frame, Lives, Note};
 use embedps_protocol::{Address, Claim, Membership, Position, ReplicaId, ShardId, Time};
 
 use super::Node;
-use super::relics::Holdings;
 use crate::context::{Context, Env};
 use crate::group::{Replica, Sender};
 use crate::link::{Outgoing, forwarding};
@@ -118,8 +117,7 @@ impl Node {
             replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.placement(shard).is_some() && !matches!(body, Body::Absent) {
             // A node that has yet to hear of a child may be about to found that very replica.
-            self.inquiries.hear(&mut self.cx.out, shard, to, &body);
-            self.hear_of_spare(shard, to, &body);
+            self.remains.hear(&self.cx, shard, to, &body);
             let ((lives, history, committed, last_update), body) = (Default::default(), Body::Absent);
             self.cx.send(
                 sender.node,
@@ -135,10 +133,7 @@ impl Node {
         self.bury(shard);
         // A replica that could be read would retire now. The one that is given up must, if it comes back.
         self.cx.given_up.retire_record(&mut self.cx.out, &mut self.cx.disk, shard, &members.history.replaced);
-        let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
-        let is_barred = self.cx.given_up.bars_copy(shard, &members)
-            || self.inquiries.bars_copy(&mut self.cx, held, shard, &members);
-        if self.cx.has_room_to_join(shard, &members) && !is_barred && !self.replicas.contains_key(&shard) {
+        if self.cx.has_room_to_join(shard, &members) && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
         self.with(shard, |replica, cx| replica.handle_invite(cx, node, leader, members));

@@ -62,17 +62,20 @@ impl Node {
 
     /// Only [`NodeReport::relics`].
     pub fn relics(&self) -> impl Iterator<Item = Relic> {
-        self.checkpoints.iter().filter_map(|(shard, head)| {
-            // A state may be large, so only one that `recover` could start from is decoded.
-            let is_source = !self.replicas.get(shard).is_some_and(Replica::is_whole);
-            let state = is_source.then(|| State::decode(&head.state)).flatten();
-            let tables_version = state.as_ref().map(|it| it.tables.version);
-            Some(Relic {
-                tables_version,
-                load_marks: state.and_then(|it| Some(it.load_marks?.loaded)),
-                ..self.relic(*shard)?
+        self.checkpoints
+            .iter()
+            .filter_map(|(shard, head)| {
+                // A state may be large, so only one that `recover` could start from is decoded.
+                let is_source = !self.replicas.get(shard).is_some_and(Replica::is_whole);
+                let state = is_source.then(|| State::decode(&head.state)).flatten();
+                let tables_version = state.as_ref().map(|it| it.tables.version);
+                Some(Relic {
+                    tables_version,
+                    load_marks: state.and_then(|it| Some(it.load_marks?.loaded)),
+                    ..self.relic(*shard)?
+                })
             })
-        })
+            .chain(self.cx.asides.relics())
     }
 
     /// As [`Self::report`], with what `embedps recover` compares its sources by.
@@ -81,11 +84,13 @@ impl Node {
         for replica in report.replicas.iter_mut().filter(|it| it.whole) {
             replica.ancestry = self.replicas[&replica.shard].ancestry(&self.cx);
         }
+        report.relics.retain(|it| !it.is_set_aside);
         for relic in &mut report.relics {
             if !self.replicas.get(&relic.shard).is_some_and(Replica::is_whole) {
                 relic.ancestry = self.checkpoints.get(&relic.shard).map(ancestry_in).unwrap_or_default();
             }
         }
+        report.relics.extend(self.cx.asides.relics_with_ancestry());
         report
     }
 
@@ -105,6 +110,7 @@ impl Node {
                 alike.push((claim, table.clone()));
             }
         }
+        let set_aside = self.set_aside_files();
         NodeReport {
             address: cx.address.clone(),
             zone: self.zone.clone(),
@@ -131,7 +137,8 @@ impl Node {
                 .unreadable(cx)
                 .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
                 .collect(),
-            keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.inquiries.are_unanswered(),
+            has_set_aside: !set_aside.is_empty(),
+            set_aside,
             counters: cx.out.counters.clone(),
             replicas: self.replica_reports(),
             relics: self.relics().collect(),

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, MapBasis, Note};
 use embedps_protocol::{
-    Address, Change, Claim, ClusterMap, Durability, Holder, MapDelta, MapUpdate, NodeState, Placement,
-    ReplicaId, ShardId, Time, Verdict,
+    Address, Change, Claim, ClusterMap, Holder, MapDelta, MapUpdate, NodeState, ReplicaId, ShardId, Time,
+    Verdict,
 };
 use embedps_table::TableSet;
 
@@ -17,7 +17,6 @@ use super::Node;
 use crate::catalog::placement::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
-use crate::machine::may_hold_other_pushes;
 use crate::split::founding::children_of;
 
 /// Each is a whole copy in memory, for as long as the disk is full or hung.
@@ -177,7 +176,7 @@ impl Node {
         }
     }
 
-    /// Creates this process's replicas of new children, and erases whatever it has of abandoned ones.
+    /// Creates this process's replicas of new children, and ends those of abandoned ones.
     fn follow_splits(&mut self, map: &ClusterMap) {
         for (shard, id, members, tenancy) in children_of(map, self.cx.process) {
             let is_vacant = !self.replicas.contains_key(&shard) && !self.checkpoints.contains_key(&shard);
@@ -185,21 +184,15 @@ impl Node {
                 self.replicas.insert(shard, Replica::child(&mut self.cx, shard, id, members, tenancy));
             }
         }
-        self.erase_abandoned(map);
+        self.end_abandoned(map);
     }
 
-    fn erase_abandoned(&mut self, map: &ClusterMap) {
+    fn end_abandoned(&mut self, map: &ClusterMap) {
         for shard in (map.settings.shards..map.shards.len() as u32)
             .map(ShardId)
             .filter(|it| map.ranges.is_abandoned(*it))
         {
             self.with(shard, Replica::abandon);
-            if self.cx.given_up.has_record(shard) {
-                self.cx.given_up.clear_record(&mut self.cx.out, &mut self.cx.disk, shard);
-            }
-            if self.checkpoints.contains_key(&shard) {
-                self.delete_checkpoint(shard);
-            }
         }
     }
 
@@ -208,7 +201,7 @@ impl Node {
             !self.maps.is_unwritten && self.maps.writes.iter().all(|it| self.cx.disk.is_synced(*it));
         // The last process may have ended half way.
         if let Some(map) = self.cx.map.clone().filter(|_| self.cx.ticks == 1) {
-            self.erase_abandoned(&map);
+            self.end_abandoned(&map);
         }
     }
 
@@ -280,35 +273,6 @@ impl Node {
                 self.touched.insert(*shard);
             }
         }
-        self.unlisted_checkpoints(&map).into_iter().for_each(|shard| self.give_up_unlisted_checkpoint(shard));
-    }
-
-    /// The shards of which only a checkpoint is here, and that the map shows to be safe elsewhere.
-    pub(super) fn unlisted_checkpoints(&self, map: &ClusterMap) -> Vec<ShardId> {
-        let moved_away = |shard: &ShardId, index| {
-            map.placement(*shard).is_some_and(|Placement { members, target }| {
-                let mut nodes = members.members().map(|member| &member.node).chain(target);
-                members.index > index
-                    && self.cx.is_held_by_majority(members)
-                    && nodes.all(|node| *node != self.cx.address)
-            })
-        };
-        // No operator has accepted the loss of a history that the group does not know of.
-        let is_rival = |shard: ShardId| {
-            let relic_and_group = self.relic(shard).zip(map.placement(shard));
-            relic_and_group.is_some_and(|(relic, it)| !it.members.history.includes(relic.history.id))
-        };
-        let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
-        let relics = relics.filter(|(shard, _)| !is_rival(**shard));
-        // It may be all that is left of former members' pushes. In memory mode none is promised to last.
-        let is_in_doubt = |shard: ShardId, head| {
-            let doubts =
-                |it| self.cx.given_up.is_in_doubt(shard, it) || may_hold_other_pushes(shard, head, it);
-            map.settings.durability == Durability::Disk
-                && map.placement(shard).is_some_and(|it| doubts(&it.members))
-        };
-        let relics = relics.filter(|(shard, head)| !is_in_doubt(**shard, head));
-        relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect()
     }
 }
 
@@ -329,8 +293,7 @@ pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use embedps_protocol::peer::Body;
-    use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
+    use embedps_protocol::{ClusterId, Durability, Member, Membership, Placement, Position, Settings};
 
     use super::*;
     use crate::disk::Found;
@@ -356,41 +319,6 @@ pub(super) mod tests {
     fn only(id: u64, index: u64) -> Membership {
         let voters = vec![Member { id: ReplicaId(id), node: "b".into() }];
         Membership { index, voters, ..Membership::default() }
-    }
-
-    /// Of replica 1, which has lost its checkpoint.
-    fn clears_record(own: Membership, members: Membership, durability: Durability) -> bool {
-        use crate::Output;
-        use crate::disk::{LogOp, Meta, Origin, Trust};
-
-        let meta = Meta {
-            id: ReplicaId(1),
-            term: 1,
-            vote: None,
-            commit: 5,
-            trust: Trust::Current,
-            members: own,
-            lives: Default::default(),
-            origin: Origin::Checkpoint(Position::default()),
-            halted: None,
-        };
-        let mut map = map_with(Placement { members, target: vec!["b".into()] });
-        map.settings.durability = durability;
-        let replicas = [(ShardId(0), (meta, Vec::new()))].into();
-        let mut node = node_with(Found { map: Some(map.clone().into()), replicas, ..Found::default() }, map);
-        let clears = |output| matches!(output, Output::Log(LogOp::Write { records, .. }) if records.contains(&Record::Clear(ShardId(0))));
-        node.poll(Time::default()).any(clears)
-    }
-
-    #[test]
-    fn the_record_of_a_replica_that_knew_of_its_removal_goes() {
-        assert!(clears_record(only(2, 5), only(2, 5), Durability::Disk), "the record stays");
-    }
-
-    #[test]
-    fn the_record_of_a_former_member_stays_only_if_it_can_have_pushes() {
-        assert!(!clears_record(only(1, 4), only(2, 5), Durability::Disk), "the record goes");
-        assert!(clears_record(only(1, 4), only(2, 5), Durability::Memory), "the record stays");
     }
 
     #[test]
@@ -439,34 +367,6 @@ pub(super) mod tests {
             node.apply_deltas(vec![change(2, voter)]);
             node.adopt_map(other.clone().into());
             assert_eq!(node.cx.map_version(), version, "the wrong map gives way");
-        }
-    }
-
-    #[test]
-    fn a_checkpoint_of_a_history_that_the_group_does_not_know_is_kept() {
-        let members = |id, above, earlier: &[u64]| {
-            let history = History::after(HistoryId(id), above, earlier.iter().copied().map(HistoryId));
-            let voters = vec![Member { id: ReplicaId(id), node: "b".into() }];
-            Membership { index: history.first_index, history, voters, ..Membership::default() }
-        };
-        let ours = members(1, 10, &[0]);
-        let head = CheckpointHead {
-            replica: ReplicaId(1),
-            position: Position { index: ours.index + 5, ..Position::default() },
-            state: postcard::to_stdvec(&(ours, Lineage::default(), 5u64)).unwrap().into(),
-            cluster: None,
-            is_committed: true,
-            is_sealed: true,
-            committed_updates: 0,
-        };
-        for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
-            let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };
-            let found = Found { checkpoints: [(ShardId(0), head.clone())].into(), ..Found::default() };
-            let (members, last_update) = (placement.members.clone(), Position::default());
-            let dismissal = Body::Dismissed { members, last_update, is_sure: true, pushes: 0 };
-            let mut node = node_with(found, map_with(placement));
-            node.spares.clone().into_iter().for_each(|(shard, id)| node.hear_of_spare(shard, id, &dismissal));
-            assert_eq!(node.report(Time::default()).relics.len(), relics, "the wrong checkpoint is kept");
         }
     }
 }

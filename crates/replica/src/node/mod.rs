@@ -13,12 +13,11 @@ mod maps;
 mod orders;
 mod polling;
 mod relay;
-mod relics;
+mod remains;
 mod reports;
 mod requests;
 mod roll_call;
 mod seeds;
-mod spares;
 mod stopping;
 mod strangers;
 mod upkeep;
@@ -34,13 +33,13 @@ use self::hold_ups::HoldUps;
 use self::maps::Maps;
 #[cfg(test)]
 pub(crate) use self::maps::tests::map_with;
-use self::relics::Inquiries;
+use self::remains::Remains;
 use self::reports::Reports;
 use self::roll_call::RollCall;
-use self::spares::Spares;
 use crate::catalog::Steward;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, CheckpointOp, DiskRoom, Found, Record, Ticket};
+use crate::disk::{CheckpointHead, DiskRoom, Found, Record, Ticket};
+use crate::erasure::Proof;
 use crate::given_up::Read;
 use crate::group::Replica;
 use crate::link::CpuTimes;
@@ -79,8 +78,7 @@ pub struct Node {
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The newest of those checkpoints that had no log at the start. If all logs are lost, no map may have them.
     salvaged_tables: Option<(TableSet, Option<Claim>)>,
-    inquiries: Inquiries,
-    spares: Spares,
+    remains: Remains,
     discovery: Discovery,
     hold_ups: HoldUps,
     maps: Maps,
@@ -102,7 +100,8 @@ impl Node {
         let has_found_map = found.map.is_some();
         let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
-        (cx.env.map, cx.given_up.traces) = (found.map, found.traces);
+        cx.env.map = found.map;
+        found.aside.into_iter().for_each(|(id, files)| cx.asides.add(id, files, now));
         if is_salvaged && let Some(map) = cx.map.clone() {
             tracing::warn!(cluster = %map.cluster, "the log is lost; taking the map from the catalog's checkpoint");
             cx.cover("map taken from a checkpoint");
@@ -141,8 +140,7 @@ impl Node {
             permits: Permits::default(),
             checkpoints: found.checkpoints,
             salvaged_tables,
-            inquiries: Inquiries::default(),
-            spares: Spares::new(),
+            remains: Remains::new(found.traces),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),
@@ -173,19 +171,13 @@ impl Node {
         self.cx.env.claim_keys = keys;
     }
 
-    /// Forgets the shard's replica if it has ended. Its checkpoint goes only if a majority of the full count goes on.
+    /// Forgets the shard's replica if it has ended. In memory mode its checkpoint needs more proof than its log.
     fn bury(&mut self, shard: ShardId) {
         let Some(fate) = self.replicas.get(&shard).and_then(Replica::fate) else { return };
         self.replicas.remove(&shard);
-        if fate == Fate::Removed {
-            self.give_up_checkpoint(shard);
+        if fate == Fate::Removed && !self.cx.is_in_memory(shard) {
+            self.erase_checkpoint(shard, Proof::Members);
         }
-    }
-
-    fn delete_checkpoint(&mut self, shard: ShardId) {
-        self.checkpoints.remove(&shard);
-        self.spares.remove(&shard);
-        self.cx.out.checkpoint(shard, CheckpointOp::Delete);
     }
 
     fn set_time(&mut self, now: Time) {

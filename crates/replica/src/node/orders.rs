@@ -108,6 +108,11 @@ impl Node {
         }
         if is_filling && order.source == Source::Snapshot {
             self.with(shard, Replica::end_filling);
+        } else if let Some(id) = self.source_aside(&order) {
+            self.with(shard, Replica::make_way);
+            self.replicas
+                .insert(shard, Replica::salvage_aside(&mut self.cx, shard, id, Takeover::new(order)));
+            self.touched.insert(shard);
         } else if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
             self.with(shard, |replica, cx| replica.take_over(cx, Takeover::new(order)));
         } else {
@@ -131,6 +136,9 @@ impl Node {
     /// Whether this node has what the order names. If not, says what it has.
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
+        if self.source_aside(order).is_some() {
+            return Ok(());
+        }
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
             let is_named = match order.source {
                 Source::Replica(last) => replica.view(&self.cx).has_entry(last),
@@ -162,6 +170,11 @@ impl Node {
             Source::Relic(position) | Source::Replica(position) if relic.position == position => Ok(()),
             _ => Err(CHANGED),
         }
+    }
+
+    /// The files that the order starts from, if they were set aside.
+    fn source_aside(&self, order: &Order) -> Option<crate::disk::AsideId> {
+        self.cx.asides.source(order.shard, order.source).map(|(id, _)| id)
     }
 
     /// The first replica of a history takes the place of what this node has. That may read again, and be better.

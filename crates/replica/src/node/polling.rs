@@ -6,7 +6,6 @@ use embedps_protocol::{ShardId, Time};
 
 use super::Node;
 use super::hold_ups::News;
-use super::relics::Holdings;
 use crate::Output;
 use crate::context::{Context, Outbox};
 use crate::group::Sender;
@@ -122,9 +121,7 @@ impl Node {
         self.wait_for_stragglers();
         self.pace_copies();
         self.tell_of_hold_ups();
-        let held = Holdings { replicas: &self.replicas, checkpoints: &self.checkpoints };
-        self.inquiries.tick(&mut self.cx, held);
-        self.tick_spares();
+        self.review_remains();
         self.tend_cluster();
         let has_announced = self.announce();
         let basis = self.map_basis();
@@ -161,7 +158,7 @@ impl Node {
     fn advance(&mut self, shard: ShardId) {
         self.permits.doubt(shard);
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
-        replica.advance(&mut self.cx, self.checkpoints.get(&shard));
+        replica.advance(&mut self.cx);
         if let Some(head) = replica.take_finished_checkpoint() {
             self.checkpoints.insert(shard, head);
         }
@@ -169,5 +166,6 @@ impl Node {
             self.follow_catalog();
         }
         self.bury(shard);
+        self.make_room(shard);
     }
 }

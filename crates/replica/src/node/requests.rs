@@ -218,6 +218,10 @@ impl Node {
             Op::RaiseFloor(level) => {
                 return Some(self.cx.raise_floor(level).then_some(Answer::Done).ok_or(Decline::DiskTrouble));
             }
+            Op::Purge(ids) => {
+                self.purge(&ids);
+                return Some(Ok(Answer::Done));
+            }
             Op::Inspect | Op::InspectAncestry | Op::DiskSize | Op::Init { .. } => {
                 unreachable!("answered without a map")
             }

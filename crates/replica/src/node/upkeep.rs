@@ -63,6 +63,7 @@ impl Node {
             .values()
             .map(|it| it.machine().counted_bytes() + it.checkpoints().manifest_bytes())
             .chain(head_bytes)
+            .chain([self.cx.asides.memory_bytes()])
             .sum::<u64>()
     }
 
@@ -251,7 +252,6 @@ impl Node {
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.env.replicas = self.replicas.len();
         let Context { env, out, disk, given_up, .. } = &mut self.cx;
-        given_up.clear_useless_records(env, out, disk);
         given_up.rereads.repeat_failed_reads(env, out, disk);
         if !self.cx.stopping && !self.replicas.is_empty() {
             self.cx.disk.probe(&self.cx.env, &mut self.cx.out);

@@ -13,7 +13,8 @@ pub(crate) use self::journal::Journal;
 pub(crate) use self::trimming::Needs;
 use crate::consensus::Log;
 use crate::context::{Disk, Env, Outbox};
-use crate::disk::{LogOp, Meta, Record, Ticket};
+use crate::disk::{AsideId, AsideOp, LogOp, Meta, Record, Ticket};
+use crate::erasure::{Files, Proof, erase};
 use crate::given_up::{GivenUp, Read};
 
 pub(crate) struct Storage {
@@ -21,11 +22,13 @@ pub(crate) struct Storage {
     durable: bool,
     journal: Journal,
     last_read: Read,
+    /// The files that `recover` has it load, if they were set aside.
+    aside: Option<AsideId>,
 }
 
 impl Storage {
     pub(crate) fn new(shard: ShardId, durable: bool) -> Self {
-        Self { shard, durable, journal: Journal::default(), last_read: Read::default() }
+        Self { shard, durable, journal: Journal::default(), last_read: Read::default(), aside: None }
     }
 
     /// Whether the log is kept on the disk. In memory mode it is from a stop until the replica is back in its group.
@@ -55,24 +58,40 @@ impl Storage {
         self.journal = Journal::reopened();
     }
 
+    /// Reads its checkpoint and its entries from these files.
+    pub(crate) fn open_aside(&mut self, id: AsideId) {
+        self.aside = Some(id);
+    }
+
+    pub(crate) fn aside(&self) -> Option<AsideId> {
+        self.aside
+    }
+
     /// Writes no more entries, and forgets what waits for the disk.
     pub(crate) fn abandon(&mut self) {
-        self.journal = Journal::default();
+        (self.journal, self.aside) = Default::default();
     }
 
     /// Erases the replica's record, to begin anew. A copy writes no entries until it is whole.
-    pub(crate) fn erase(&mut self, out: &mut Outbox, disk: &mut Disk, given_up: &mut GivenUp, is_copy: bool) {
+    pub(crate) fn erase(
+        &mut self,
+        out: &mut Outbox,
+        disk: &mut Disk,
+        given_up: &mut GivenUp,
+        is_copy: bool,
+        proof: Proof,
+    ) {
         // In memory mode too, it takes the place of a replica that was given up, once it has all its rows.
         let has_forerunner = given_up.has_record(self.shard);
         if !is_copy && (has_forerunner || self.durable) {
-            given_up.clear_record(out, disk, self.shard);
+            given_up.clear_record(out, disk, self.shard, proof);
         } else if !is_copy {
             given_up.rereads.forget(self.shard);
         } else if !has_forerunner {
             // A checkpoint that could not be read stays until the copy is whole, and so it is still tried.
             given_up.rereads.forget_outlines(self.shard);
             if self.durable {
-                disk.write(out, Record::Clear(self.shard));
+                erase(out, disk, Files::Record(self.shard), proof);
             }
         }
         if self.durable {
@@ -201,7 +220,7 @@ impl Storage {
         given_up: &mut GivenUp,
         log: &mut Log,
     ) {
-        let cleared = given_up.clear_record(out, disk, self.shard);
+        let cleared = given_up.clear_record(out, disk, self.shard, Proof::InMemory);
         (self.journal, self.durable) = (Journal::closed(cleared), false);
         log.synced = log.last().index;
         log.compact(log.cached_from() - 1);
@@ -220,6 +239,11 @@ impl Storage {
         let (ticket, to) = (out.ticket(), log.cached_from() - 1);
         self.journal.begin_reading(ticket);
         self.last_read = Read::Entries { from, to, max_bytes };
-        disk.log(env, out, LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
+        let shard = self.shard;
+        let op = match self.aside {
+            Some(id) => LogOp::Aside(AsideOp::ReadEntries { shard, id, ticket, from, to, max_bytes }),
+            None => LogOp::Read { shard, ticket, from, to, max_bytes },
+        };
+        disk.log(env, out, op);
     }
 }

@@ -10,7 +10,7 @@ use crate::testing::{SHARD, Scene, position};
 fn written(durable: bool) -> (Scene, Storage) {
     let (mut scene, mut storage) = (Scene::new(), Storage::new(SHARD, durable));
     let Scene { env, out, disk, meta, engine, .. } = &mut scene;
-    storage.erase(out, disk, &mut GivenUp::default(), false);
+    storage.erase(out, disk, &mut GivenUp::default(), false, Proof::NoPushes);
     let entry = Entry { position: position(2), command: Command::Noop, payload: Bytes::new() };
     storage.append(env, out, disk, meta, engine.log_mut(), entry);
     (scene, storage)

@@ -69,6 +69,9 @@ impl Storage {
             keep_cache_bytes.max(env.queue_bound(MAX_NEWEST_WINDOWS * env.limits.replication_bytes)),
         );
         log.evict_read_back(answering_have);
+        if self.aside.is_some() {
+            return;
+        }
         if !self.journal.is_open() {
             return log.compact(log.cached_from() - 1);
         }

@@ -101,8 +101,7 @@ impl Checkpoints {
                     RowJob::Cut { ticket, from, stamp: view.machine.applied(), max_bytes },
                 );
             }
-            // It replaces the one before. That is this replica's older one, or was left by a replica whose place a
-            // majority or the operator has given to this one, and that this one no longer spares.
+            // It replaces the one before. That is this replica's older one, or there is a proof that it may go.
             Some(CheckpointStep::Finish { ticket }) => {
                 out.checkpoint(view.shard(), CheckpointOp::Finish { ticket })
             }

@@ -1,15 +1,11 @@
 //! What a [copier](struct@Copy) asks for.
 
-use embedps_protocol::peer::{Body, Fetch, Headway};
-use embedps_protocol::{Level, Member, ReplicaId};
-use embedps_table::Cursor;
+use embedps_protocol::peer::{Body, Fetch};
+use embedps_protocol::{Level, ReplicaId};
 
 use super::{Copy, Transfers};
 use crate::context::Outbox;
-use crate::disk::CheckpointHead;
-use crate::given_up::GivenUp;
 use crate::link::Links;
-use crate::machine::describe_checkpoint;
 use crate::view::{Peer, Standing, View};
 
 /// A request allows the rows that the throttle lets through in so many ticks.
@@ -65,25 +61,4 @@ impl Copy {
         let reached = self.reached(view.meta, view.log().last());
         Some((source, Body::Fetch(Fetch { nonce, number, reached, window_bytes, row_bytes })))
     }
-}
-
-/// Whether this copy must not yet end, as its checkpoint would take the place of a better one.
-pub(crate) fn spares(view: &View, given_up: &GivenUp, on_disk: Option<&CheckpointHead>) -> bool {
-    let members = &view.meta.members;
-    let has_rows = |learner: &&Member| {
-        let peer = view
-            .peers
-            .get(learner.id)
-            .filter(|it| it.heard_within(view.env.election_timeout(), view.env.now));
-        learner.id == view.meta.id
-            || peer.is_some_and(|it| !it.absent && it.headway > Headway::Rows(Cursor::END))
-    };
-    let is_better = |head: &CheckpointHead| {
-        !given_up.is_damaged(view.shard(), head)
-            && describe_checkpoint(view.shard(), head, false).is_some_and(|relic| {
-                relic.history.id != members.history.id && relic.updates > view.machine.state().updates
-            })
-    };
-    members.voters.len() + members.learners.iter().filter(has_rows).count() < view.env.majority()
-        && (given_up.has_failed_read(view.shard()) || on_disk.is_some_and(is_better))
 }

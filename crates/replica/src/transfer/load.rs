@@ -7,9 +7,10 @@ use embedps_table::{Cursor, Piece, TableId};
 
 use super::seal::Seal;
 use super::{Intake, Transfers};
+use crate::Output;
 use crate::consensus::Log;
 use crate::context::{Env, Outbox};
-use crate::disk::{CheckpointHead, CheckpointOp, Meta, Ticket, Trust};
+use crate::disk::{AsideId, AsideOp, CheckpointHead, CheckpointOp, LogOp, Meta, Ticket, Trust};
 use crate::push::writers::Gains;
 
 /// Enough to keep all of the store's readers busy.
@@ -103,10 +104,15 @@ impl Load {
             && self.reading.len() * piece_bytes < self.intake.room_bytes(transfers.window_bytes)
     }
 
-    pub(crate) fn read_next(&mut self, out: &mut Outbox, shard: ShardId) {
+    pub(crate) fn read_next(&mut self, out: &mut Outbox, shard: ShardId, aside: Option<AsideId>) {
         let (ticket, number) = (out.ticket(), self.next_number + self.reading.len() as u64);
         self.reading.push_back(ticket);
-        out.checkpoint(shard, CheckpointOp::Read { ticket, number });
+        match aside {
+            Some(id) => {
+                out.outputs.push(Output::Log(LogOp::Aside(AsideOp::ReadPiece { shard, id, ticket, number })))
+            }
+            None => out.checkpoint(shard, CheckpointOp::Read { ticket, number }),
+        }
     }
 
     /// Returns the number of the piece, if it waits for that read.

@@ -25,7 +25,6 @@ use embedps_protocol::ShardId;
 
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::copy::Copy;
-pub(crate) use self::fetching::spares;
 pub(crate) use self::filling::Filling;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::load::Load;

@@ -35,7 +35,7 @@ pub(crate) use self::early_commit::Accepted;
 use self::early_commit::EarlyCommit;
 pub(crate) use self::lives::lives_with;
 pub(crate) use self::pairing::{Pairing, pair};
-pub(crate) use self::parting::{Parting, Reaction};
+pub(crate) use self::parting::{Parting, Reaction, last_saved_update};
 use self::probation::{Probation, Vouchers};
 use self::recovery::Recovery;
 pub(crate) use self::rollbacks::{MAX_CLAIMS, Objection, judge_claims, shows_fork};

@@ -13,11 +13,8 @@
 //!
 //! With an update that the present members lack, or with any doubt of that, both sides halt.
 //!
-//! So a replica must not simply end when it reads in a map that it is no member. Unless it can see that the members go on
-//! from its own log, it *parts*: it leaves its group, keeps its rows, and shows them its last update until they answer.
-//!
-//! Where nobody can compare the logs, since one cannot be read or the other has forgotten so old a reign, the rows stay. They
-//! go only if the members [include a witness](Membership::may_lack_pushes_of) of all that it may have saved.
+//! So a replica must not simply end when it hears that it is no member. It *parts*: it leaves its group, keeps its rows, and shows
+//! the members its last update until they answer. That answer is its [proof](crate::erasure). If they have forgotten so old a reign, it retires.
 
 use embedps_protocol::peer::Body;
 use embedps_protocol::{Claim, Member, Membership, Position, ReplicaId, ShardId};
@@ -31,7 +28,6 @@ use crate::view::View;
 pub(crate) struct Parting {
     /// The members that have yet to dismiss the replica.
     successors: Option<Membership>,
-    is_kept_aside: bool,
 }
 
 /// What to do about a note.
@@ -41,6 +37,8 @@ pub(crate) enum Reaction<'a> {
     Ignore,
     /// These members have dismissed the replica.
     GiveWay(&'a Membership),
+    /// They go on without it, and cannot tell whether they have its pushes.
+    Retire,
     /// The sender is a former member, and this is its last update.
     Dismiss(Position),
 }
@@ -56,11 +54,6 @@ impl Parting {
         let is_present =
             |it: &Membership| it.history.id == meta.members.history.id && !meta.members.is_newer_than(it);
         self.successors.as_ref().is_some_and(is_present) && meta.halted.is_none()
-    }
-
-    /// Whether the members have forgotten the reign of its last update.
-    pub(crate) fn is_kept_aside(&self) -> bool {
-        self.is_kept_aside
     }
 
     /// Once the replica `is_parting`, only newer members take the place of those that it asks.
@@ -82,7 +75,7 @@ impl Parting {
 
     /// Comes before any other look at a note, which could take it for a sign of a loss.
     pub(crate) fn judge_note<'a>(
-        &mut self,
+        &self,
         view: &View,
         out: &mut Outbox,
         stage: &Stage,
@@ -107,14 +100,15 @@ impl Parting {
                 (members.is_newer_than(&view.meta.members) || has_more) && !members.contains(view.meta.id);
             let is_answer =
                 self.is_under_way(view.meta) && last_saved_update(view, stage.is_ready()) == *named;
-            if !is_sure && members.may_lack_pushes_of(&view.meta.members) {
-                out.cover("former member is older than the members remember");
-                self.is_kept_aside = self.is_under_way(view.meta);
-            } else if is_answer || (is_former && view.last_update() == Some(*named)) {
-                out.cover("former member is dismissed");
-                return Reaction::GiveWay(members);
+            if !(is_answer || (is_former && view.last_update() == Some(*named))) {
+                return Reaction::Ignore;
             }
-            return Reaction::Ignore;
+            if !is_sure {
+                out.cover("former member is older than the members remember");
+                return Reaction::Retire;
+            }
+            out.cover("former member is dismissed");
+            return Reaction::GiveWay(members);
         }
         if self.is_under_way(view.meta) {
             return Reaction::ignore_if(!matches!(body, Body::Members(_) | Body::Halted(_)));
@@ -150,7 +144,7 @@ impl Parting {
 }
 
 /// Or a later entry. A deposed leader has updates that the members lack, so for uncommitted ones only their reign counts.
-fn last_saved_update(view: &View, is_established: bool) -> Position {
+pub(crate) fn last_saved_update(view: &View, is_established: bool) -> Position {
     let is_applied = is_established && view.machine.applied() == view.meta.commit;
     let applied =
         view.machine.state().last_update.filter(|_| is_applied).unwrap_or(view.committed_position());

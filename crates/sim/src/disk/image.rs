@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::disk::follow_deltas;
-use embedps_protocol::{ClusterMap, Entry, FolderLevels, Membership, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Entry, FolderLevels, Position, ReplicaId, ShardId};
 use embedps_replica::disk::{
-    CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trace, Traces, Trust,
+    Aside, AsideId, CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trace, Traces,
+    Trust,
 };
 use embedps_table::Piece;
 
@@ -36,6 +37,25 @@ pub struct Image {
     pub(crate) traces: Traces,
     /// The shards whose log and checkpoint a fault has taken from different times.
     pub(crate) mixed: Vec<ShardId>,
+    pub(crate) aside: BTreeMap<AsideId, Kept>,
+}
+
+/// A replica that was set aside. Without a shard it stands for a damaged log.
+#[derive(Clone, Default)]
+pub(crate) struct Kept {
+    pub(crate) shard: Option<ShardId>,
+    pub(crate) checkpoint: Option<Checkpoint>,
+    pub(crate) log: Option<ShardLog>,
+}
+
+impl Kept {
+    /// `unreadable` is the shard for whose checkpoints the disk gives errors.
+    pub(super) fn describe(&self, unreadable: Option<ShardId>) -> Aside {
+        let is_unreadable = self.shard.is_none() || (self.shard == unreadable && self.checkpoint.is_some());
+        let head = self.checkpoint.as_ref().filter(|_| !is_unreadable).map(|it| it.head.clone());
+        let record = self.log.as_ref().and_then(|log| Some((log.meta.clone()?, log.outlines())));
+        Aside { shard: self.shard, head, record, is_unreadable, bytes: 0 }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +66,8 @@ pub(crate) struct ShardLog {
     entries: VecDeque<Stored>,
     /// The index of an entry that cannot be read.
     pub(crate) damaged: Option<u64>,
+    /// Whether its entries keep none that others have written since.
+    pub(super) is_parked: bool,
 }
 
 #[derive(Clone)]
@@ -94,24 +116,21 @@ impl Image {
         })
     }
 
-    /// Whether the shard's record must stay: it cannot be loaded, and its voters may have saved pushes without these members.
-    pub(crate) fn is_in_doubt(&self, shard: ShardId, members: &Membership) -> bool {
-        self.meta(shard).filter(|_| shard != ShardId::CATALOG).is_some_and(|meta| {
-            matches!(meta.origin, Origin::Checkpoint(_))
-                && (self.is_damaged(shard) || self.mixed.contains(&shard) || !self.holds(shard, meta.id))
-                && members.may_lack_pushes_of(&meta.members)
-        })
-    }
-
     /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.
     pub(crate) fn log_bytes(&self) -> u64 {
-        let oldest = self.logs.values().filter_map(|log| Some(log.entries.front()?.offset)).min();
+        let oldest = self
+            .logs
+            .values()
+            .filter(|log| !log.is_parked)
+            .filter_map(|log| Some(log.entries.front()?.offset))
+            .min();
         oldest.map_or(0, |offset| self.written_bytes - offset)
     }
 
     /// What is left when the log is set aside.
     pub(crate) fn without_log(&self) -> Self {
         Self {
+            aside: self.aside.clone().into_iter().chain([(AsideId(self.serial), Kept::default())]).collect(),
             levels: self.levels,
             checkpoints: self.checkpoints.clone(),
             traces: self.traces.clone(),
@@ -177,8 +196,8 @@ impl Image {
             log.damaged = None;
             let Some(meta) = &mut log.meta else { return false };
             meta.add_mark(*shard, trust, lives);
-            let bare = log.entries.iter().map(|it| Entry { payload: Bytes::new(), ..it.entry.clone() });
-            replicas.insert(*shard, (meta.clone(), bare.collect()));
+            let meta = meta.clone();
+            replicas.insert(*shard, (meta.clone(), log.outlines()));
             let last = log.entries.iter().map(|it| &it.entry).filter(|it| it.position.index > meta.commit);
             if matches!(meta.origin, Origin::Checkpoint(_)) {
                 uncommitted.insert(*shard, last.cloned().collect());
@@ -195,14 +214,25 @@ impl Image {
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
             unreadable: Default::default(),
             traces: self.traces.clone(),
+            aside: Default::default(),
             log_bytes: self.log_bytes(),
         }
     }
 }
 
 impl ShardLog {
+    fn outlines(&self) -> Vec<Entry> {
+        self.entries.iter().map(|it| Entry { payload: Bytes::new(), ..it.entry.clone() }).collect()
+    }
+
+    pub(crate) fn has(&self, position: Position) -> bool {
+        let skipped = self.entries.front().and_then(|first| position.index.checked_sub(first.index()));
+        skipped.and_then(|it| self.entries.get(it as usize)).is_some_and(|it| it.entry.position == position)
+    }
+
     fn append(&mut self, shard: ShardId, entry: Stored) {
         let index = entry.index();
+        self.is_parked &= !self.entries.is_empty();
         // Trimmed entries count, because after a restart a gap behind them would be a gap in the log.
         if let Some(last) = self.entries.back().or(self.trimmed.back()).map(|last| last.index()) {
             let first = self.entries.front().map_or(last + 1, |first| first.index());
@@ -222,6 +252,7 @@ impl ShardLog {
         self.trimmed.extend(self.entries.drain(..count));
         self.trimmed.drain(..self.trimmed.len().saturating_sub(MAX_REVIVED_ENTRIES));
         self.damaged = self.damaged.filter(|damaged| *damaged > through);
+        self.is_parked &= count == 0;
     }
 
     pub(super) fn read(&self, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>, Damaged> {

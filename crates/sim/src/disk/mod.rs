@@ -9,11 +9,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::ShardId;
-use embedps_replica::disk::{CheckpointOp, Damaged, DiskEvent, Found, LogOp, MarkedLife, Record, Trust};
+use embedps_replica::disk::{
+    AsideOp, CheckpointOp, Damaged, DiskEvent, Found, LogOp, MarkedLife, Record, Trust,
+};
 use embedps_table::Cursor;
 
-use self::image::Checkpoint;
 pub use self::image::Image;
+use self::image::Kept;
+pub(crate) use self::image::{Checkpoint, ShardLog};
 use crate::dice::Dice;
 
 /// Whether a disk does its work.
@@ -72,6 +75,7 @@ impl Disk {
         lives.retain(|_| self.mark.is_some());
         let mut found = self.image.open(self.trust(), &lives, dice);
         found.unreadable.extend(self.unreadable.filter(|shard| found.checkpoints.remove(shard).is_some()));
+        found.aside.extend(self.image.aside.iter().map(|(id, it)| (*id, it.describe(self.unreadable))));
         self.write(Vec::new());
         self.mark = Some(self.image.serial);
         found
@@ -160,12 +164,48 @@ impl Disk {
                 self.image.logs.get_mut(&shard)?.trim(through);
                 None
             }
-            LogOp::Park { .. } => None,
+            LogOp::Park { shard } => {
+                self.image.logs.get_mut(&shard)?.is_parked = true;
+                None
+            }
+            LogOp::Aside(op) => self.step_aside(op),
             LogOp::Read { shard, ticket, from, to, max_bytes } => {
                 assert!(from <= to, "a read of the log asks for nothing: shard {shard}, {from}..={to}");
                 let log = self.image.logs.get(&shard);
                 let entries = log.map_or(Ok(Vec::new()), |log| log.read(from, to, max_bytes));
                 Some(DiskEvent::Entries { shard, ticket, entries })
+            }
+        }
+    }
+
+    fn step_aside(&mut self, op: AsideOp) -> Option<DiskEvent> {
+        let Image { aside, checkpoints, logs, .. } = &mut self.image;
+        match op {
+            AsideOp::Keep { shard, id, .. } if self.health != DiskHealth::Sound => {
+                Some(DiskEvent::SetAside { shard, id, kept: None })
+            }
+            AsideOp::Keep { shard, id, with_log } => {
+                let (checkpoint, log) =
+                    (checkpoints.get(&shard).cloned(), logs.get(&shard).filter(|_| with_log).cloned());
+                let kept = aside.entry(id).or_insert(Kept { shard: Some(shard), checkpoint, log });
+                Some(DiskEvent::SetAside { shard, id, kept: Some(kept.describe(self.unreadable).into()) })
+            }
+            AsideOp::ReadPiece { shard, id, ticket, number } => {
+                let piece = aside.get(&id).and_then(|it| it.checkpoint.as_ref()?.pieces.get(number as usize));
+                Some(DiskEvent::Piece { shard, ticket, piece: piece.cloned().unwrap_or(Err(Damaged)) })
+            }
+            AsideOp::ReadEntries { shard, id, ticket, from, to, max_bytes } => {
+                let log = aside.get(&id).and_then(|it| it.log.as_ref());
+                let entries =
+                    log.and_then(|it| it.read(from, to, max_bytes).ok()).filter(|it| !it.is_empty());
+                Some(DiskEvent::Entries { shard, ticket, entries: entries.ok_or(Damaged) })
+            }
+            AsideOp::Erase(id) => {
+                aside.remove(&id);
+                if aside.values().all(|it| it.shard.is_some()) {
+                    self.image.traces.clear();
+                }
+                None
             }
         }
     }

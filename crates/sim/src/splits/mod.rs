@@ -237,7 +237,10 @@ impl World {
             let image = &machine.disk.image;
             let mut stored =
                 image.checkpoints.keys().chain(image.logs.keys().filter(|it| image.meta(**it).is_some()));
-            if let Some(shard) = stored.find(|shard| map.placements().all(|(listed, _)| listed != **shard)) {
+            if let Some(shard) = stored.find(|shard| {
+                map.placements().all(|(listed, _)| listed != **shard)
+                    && !self.is_alarmed_by(self.numbers[&machine.address], **shard)
+            }) {
                 return Err(format!("an abandoned child stays: shard {shard} on {}", machine.address));
             }
         }

@@ -4,6 +4,7 @@ use embedps_admin::RecoveryPlan;
 use embedps_protocol::{ClusterId, NodeState, Op, Phase, Placement, Settings, ShardId, Source};
 use embedps_sim::{Cut, Host, LeftBehind, Plan, World, ms};
 
+use crate::erasures::{await_alarm, purge, pushes_left_on};
 use crate::rollbacks::{has_halted, hide_from_workers};
 use crate::{SHARD, tell};
 
@@ -461,19 +462,22 @@ fn former_members_keep_pushes_that_are_older_than_the_present_ones_remember() {
             world.run_for(ms(8000));
             assert!(!world.acknowledgements(worker, ms(0)).is_empty());
             end_job(world, worker, 3);
+            world.run_for(ms(500));
+            let pushes = world.replica(0, SHARD).unwrap().updates;
             (0..3).for_each(|node| world.crash(node));
             outlive_the_lineage(world);
             world.mend(cut);
             (0..3).for_each(|node| world.start(node));
             world.run_for(ms(5000));
-            assert!((0..3).all(|node| world.replica(node, SHARD).is_some()), "a push is given up in silence");
+            (0..3).for_each(|node| await_alarm(world, node));
+            assert!((0..3).all(|node| pushes_left_on(world, node) == Some(pushes)), "a push is given up");
             assert!(!has_halted(world, SHARD), "a sound group halts");
             recover_from_former_members(world);
         },
     );
 }
 
-/// The other two voters are still members, and would know of any push that it has helped to save.
+/// The other two voters are still members, but may have gone back to old disks.
 #[test]
 fn a_replica_that_was_away_for_longer_than_the_members_remember_ends() {
     tell(
@@ -491,6 +495,8 @@ fn a_replica_that_was_away_for_longer_than_the_members_remember_ends() {
             world.start(away);
             world.run_for(ms(3000));
             assert!(world.replica(away, SHARD).is_none_or(|it| it.id != old), "it stays for good");
+            await_alarm(world, away);
+            purge(world, away);
         },
     );
 }

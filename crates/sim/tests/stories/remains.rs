@@ -3,8 +3,9 @@
 use embedps_protocol::{NodeState, Op, ShardId};
 use embedps_sim::{Cut, Host, Plan, World, ms};
 
+use crate::erasures::{await_alarm, purge, pushes_left_on};
 use crate::former::{REIGNS, end_job, outlive_the_lineage, return_with_a_new_job};
-use crate::rollbacks::{go_past_a_replica_without_room, has_halted, hide_from_workers};
+use crate::rollbacks::{go_past_the_third, has_halted, hide_from_workers};
 use crate::{SHARD, tell};
 
 fn short_memory(plan: &mut Plan) {
@@ -27,6 +28,14 @@ pub(crate) fn leave_the_first_behind(world: &mut World) {
     world.run_for(ms(3000));
 }
 
+/// Of the first node's old replica.
+pub(crate) fn assert_it_is_set_aside_and_rebuilt(world: &mut World) {
+    assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).contains(&0)), "the repair is barred");
+    await_alarm(world, 0);
+    assert!(pushes_left_on(world, 0).is_some(), "a push is given up");
+    purge(world, 0);
+}
+
 /// The shard has no other node to go to.
 #[test]
 fn status_tells_how_to_be_rid_of_a_replica_that_nobody_can_judge() {
@@ -35,14 +44,7 @@ fn status_tells_how_to_be_rid_of_a_replica_that_nobody_can_judge() {
         outlive_the_lineage(world);
         world.start(0);
         world.destroy(2);
-        world.run_for(ms(10_000));
-        let problems = world.status().unwrap().problems;
-        assert!(
-            problems.iter().any(|it| it.starts_with("n0: ") && it.contains("empty its folder")),
-            "nobody is told: {problems:?}"
-        );
-        world.wipe(0);
-        world.start(0);
+        assert_it_is_set_aside_and_rebuilt(world);
     });
 }
 
@@ -56,10 +58,9 @@ pub(crate) fn end_a_second_cluster(world: &mut World) {
     world.mend(cut);
 }
 
-/// Open bug: Pushes that removed nodes saved can be lost without an alarm.
+/// Nothing tells them from removed nodes that have saved nothing, so the shard goes on until their disks are mended.
 #[test]
-#[should_panic(expected = "the shard serves without a push")]
-fn former_members_that_can_read_nothing_of_their_pushes_halt_the_shard() {
+fn former_members_that_can_read_nothing_of_their_pushes_raise_the_alarm() {
     tell(short_memory, |world| {
         end_a_second_cluster(world);
         for node in 0..3 {
@@ -67,9 +68,10 @@ fn former_members_that_can_read_nothing_of_their_pushes_halt_the_shard() {
             world.set_unreadable(node, Some(SHARD));
             world.start(node);
         }
-        world.run_for(ms(10_000));
-        assert!(has_halted(world, SHARD), "the shard serves without a push");
+        (0..3).for_each(|node| await_alarm(world, node));
         (0..3).for_each(|node| world.set_unreadable(node, None));
+        let is_noticed = world.run_until(ms(10_000), |world| has_halted(world, SHARD));
+        assert!(is_noticed, "the shard serves without a push");
         world.see_rollback_through();
     });
 }
@@ -154,15 +156,7 @@ fn status_tells_how_to_be_rid_of_a_checkpoint_that_nobody_can_judge() {
         world.damage_log(0);
         world.start(0);
         world.destroy(2);
-        world.run_for(ms(15_000));
-        assert!(world.replica(0, SHARD).is_none(), "a push is given up in silence");
-        let problems = world.status().unwrap().problems;
-        assert!(
-            problems.iter().any(|it| it.starts_with("n0: ") && it.contains("empty its folder")),
-            "nobody is told: {problems:?}"
-        );
-        world.wipe(0);
-        world.start(0);
+        assert_it_is_set_aside_and_rebuilt(world);
     });
 }
 
@@ -182,20 +176,37 @@ fn checkpoints_of_former_members_without_a_push_halt_nothing() {
     });
 }
 
-/// Open bug: A rollback goes unnoticed after a million changes of leader.
+/// It cannot be told from one that has merely lagged, so it takes a copy.
 #[test]
-#[should_panic(expected = "a push is given up in silence")]
 fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
-    go_past_a_replica_without_room(|world| {
-        let cut = world.isolate(&[2]);
-        world.limits_for_next_starts().reigns = REIGNS;
-        // Both must take the limit, whichever of them is elected from here on.
-        (0..2).for_each(|node| world.crash(node));
-        (0..2).for_each(|node| world.start(node));
-        assert!(world.run_until(ms(10_000), |world| world.leader(SHARD).is_some()));
-        outlive_the_lineage(world);
-        world.mend(cut);
-    });
+    tell(
+        |plan| {
+            (plan.settings.shards, plan.limits.overdraft_bytes) = (1, 0);
+            // Otherwise the catalog's log would outlast its list of reigns.
+            crate::short_log(plan);
+        },
+        |world| {
+            let kept = go_past_the_third(world);
+            let cut = world.isolate(&[2]);
+            world.limits_for_next_starts().reigns = REIGNS;
+            // Both must take the limit, whichever of them is elected from here on.
+            (0..2).for_each(|node| world.crash(node));
+            (0..2).for_each(|node| world.start(node));
+            assert!(world.run_until(ms(10_000), |world| world.leader(SHARD).is_some()));
+            outlive_the_lineage(world);
+            world.mend(cut);
+            await_alarm(world, 2);
+            assert!(
+                world.report(2).unwrap().relics.iter().any(|it| it.position == kept),
+                "a push is given up"
+            );
+            world.begin_epoch(SHARD);
+            world.crash(2);
+            world.set_memory_limit(2, u64::MAX);
+            world.start(2);
+            world.see_rollback_through();
+        },
+    );
 }
 
 /// The first two are former members, and elect so many leaders before the cut ends.

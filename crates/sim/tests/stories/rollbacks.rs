@@ -439,26 +439,32 @@ fn a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history() {
 }
 
 /// The other two have gone back, and on past the end of its log. Its workers are out of reach.
-pub(crate) fn go_past_a_replica_without_room(before_they_meet: impl Fn(&mut World)) {
+pub(crate) fn go_past_the_third(world: &mut World) -> Position {
+    let left = [0, 1].map(|node| world.save_with_mark(node));
+    world.run_for(ms(1000));
+    world.expect_rollback(false);
+    let new = Host::Worker(world.add_worker() as _);
+    let workers = Vec::from_iter((0..10).map(Host::Worker).filter(|it| *it != new));
+    world.cut(&workers, &[0, 1, 2].map(Host::Node), true, None);
+    let cut = world.isolate(&[2]);
+    world.crash(2);
+    world.set_memory_limit(2, 100);
+    world.start(2);
+    (0..2).for_each(|node| world.move_back(node, &left[node]));
+    world.run_for(ms(15_000));
+    let last = |node| world.replica(node, SHARD).unwrap().last;
+    let kept = last(2);
+    assert!(last(0).index > kept.index);
+    world.mend(cut);
+    kept
+}
+
+fn go_past_a_replica_without_room(before_they_meet: impl Fn(&mut World)) {
     tell(
         |plan| (plan.settings.shards, plan.limits.overdraft_bytes) = (1, 0),
         |world| {
-            let left = [0, 1].map(|node| world.save_with_mark(node));
-            world.run_for(ms(1000));
-            world.expect_rollback(false);
-            let new = Host::Worker(world.add_worker() as _);
-            let workers = Vec::from_iter((0..10).map(Host::Worker).filter(|it| *it != new));
-            world.cut(&workers, &[0, 1, 2].map(Host::Node), true, None);
-            let cut = world.isolate(&[2]);
-            world.crash(2);
-            world.set_memory_limit(2, 100);
-            world.start(2);
-            (0..2).for_each(|node| world.move_back(node, &left[node]));
-            world.run_for(ms(15_000));
+            let kept = go_past_the_third(world);
             let last = |world: &World, node| world.replica(node, SHARD).unwrap().last;
-            let kept = last(world, 2);
-            assert!(last(world, 0).index > kept.index);
-            world.mend(cut);
             before_they_meet(world);
             world.run_for(ms(3000));
             assert!(last(world, 2) == kept && has_halted(world, SHARD), "a push is given up in silence");

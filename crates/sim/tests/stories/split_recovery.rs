@@ -1,7 +1,9 @@
 //! `recover`, and old disks, before, during and after a split.
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan};
-use embedps_protocol::{Answer, Durability, Fill, FillContent, Op, OrderStep, ReplicaId, ShardId, Source};
+use embedps_protocol::{
+    Answer, Doubt, Durability, Fill, FillContent, Op, OrderStep, ReplicaId, ShardId, Source,
+};
 use embedps_sim::{Host, Image, LeftBehind, Moment, Plan, World, ms};
 
 use crate::tell;
@@ -79,8 +81,15 @@ fn a_parent_that_is_lost_under_its_seal_keeps_its_whole_range() {
         world.expect_refusal();
         let text = plan(world).to_string();
         assert!(text.contains("It keeps its whole range, and the new shard 1 is deleted"), "{text}");
+        let holders = world.voters(CHILD);
         world.recover();
         assert!(world.ranges().is_abandoned(CHILD));
+        // The parent may have started from less than its child had been sent.
+        world.run_for(ms(6000));
+        for report in holders.into_iter().filter_map(|node| world.report(node)) {
+            let kept = Vec::from_iter(report.set_aside.iter().map(|it| (it.shard, it.doubt)));
+            assert!(kept.contains(&(Some(CHILD), Doubt::AbandonedChild)), "its rows are erased: {kept:?}");
+        }
     });
 }
 

@@ -2,6 +2,7 @@
 
 use embedps_sim::{Host, Plan, World, ms};
 
+use crate::erasures::purge;
 use crate::former::{REIGNS, end_job, outlive_the_lineage, return_with_a_new_job};
 use crate::remains::{end_a_second_cluster, leave_the_first_behind};
 use crate::rollbacks::has_halted;
@@ -39,7 +40,7 @@ fn former_members_whose_damaged_logs_show_pushes_halt_the_shard() {
 
 /// The members have forgotten so old a reign, and have no other node to go to.
 #[test]
-fn no_copy_takes_the_place_of_remains_whose_log_is_not_judged() {
+fn remains_whose_log_is_not_judged_are_set_aside() {
     for harm in HARMS {
         tell(no_checkpoints, |world| {
             // Otherwise their logs would still show that reign.
@@ -49,11 +50,13 @@ fn no_copy_takes_the_place_of_remains_whose_log_is_not_judged() {
             harm(world, 0);
             world.start(0);
             world.destroy(2);
-            world.run_for(ms(15_000));
-            assert!(world.replica(0, SHARD).is_none(), "a push is given up in silence");
-            assert!(world.report(0).unwrap().keeps_unjudged, "nobody is told");
-            world.wipe(0);
-            world.start(0);
+            assert!(
+                world.run_until(ms(20_000), |world| world.voters(SHARD).contains(&0)),
+                "the repair is barred"
+            );
+            world.run_for(ms(6000));
+            assert!(world.report(0).unwrap().has_set_aside, "a push is given up in silence");
+            purge(world, 0);
         });
     }
 }
@@ -102,13 +105,13 @@ fn damaged_logs_of_former_members_without_a_push_halt_nothing() {
 
 /// It was merely away while a second voter was replaced, and has no checkpoint that shows it. Nobody needs its node.
 #[test]
-fn a_record_in_doubt_stays_and_harms_nobody() {
+fn a_record_whose_pushes_the_members_hold_goes_and_harms_nobody() {
     tell(no_checkpoints, |world| {
         leave_the_first_behind(world);
         spoil_checkpoint(world, 0);
         world.start(0);
         assert_no_errors(world, |world| world.run_for(ms(10_000)));
-        assert!(world.snapshot(0).names_a_replica_of(SHARD) && world.replica(0, SHARD).is_none());
+        assert!(!world.snapshot(0).names_a_replica_of(SHARD) && world.replica(0, SHARD).is_none());
         assert_eq!(world.status().unwrap().problems, Vec::<String>::new());
     });
 }

@@ -3,6 +3,7 @@
 //! It is a chain of [frames](frame), so a draft can overwrite a [spare] file. It gets its final name after its sync.
 
 mod frame;
+mod reader;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
@@ -12,18 +13,21 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use embedps_protocol::ShardId;
 use embedps_protocol::disk::{CheckpointHead, CheckpointOp, Damaged, DiskEvent, Ticket};
-use embedps_protocol::{ClusterId, ShardId};
 use embedps_table::Piece;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::frame::{Frame, Place};
+pub(crate) use self::reader::Reader;
+use self::reader::complete_head;
 use crate::files::{Buffer, Disk, File, Result, Window, random};
 use crate::outbox::Outbox;
 use crate::readers::{Pending, Readers};
 use crate::spare::{self, Spare};
 
+const FOLDER: &str = "checkpoints";
 /// The most of a draft that is not synced. One flush of gigabytes would hold up the log's syncs.
 const UNSYNCED_BYTES: u64 = 64 << 20;
 /// A node may have more replicas than descriptors, and all of them may begin a checkpoint at once.
@@ -86,7 +90,7 @@ impl Checkpoints {
         readers: Readers,
         data: &Path,
     ) -> Result<(Self, BTreeMap<ShardId, CheckpointHead>)> {
-        let folder = data.join("checkpoints");
+        let folder = data.join(FOLDER);
         disk.create_folder(&folder)?;
         let names = disk.list(&folder)?;
         let ((buffer, drafts, open_files, reads, bookmarks, unreadable), spare) =
@@ -283,18 +287,7 @@ impl Checkpoints {
 
     fn read_head(&mut self, shard: ShardId) -> Result<Option<CheckpointHead>> {
         let reading = self.begin_read(shard, 0);
-        Ok(self.finish_read(shard, reading)?.map(|(head, rest)| {
-            let (words, flag) = rest.as_chunks();
-            let cluster = words.first().map(|id| ClusterId(u64::from_le_bytes(*id)));
-            let committed_updates = words.get(1).copied().map_or(0, u64::from_le_bytes);
-            CheckpointHead {
-                cluster,
-                is_committed: flag == [1],
-                is_sealed: words.len() > 1,
-                committed_updates,
-                ..head
-            }
-        }))
+        Ok(self.finish_read(shard, reading)?.map(complete_head))
     }
 
     /// A frame's fields and rows, or `None` if it is damaged or missing.
@@ -334,6 +327,11 @@ impl Checkpoints {
     }
 }
 
-fn parse_shard(name: &str) -> Option<ShardId> {
+/// Of a shard's finished checkpoint, in a node's data folder.
+pub(crate) fn path(data: &Path, shard: ShardId) -> PathBuf {
+    data.join(FOLDER).join(format!("{shard}.checkpoint"))
+}
+
+pub(crate) fn parse_shard(name: &str) -> Option<ShardId> {
     if name == ShardId::CATALOG.to_string() { Some(ShardId::CATALOG) } else { name.parse().ok().map(ShardId) }
 }

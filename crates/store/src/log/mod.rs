@@ -7,11 +7,13 @@
 //! - [`chain`]: finds the batches after a restart, and tells a torn tail from damage.
 //! - [`restart`]: rebuilds the state from them, and settles how far it can be trusted.
 //! - [`traces`]: what a log that was set aside still shows.
+//! - [`aside`]: keeps a replica's entries, and its checkpoint, out of the way of the next one.
 //! - [`index`]: which entries are live, and where.
 //! - [`parking`]: keeps a shard's old entries without the files after them.
 //! - [`writer`] and [`shelf`]: append batches; recycle files.
 //! - [`queue`] and [`reader`]: the two threads.
 
+mod aside;
 mod chain;
 mod format;
 mod index;
@@ -24,6 +26,7 @@ mod shelf;
 mod traces;
 mod writer;
 
+pub(crate) use aside::Asides;
 pub(crate) use format::BatchId;
 pub(crate) use queue::serve;
 pub(crate) use reader::serve_reads;

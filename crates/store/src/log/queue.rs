@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::disk::{DiskEvent, LogOp, Record};
+use embedps_protocol::disk::{AsideOp, DiskEvent, LogOp, Record};
 use embedps_protocol::{Entry, ShardId};
 
+use super::aside::Job;
 use super::format::{Contents, Location, MAX_PACKED_BYTES};
 use super::reader::Read;
 use super::writer::Writer;
@@ -31,11 +32,19 @@ const MEASURING_PERIOD: Duration = Duration::from_millis(20);
 pub(crate) fn serve(
     writer: Writer,
     ops: &Receiver<LogOp>,
-    reader: &Sender<Read>,
+    (reader, aside): (&Sender<Read>, &Sender<Job>),
     outbox: &Outbox,
 ) -> Result<()> {
-    let mut queue =
-        Queue { writer, ops, reader, outbox, waiting: VecDeque::new(), closed: false, measured_at: None };
+    let mut queue = Queue {
+        writer,
+        ops,
+        reader,
+        aside,
+        outbox,
+        waiting: VecDeque::new(),
+        closed: false,
+        measured_at: None,
+    };
     let bodies = &mut Buffer::default();
     let mut patience = IDLE_PERIOD;
     loop {
@@ -69,6 +78,7 @@ struct Queue<'a> {
     writer: Writer,
     ops: &'a Receiver<LogOp>,
     reader: &'a Sender<Read>,
+    aside: &'a Sender<Job>,
     outbox: &'a Outbox,
     waiting: VecDeque<LogOp>,
     closed: bool,
@@ -189,7 +199,11 @@ impl Queue<'_> {
                         continue;
                     }
                 }
-                LogOp::Park { shard } => {
+                LogOp::Aside(AsideOp::Erase(_) | AsideOp::ReadPiece { .. } | AsideOp::ReadEntries { .. }) => {
+                    self.finish(op, &mut [].into_iter());
+                    continue;
+                }
+                LogOp::Park { shard } | LogOp::Aside(AsideOp::Keep { shard, .. }) => {
                     if !changes_from.contains_key(&shard) {
                         self.finish(op, &mut [].into_iter());
                         continue;
@@ -210,6 +224,15 @@ impl Queue<'_> {
             }
             LogOp::Trim { shard, through } => index.trim(shard, through),
             LogOp::Park { shard } => index.parking.want(shard),
+            LogOp::Aside(op) => {
+                let mut job = Job { op, meta: None, entries: Vec::new() };
+                if let AsideOp::Keep { shard, with_log: true, .. } = op {
+                    let entries = index.entries.get(&shard).into_iter().flat_map(|run| &run.items);
+                    job.entries.extend(entries.map(|at| (shelf.pin(at.file), *at)));
+                    job.meta = index.metas.get(&shard).cloned();
+                }
+                let _ = self.aside.send(job);
+            }
             LogOp::Read { shard, ticket, from, to, max_bytes } => {
                 let mut read = Read { shard, ticket, entries: Vec::new() };
                 let mut bytes = 0;

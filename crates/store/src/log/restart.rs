@@ -22,7 +22,7 @@ use crate::files::Disk;
 use crate::folder::{Identity, find_aside, set_aside};
 use crate::mark::Mark;
 
-const FOLDER: &str = "log";
+pub(super) const FOLDER: &str = "log";
 /// The disk does not say of any shard's last entries that they are committed. Together they may be more than the memory holds.
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
 /// Nor do they take more than so many of the store's buffers. They stay in memory while all the rows are loaded.
@@ -58,7 +58,7 @@ pub(crate) fn open(
             tracing::error!(
                 "the log is damaged: {reason}. It has been moved to {}, and this node has lost its replicas. \
                  A shard that has a majority without them rebuilds them; any other refuses. Check the disk, and \
-                 delete that folder once the cluster is healthy",
+                 run `embedps purge` once the cluster is healthy",
                 kept.display()
             );
             disk.create_folder(&folder)?;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use embedps_protocol::disk::DiskRoom;
 
-use crate::files::{Disk, File, Result};
+use crate::files::{Disk, File, Result, is_linked};
 
 /// Spares that are kept however long they lie unused.
 const IDLE_SPARES: u64 = 2;
@@ -155,9 +155,9 @@ impl Shelf {
             let path = &self.live[0];
             // One huge entry should not leave a huge spare behind.
             let bytes = path.metadata().map_or(0, |file| file.len());
-            let huge = bytes > 2 * self.file_bytes;
+            let is_reusable = bytes <= 2 * self.file_bytes && !is_linked(path);
             let spare = file_path(&self.folder, self.next() + self.spares);
-            match (!huge && !is_parked(self.first)).then(|| self.disk.rename(path, &spare)) {
+            match (is_reusable && !is_parked(self.first)).then(|| self.disk.rename(path, &spare)) {
                 None if is_parked(self.first) => drop(self.parked.insert(self.first, Arc::clone(path))),
                 Some(Ok(())) => {
                     self.excess_bytes

@@ -12,7 +12,7 @@ use crate::checksum::{encode_body, encode_words};
 
 const PIECE_BYTES: [usize; 4] = [10_000, 0, 4_050, 700];
 
-fn head(index: u64) -> CheckpointHead {
+pub(super) fn head(index: u64) -> CheckpointHead {
     CheckpointHead {
         replica: ReplicaId(7),
         position: Position { term: 1, index, ..Position::default() },
@@ -24,7 +24,7 @@ fn head(index: u64) -> CheckpointHead {
     }
 }
 
-fn piece(index: u64, number: u64) -> Piece {
+pub(super) fn piece(index: u64, number: u64) -> Piece {
     let rows = noise(index << 8 | number, PIECE_BYTES[number as usize]);
     Piece { rows, ..Piece::empty(Cursor::START, Cursor::END, index + number) }
 }
@@ -39,12 +39,12 @@ impl Running {
         self.succeeds(shard, CheckpointOp::Add { ticket: Ticket(0), piece: piece(index, number) })
     }
 
-    fn draft(&self, shard: ShardId, index: u64) {
+    pub(super) fn draft(&self, shard: ShardId, index: u64) {
         self.store.checkpoint(shard, CheckpointOp::Begin(head(index)));
         assert!((0..4).all(|number| self.add(shard, index, number)));
     }
 
-    fn finish(&self, shard: ShardId) -> bool {
+    pub(super) fn finish(&self, shard: ShardId) -> bool {
         self.succeeds(shard, CheckpointOp::Finish { ticket: Ticket(0) })
     }
 

@@ -1,5 +1,6 @@
 //! Tests on real files, and what they share. They live inside the crate to reach [`Disk`]'s faults.
 
+mod aside;
 mod checkpoints;
 mod damage;
 mod faults;

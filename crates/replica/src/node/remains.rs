@@ -1,0 +1,277 @@
+//! Applies the [rule for erasing](crate::erasure) to the files that none of the node's replicas goes with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{Doubt, Position, ReplicaId, SetAside, ShardId, Time};
+
+use super::Node;
+use crate::context::Context;
+use crate::disk::{Aside, AsideId, Traces};
+use crate::erasure::{Contents, Files, Inquiries, Proof, Verdict, erase};
+use crate::group::Replica;
+
+/// Members that hold the pushes say so well within this time, even during an election.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Remains {
+    inquiries: Inquiries,
+    /// By shard, the files that are still in their place.
+    watches: BTreeMap<ShardId, Watch>,
+    /// Of the logs that failed their checks. Members that lack them halt.
+    traces: Traces,
+}
+
+struct Watch {
+    /// The name under which they are reported and purged.
+    id: AsideId,
+    alarm_at: Time,
+    /// Of the checkpoint that this replica began at this position. A head may be too large to decode at each tick.
+    decoded: Option<((ReplicaId, Position), Contents)>,
+}
+
+/// What lies in a shard's place.
+#[derive(Default)]
+struct Left {
+    record: Option<Contents>,
+    checkpoint: Option<Contents>,
+}
+
+impl Left {
+    fn iter(&self) -> impl Iterator<Item = &Contents> {
+        self.record.iter().chain(&self.checkpoint)
+    }
+}
+
+impl Remains {
+    pub(super) fn new(traces: Traces) -> Self {
+        Self { traces, ..Self::default() }
+    }
+
+    /// A note has come for a replica that is not here.
+    pub(super) fn hear(&mut self, cx: &Context, shard: ShardId, to: ReplicaId, body: &Body) {
+        self.inquiries.hear(cx, shard, to, body);
+    }
+
+    fn judge<'a>(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        all: impl Iterator<Item = &'a Contents>,
+    ) -> Verdict {
+        let verdicts = all.map(|it| self.inquiries.judge((&cx.env, &mut cx.out, &mut cx.rng), shard, it));
+        verdicts.min().unwrap_or(Verdict::Safe)
+    }
+
+    fn may_do_without_checkpoint(&mut self, cx: &mut Context, shard: ShardId) -> bool {
+        self.inquiries.may_do_without_checkpoint((&cx.env, &mut cx.out, &mut cx.rng), shard)
+    }
+}
+
+impl Node {
+    /// At each tick.
+    pub(super) fn review_remains(&mut self) {
+        self.remains.inquiries.tick(&self.cx);
+        let Some(map) = self.cx.map.clone() else { return };
+        let (given_up, heads) = (&self.cx.given_up, self.checkpoints.keys().copied());
+        let shards = heads
+            .chain(given_up.shards())
+            .filter(|it| !self.replicas.get(it).is_some_and(Replica::has_place));
+        let shards = BTreeSet::from_iter(shards);
+        self.remains.watches.retain(|shard, _| shards.contains(shard));
+        shards.into_iter().for_each(|shard| self.review_place(shard));
+        self.review_retiring();
+        self.review_asides();
+        let Remains { inquiries, traces, .. } = &mut self.remains;
+        for (&(shard, replica), trace) in traces.iter().filter(|(_, it)| it.cluster == map.cluster) {
+            if map.placement(shard).is_some_and(|it| it.members.may_lack_pushes_of(&trace.members)) {
+                let cx = &mut self.cx;
+                inquiries.judge(
+                    (&cx.env, &mut cx.out, &mut cx.rng),
+                    shard,
+                    &Contents::of_trace(replica, trace.clone()),
+                );
+            }
+        }
+    }
+
+    fn left(&mut self, shard: ShardId) -> Left {
+        let (cx, head) = (&mut self.cx, self.checkpoints.get(&shard));
+        let record = cx.given_up.contents(shard).cloned();
+        if head.is_none() && record.is_none() && !cx.given_up.has_failed_read(shard) {
+            return Left::default();
+        }
+        let new = || Watch { id: AsideId(cx.nonce()), alarm_at: cx.now + PATIENCE, decoded: None };
+        let decoded = &mut self.remains.watches.entry(shard).or_insert_with(new).decoded;
+        let checkpoint = match head {
+            Some(head) => {
+                let key = (head.replica, head.position);
+                decoded.take_if(|(known, _)| *known != key);
+                Some(decoded.get_or_insert_with(|| (key, Contents::of_checkpoint(head))).1.clone())
+            }
+            None if cx.given_up.speaks_for_checkpoint(shard) => record.clone(),
+            None => cx.given_up.has_failed_read(shard).then(Contents::default),
+        };
+        Left { record, checkpoint }
+    }
+
+    fn review_place(&mut self, shard: ShardId) {
+        let (left, cx) = (self.left(shard), &self.cx);
+        let is_abandoned = cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard));
+        let listed = cx.placement(shard).filter(|_| !is_abandoned);
+        let is_listed = listed.is_some_and(|it| it.members.members().any(|member| member.node == cx.address));
+        let is_member = listed.is_some_and(|it| left.iter().any(|files| files.may_be_of(&it.members)));
+        // A new replica keeps the checkpoint until it has written its own.
+        let is_vacant = !self.replicas.contains_key(&shard);
+        let is_wanted = !is_vacant || is_listed || listed.is_some_and(|it| it.target.contains(&cx.address));
+        let verdict =
+            if is_member { Verdict::Held } else { self.remains.judge(&mut self.cx, shard, left.iter()) };
+        let is_in_hand = !is_vacant || (is_listed && !left.iter().all(Contents::is_known));
+        if (verdict != Verdict::Unproven || is_in_hand) && !self.cx.asides.is_stuck(shard) {
+            self.remains.watches.entry(shard).and_modify(|it| it.alarm_at = self.cx.now + PATIENCE);
+        }
+        if verdict != Verdict::Safe {
+            return;
+        }
+        // Without the record, nothing would tell what an unreadable one holds.
+        if !self.checkpoints.contains_key(&shard)
+            || (!is_wanted && self.remains.may_do_without_checkpoint(&mut self.cx, shard))
+        {
+            self.cx.cover("checkpoint of a former member is dismissed");
+            self.erase_checkpoint(shard, Proof::Members);
+        }
+        self.erase_record(shard, Proof::Members);
+    }
+
+    /// Their disks may lack room for a last checkpoint, so the node asks whether that is needed.
+    fn review_retiring(&mut self) {
+        let overdue = self.replicas.iter().filter(|(_, it)| it.is_overdue_to_retire(&self.cx));
+        for (shard, contents) in Vec::from_iter(overdue.map(|(shard, it)| (*shard, it.contents(&self.cx)))) {
+            if self.remains.judge(&mut self.cx, shard, [&contents].into_iter()) == Verdict::Safe
+                && self.remains.may_do_without_checkpoint(&mut self.cx, shard)
+            {
+                self.with(shard, Replica::end_as_dismissed);
+            }
+        }
+    }
+
+    fn review_asides(&mut self) {
+        let (mut asides, cx) = (std::mem::take(&mut self.cx.asides), &mut self.cx);
+        let mut safe = Vec::new();
+        for (id, kept) in asides.iter_mut() {
+            let Some(shard) = kept.files.shard else { continue };
+            let verdict = self.remains.judge(cx, shard, kept.contents.iter());
+            if verdict != Verdict::Unproven {
+                kept.alarm_at = cx.now + PATIENCE;
+            }
+            // A replica that has yet to take its place may be waiting for these files, or loading them.
+            let is_in_use = self.replicas.get(&shard).is_some_and(|it| !it.has_place());
+            if verdict == Verdict::Safe && !is_in_use && self.remains.may_do_without_checkpoint(cx, shard) {
+                tracing::info!(%shard, "the members hold all pushes of a replica that was set aside, so it is deleted");
+                cx.cover("replica that was set aside is dismissed");
+                safe.push(id);
+            }
+        }
+        safe.into_iter().for_each(|id| asides.erase(&mut cx.out, &mut cx.disk, id, Proof::Members));
+        cx.asides = asides;
+    }
+
+    /// After each step of the shard's replica. It may be about to overwrite its own log with a copy, or its forerunner's files.
+    pub(super) fn make_room(&mut self, shard: ShardId) {
+        let Some(replica) = self.replicas.get(&shard) else { return };
+        if let Some(own) = replica.unproven_log(&self.cx) {
+            let checkpoint = self.checkpoints.get(&shard).map(Contents::of_checkpoint);
+            return self.set_aside(shard, Left { record: Some(own), checkpoint });
+        }
+        if !replica.awaits_place() {
+            return;
+        }
+        let left = self.left(shard);
+        let view = self.replicas[&shard].view(&self.cx);
+        let lacked = Vec::from_iter(left.iter().filter(|it| !it.is_held_by(&view)));
+        if !lacked.iter().all(|it| self.cx.asides.has_kept(shard, it)) {
+            return self.set_aside(shard, left);
+        }
+        let proof = if lacked.is_empty() { Proof::Successor } else { Proof::SetAside };
+        if left.checkpoint.as_ref().is_some_and(|it| lacked.contains(&it)) {
+            self.erase_checkpoint(shard, proof);
+        }
+        self.cx.asides.forget_place(shard);
+        self.with(shard, |replica, _| replica.take_place(proof));
+    }
+
+    fn set_aside(&mut self, shard: ShardId, left: Left) {
+        let Context { env, out, disk, asides, rng, .. } = &mut self.cx;
+        let id = || AsideId(crate::context::nonce(rng));
+        asides.keep((env, out, disk), (shard, left.record.is_some()), left.iter().cloned().collect(), id);
+    }
+
+    pub(super) fn handle_set_aside(&mut self, shard: ShardId, id: AsideId, kept: Option<Aside>) {
+        if kept.is_some() {
+            tracing::warn!(
+                %shard,
+                "a replica may have pushes that the members lack, so its files are set aside; see `embedps status`"
+            );
+            self.cx.cover("replica is set aside");
+        }
+        self.cx.asides.handle_kept(&self.cx.env, (shard, id), kept, self.cx.env.now + PATIENCE);
+        self.touch(shard);
+    }
+
+    fn erase_record(&mut self, shard: ShardId, proof: Proof) {
+        if self.cx.given_up.has_record(shard) {
+            self.cx.given_up.clear_record(&mut self.cx.out, &mut self.cx.disk, shard, proof);
+        }
+    }
+
+    pub(super) fn erase_checkpoint(&mut self, shard: ShardId, proof: Proof) {
+        self.checkpoints.remove(&shard);
+        self.cx.given_up.forget_checkpoint(shard);
+        erase(&mut self.cx.out, &mut self.cx.disk, Files::Checkpoint(shard), proof);
+    }
+
+    /// The files for which the operator is needed.
+    pub(super) fn set_aside_files(&self) -> Vec<SetAside> {
+        let cx = &self.cx;
+        let doubt = |shard: Option<ShardId>, is_readable| match shard {
+            None => Doubt::DamagedLog,
+            Some(shard) if cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard)) => {
+                Doubt::AbandonedChild
+            }
+            Some(_) if is_readable => Doubt::Unconfirmed,
+            Some(_) => Doubt::Unreadable,
+        };
+        let in_place =
+            self.remains.watches.iter().filter(|(_, it)| it.alarm_at <= cx.now).map(|(&shard, it)| {
+                let doubt = doubt(Some(shard), !cx.given_up.has_failed_read(shard));
+                SetAside { id: it.id, shard: Some(shard), doubt, bytes: None }
+            });
+        let moved = cx.asides.iter().filter(|(_, it)| it.alarm_at <= cx.now).map(|(id, kept)| {
+            let Aside { shard, is_unreadable, bytes, .. } = kept.files;
+            SetAside { id, shard, doubt: doubt(shard, !is_unreadable), bytes: Some(bytes) }
+        });
+        in_place.chain(moved).collect()
+    }
+
+    /// Erases those of [`Node::set_aside_files`] that the operator has named.
+    pub(super) fn purge(&mut self, ids: &[AsideId]) {
+        for SetAside { id, shard, .. } in self.set_aside_files().into_iter().filter(|it| ids.contains(&it.id))
+        {
+            tracing::warn!(?shard, "deleting files that were set aside, as the operator ordered");
+            self.cx.cover("files are purged");
+            self.cx.asides.erase(&mut self.cx.out, &mut self.cx.disk, id, Proof::Purge);
+            let watched = shard.filter(|it| self.remains.watches.get(it).is_some_and(|it| it.id == id));
+            if let Some(shard) = watched.filter(|it| !self.replicas.get(it).is_some_and(Replica::has_place)) {
+                self.erase_checkpoint(shard, Proof::Purge);
+                self.erase_record(shard, Proof::Purge);
+                self.remains.watches.remove(&shard);
+                self.cx.asides.forget_place(shard);
+            }
+        }
+        if self.cx.asides.iter().all(|(_, it)| it.files.shard.is_some()) {
+            self.remains.traces.clear();
+        }
+    }
+}

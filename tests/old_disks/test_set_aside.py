@@ -1,4 +1,4 @@
-"""A node erases files only with proof that the members hold their pushes. It keeps all others until `purge`."""
+"""A node erases files only if the members hold their pushes. It keeps all others until `purge`."""
 
 import re
 from pathlib import Path
@@ -55,7 +55,7 @@ def test_the_last_copy_outlasts_a_map_whose_members_have_lost_their_disks(
 
 
 def lose_pushes_to_a_recover(cluster: Cluster, is_unreadable: bool = False) -> Node:
-    """The shard is restarted with 3 pushes while a node with 5 is down. Returns that, once it has a new replica."""
+    """The shard restarts with 3 pushes while a node with 5 is down. Returns that, with its new replica."""
     best, laggard, third = cluster.replicas(0)
     add(cluster, 3)
     cluster.verify()
@@ -79,7 +79,7 @@ def lose_pushes_to_a_recover(cluster: Cluster, is_unreadable: bool = False) -> N
 def test_recover_starts_from_a_replica_that_was_set_aside(
     start_cluster: StartCluster, is_unreadable: bool
 ) -> None:
-    """An unreadable replica has written no last checkpoint, so its pushes come from the log that was kept with it."""
+    """An unreadable replica has written no last checkpoint, so its pushes come from its log."""
     cluster = start_cluster(3, shards=1)
     best = lose_pushes_to_a_recover(cluster, is_unreadable)
     kept = files_aside(best)

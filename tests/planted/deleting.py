@@ -6,8 +6,16 @@ BUGS = [
     Bug(
         "copy-overwrites-what-it-lacks",
         "A new replica takes the place of files without looking whether it holds their pushes.",
-        [Edit("crates/replica/src/erasure/contents.rs", "it.index == 0 || successor.has_entry(it)", "true || @")],
-        story("erasures", "a_recover_that_has_lost_pushes_can_be_undone", "the last copy of a push is erased"),
+        [
+            Edit(
+                "crates/replica/src/erasure/contents.rs",
+                "it.index == 0 || successor.has_entry(it)",
+                "true || @",
+            )
+        ],
+        story(
+            "erasures", "a_recover_that_has_lost_pushes_can_be_undone", "the last copy of a push is erased"
+        ),
     ),
     Bug(
         "damaged-entry-costs-the-rows",

@@ -197,6 +197,15 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             format!(
                 "no leader: {recovering} cannot trust its disk without all other replicas, and {absence}{cost}"
             )
+        } else if group.id == ShardId::CATALOG
+            && recovering.len() >= group.members.majority()
+            && !group
+                .map
+                .is_half_of_its_nodes(|address| nodes.iter().any(|node| node.up && node.address == *address))
+        {
+            "no leader: most of its nodes have rebooted, so it waits to hear from half of all nodes. Start the others; \
+             only if that is impossible, run `embedps recover`"
+                .into()
         } else if let Some((node, unreached)) = group.unreached() {
             format!(
                 "no leader yet, and large packets from {node} do not reach {unreached}. Check the MTU between them; only if \

@@ -400,6 +400,12 @@ impl ClusterMap {
         if shard == ShardId::CATALOG { Some(&self.catalog) } else { self.shards.get(shard.0 as usize) }
     }
 
+    /// Whether at least half of the active nodes pass the test.
+    pub fn is_half_of_its_nodes(&self, test: impl Fn(&Address) -> bool) -> bool {
+        let active = self.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        2 * active.clone().filter(|(node, _)| test(node)).count() >= active.count()
+    }
+
     /// Every shard that owns a range or is pending, and then the catalog.
     pub fn placements(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
         (0..)

@@ -34,7 +34,7 @@ use crate::link::{Delays, Links};
 use crate::memory::Memory;
 use crate::split::chores::Chores;
 use crate::transfer::Transfers;
-use crate::trust::Arrival;
+use crate::trust::{Arrival, Census};
 
 pub(crate) struct Context {
     pub(crate) env: Env,
@@ -46,6 +46,7 @@ pub(crate) struct Context {
     pub(crate) delays: Delays,
     pub(crate) congestion: Congestion,
     pub(crate) arrival: Arrival,
+    pub(crate) census: Census,
     pub(crate) given_up: GivenUp,
     pub(crate) asides: Asides,
     pub(crate) transfers: Transfers,
@@ -78,6 +79,7 @@ impl Context {
             delays: Delays::default(),
             congestion: Congestion::default(),
             arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
+            census: Census::default(),
             given_up: GivenUp::default(),
             asides: Asides::default(),
             transfers: Transfers::new(&config.limits),

@@ -40,7 +40,9 @@ impl Replica {
     }
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
-        let Some(step) = self.trust.advance_recovery(view!(self, cx), &mut cx.out) else { return };
+        let Some(step) = self.trust.advance_recovery(view!(self, cx), &mut cx.out, &cx.census) else {
+            return;
+        };
         for voter in step.meet {
             self.peers.meet(voter.id, &voter.node);
         }

@@ -22,6 +22,7 @@ impl Node {
             self.hear_claim(&frame);
             self.ask_for_newer_map(&frame);
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
+            self.cx.census.hear(&self.cx.env, &frame);
             self.cx.delays.hear(self.cx.now, &self.cx.env.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);

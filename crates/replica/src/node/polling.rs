@@ -111,6 +111,9 @@ impl Node {
         self.cx.links.tick(self.cx.ticks);
         self.end_arrival(false);
         self.tick_map();
+        if self.replicas.contains_key(&ShardId::CATALOG) {
+            self.cx.census.count(&self.cx.env);
+        }
         for (shard, replica) in &mut self.replicas {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);

@@ -44,6 +44,8 @@ pub(crate) struct Own<'a> {
     pub(crate) members: &'a Membership,
     /// Once its node has a map.
     pub(crate) settings: Option<&'a Settings>,
+    /// Whether it is of the catalog, and its node has yet to [hear half of all](super::Census).
+    pub(crate) lacks_census: bool,
 }
 
 /// What the replica must do, in this order.
@@ -215,6 +217,9 @@ impl Recovery {
         if !self.has_heard_enough(now, limits, own) || self.are_most_rolled_back(own) {
             return step;
         }
+        if own.lacks_census && self.are_most_unproven(own) {
+            return step;
+        }
         // A life that never got this far may turn out to have had a higher number.
         if self.life != Some(own.testimony.life) {
             (self.life, self.next_ask_at) = (Some(own.testimony.life + 1), now);
@@ -264,6 +269,11 @@ impl Recovery {
         let others =
             self.witnesses.iter().filter(|(id, it)| it.newest.rolled_back && own.members.is_voter(**id));
         others.count() + usize::from(own.testimony.rolled_back) >= own.members.majority()
+    }
+
+    fn are_most_unproven(&self, own: &Own) -> bool {
+        own.members
+            .is_majority(|id| id == own.id || self.witnesses.get(&id).is_some_and(|it| it.newest.unproven))
     }
 
     fn best_log(&self, own: &Own) -> Position {
@@ -346,6 +356,7 @@ mod tests {
                 testimony: &says(1, 2, life),
                 members: &members,
                 settings: Some(&settings),
+                lacks_census: false,
             };
             let step = recovery.advance(Time::default(), &Limits::default(), &own);
             (step.begin_life, step.enter_term)

@@ -1,10 +1,10 @@
 //! Both ends of a [recovery](super::recovery): what the replica asks, and what it answers as a witness.
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Decline, Member, Membership, Position, ReplicaId, Time};
+use embedps_protocol::{Decline, Member, Membership, Position, ReplicaId, ShardId, Time};
 
-use super::Trust;
 use super::recovery::{Own, Recovery, RecoveryStep};
+use super::{Census, Trust};
 use crate::consensus::{Log, MAX_INDEX};
 use crate::context::{Env, Outbox};
 use crate::disk;
@@ -35,10 +35,21 @@ impl Trust {
         self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(env.now, &env.limits))
     }
 
-    pub(crate) fn advance_recovery(&mut self, view: &View, out: &mut Outbox) -> Option<RecoveryStep> {
+    pub(crate) fn advance_recovery(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        census: &Census,
+    ) -> Option<RecoveryStep> {
         let testimony = &self.is_recovering().then(|| self.testimony(view, view.meta.id))?;
-        let own =
-            Own { id: view.meta.id, testimony, members: &view.meta.members, settings: view.env.settings() };
+        let lacks_census = view.shard() == ShardId::CATALOG && !census.is_complete();
+        let own = Own {
+            id: view.meta.id,
+            testimony,
+            members: &view.meta.members,
+            settings: view.env.settings(),
+            lacks_census,
+        };
         let step = self.recovery.as_mut()?.advance(view.env.now, &view.env.limits, &own);
         if step.enter_term.is_some() && self.floor() > Some(testimony.last) {
             out.cover("recovery finds a longer log");

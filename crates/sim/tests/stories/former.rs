@@ -84,6 +84,52 @@ fn former_members_that_are_cut_off_serve_nothing() {
     );
 }
 
+/// They boot from old disks, and the other four nodes of their map are out of reach.
+#[test]
+fn a_rebooted_catalog_serves_nothing_until_it_hears_half_of_the_nodes() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (7, 7),
+        |world| {
+            let former = world.voters(ShardId::CATALOG);
+            let disks = Vec::from_iter(former.iter().map(|node| world.snapshot(*node)));
+            former.iter().for_each(|node| world.drain(*node));
+            world.settle();
+            hide_from_workers(world, &former);
+            world.expect_rollback(false);
+            world.isolate(&former);
+            for (node, disk) in former.iter().zip(disks) {
+                world.roll_back(*node, disk);
+                world.power_off(*node);
+            }
+            former.iter().for_each(|node| world.start(*node));
+            let serves = |world: &World| {
+                let mut replicas = former.iter().flat_map(|node| world.report(*node).unwrap().replicas);
+                replicas.any(|it| it.fresh)
+            };
+            assert!(!world.run_until(ms(20_000), serves), "an old state is served");
+            assert_eq!(world.see_rollback_through(), 0);
+        },
+    );
+}
+
+/// Most of the nodes stay down after a power cut, and none of those is the catalog's.
+#[test]
+fn a_rebooted_catalog_says_whom_it_waits_for() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (7, 2),
+        |world| {
+            let catalog = world.voters(ShardId::CATALOG);
+            (0..7).for_each(|node| world.power_off(node));
+            catalog.iter().for_each(|node| world.start(*node));
+            world.run_for(ms(5000));
+            let problems = world.status().unwrap().problems;
+            assert!(problems.iter().any(|it| it.contains("half of all nodes")), "{problems:?}");
+            world.start((0..7).find(|node| !catalog.contains(node)).unwrap());
+            assert!(world.run_until(ms(5000), |world| world.leader(ShardId::CATALOG).is_some()));
+        },
+    );
+}
+
 /// Two of them still take the third for one of their own, or all three know only each other.
 #[test]
 fn former_members_that_have_only_elected_leaders_give_way() {

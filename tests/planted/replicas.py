@@ -38,7 +38,7 @@ BUGS = [
             ),
             Edit(
                 MEMBERS,
-                "self.end(cx, Fate::Removed);",
+                "Fate::Abandoned }, Proof::Members);",
                 """@ if self.founders.index == 1 {
                     *self = Self::founder(cx, self.shard, self.meta.id, self.founders.clone());
                 }""",

@@ -9,7 +9,7 @@ BUGS = [
         [
             Edit(
                 f"{REPLICA}/storage/mod.rs",
-                "let cleared = given_up.clear_record(out, disk, self.shard);",
+                "let cleared = given_up.clear_record(out, disk, self.shard, Proof::InMemory);",
                 "let cleared = self.journal.last_write();",
             )
         ],

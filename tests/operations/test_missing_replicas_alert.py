@@ -32,7 +32,6 @@ def test_the_alert_fires_while_shards_have_two_replicas(
         cluster.nodes[0].start()
         eventually(lambda: cluster.nodes[0].status()["out_of_memory"], "the copies to stand still")
     elapse(15, "several grace periods")
-    eventually(lambda: 2 in [len(it["replicas"]) for it in cluster.status()["shards"]], "a shard of two")
     voters = [len(it["replicas"]) for it in cluster.status()["shards"]]
     assert 2 in voters
 

@@ -89,9 +89,10 @@ def recover_two_lines(
     shard: int,
     new_tables: int,
     force: Sequence[str] = ("--force", "all"),
+    keeps_true_line: bool = False,
 ) -> None:
     """The catalog goes back to these disks, and creates tables before the sound shard's nodes return.
-    If it has created any, its line is kept."""
+    If it has created any, its line is kept, unless the caller wants the true one."""
     cluster.verify()
     others = cluster.replicas(shard)
     for node in others:
@@ -104,12 +105,14 @@ def recover_two_lines(
         node.start()
     eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
     eventually(lambda: cluster.status()["shards"][shard]["healthy"], "the sound shard")
-    cluster.run("recover", *force, "--yes", keep(next(iter(old_disks)) if new_tables else others[0]))
+    kept = others[0] if keeps_true_line or not new_tables else next(iter(old_disks))
+    cluster.run("recover", *force, "--yes", keep(kept))
 
 
 @pytest.mark.filterwarnings("ignore::embedps.PushesLost")
+@pytest.mark.parametrize("keeps_restore", [False, True], ids=["other line kept", "its line kept"])
 def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
-    start_cluster: StartCluster, tmp_path: Path
+    start_cluster: StartCluster, tmp_path: Path, keeps_restore: bool
 ) -> None:
     cluster = start_cluster(6, shards=2)
     others = cluster.replicas(shard := shard_apart_from_the_catalog(cluster))
@@ -121,9 +124,15 @@ def test_a_reader_does_not_go_back_to_the_table_that_a_restore_had_replaced(
         cluster.run("snapshot", str(tmp_path / "snapshot"))
         old_disks = save([node for node in cluster.nodes if node not in others])
         cluster.run("restore", str(tmp_path / "snapshot"))
-        table = reader.table("counts", timeout=PATIENCE_S)
+        if not keeps_restore:
+            table = reader.table("counts", timeout=PATIENCE_S)
         # The other shard goes back to before the restore.
-        recover_two_lines(cluster, old_disks, shard, new_tables=1, force=["--force", "all", "--empty"])
+        recover_two_lines(cluster, old_disks, shard, 1, ["--force", "all", "--empty"], keeps_restore)
+        if keeps_restore:
+            assert set(table.pull(ids, PATIENCE_S).flat) == {1}
+            with pytest.raises(embedps.TableRestored):
+                table.push(ids, minus_ones)
+            return
         assert set(reader.tables(PATIENCE_S)["counts"].pull(ids, PATIENCE_S).flat) == {0}
         with pytest.raises(embedps.Error, match="dropped"):
             table.pull(ids, PATIENCE_S)

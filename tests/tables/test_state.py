@@ -91,7 +91,7 @@ def test_a_snapshot_from_before_a_conversion_leaves_the_table_converted(
     wide = client.table(name, 7, optimizer=ADAM)
     wide.push(IDS, GRADIENTS).result()
     client.snapshot(tmp_path, tables=[name]).result()
-    assert json.loads((tmp_path / "_manifest-0-of-1.json").read_text())["format"] == 4, "0.3.0 cannot read it"
+    assert json.loads((tmp_path / "_manifest-0-of-1.json").read_text())["format"] == 4
     narrow = client.clone_table(name, f"{name}-16", state="bfloat16")
     client.rename_table(narrow.name, name, swap=True)
     narrow.push(IDS, GRADIENTS).result()

@@ -48,6 +48,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4200: Erase only with proof](4200-erase-only-with-proof.md)
 - [4201: A rebooted catalog hears half of the nodes](4201-a-rebooted-catalog-hears-most-nodes.md)
 - [4220: `recover` orders its sources by ancestry, or asks](4220-order-or-ask.md)
+- [4221: The simulator runs the loop of `recover` itself](4221-recover-without-io.md)
 - [4260: Catalogs are never merged, and shards park what the kept one lacks](4260-catalogs-are-never-merged.md)
 - [4240: A shard believes only its own log](4240-a-shard-believes-only-its-own-log.md)
 

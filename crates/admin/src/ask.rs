@@ -29,20 +29,22 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 /// The node's answer, why it gave none, or why it was not heard.
-pub(crate) type Reply = Result<Result<Answer, Decline>, Error>;
+pub type Reply = Result<Result<Answer, Decline>, Error>;
 
 /// A request, with the epoch of the shard that it names.
 #[derive(Clone)]
-pub(crate) struct Question {
-    op: Op,
-    epoch: Epoch,
+pub struct Question {
+    /// What is asked.
+    pub op: Op,
+    /// The shard's, if it names one.
+    pub epoch: Epoch,
     /// See [`Self::with_map_version`].
     map_version: u64,
 }
 
 impl Question {
     /// For a shard that owns what these say.
-    pub(crate) fn new(ranges: &Ranges, op: Op) -> Self {
+    pub fn new(ranges: &Ranges, op: Op) -> Self {
         Self { epoch: ranges.epoch_for(&op), op, map_version: 0 }
     }
 

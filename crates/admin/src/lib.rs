@@ -2,7 +2,7 @@
 //!
 //! `status`, `verify` and `recover` ask every node instead of the catalog, so they work when it is down.
 //! The judgements, [`Status::assemble`] and [`RecoveryPlan::draw`], are pure functions of what the nodes
-//! report, so the simulator tests the very code that an operator relies on.
+//! report, and a [`Recovery`] does no IO of its own. So the simulator tests the very code that an operator relies on.
 
 mod ask;
 mod caller;
@@ -13,6 +13,7 @@ mod feed;
 mod group;
 mod histories;
 mod init;
+mod io;
 mod lately;
 mod level;
 mod lines;
@@ -29,6 +30,7 @@ mod problems;
 mod purge;
 mod recover;
 mod refill;
+mod regrowth;
 mod remains;
 mod restart;
 mod restore;
@@ -54,10 +56,12 @@ use std::time::Duration;
 use embedps_net::{Credentials, TwoClusters};
 use embedps_protocol::{Address, ClusterId, NodeReport, Refusal, ShardId, WorkerMap};
 
+pub use ask::{Question, Reply};
 pub use choice::Fork;
 pub use embedps_protocol::Source;
 pub use feed::{Feed, FeedPage, FeedRequest};
 pub use histories::Histories;
+pub use io::Io;
 pub use lately::{EventStatus, HotIdStatus};
 pub use lines::{Line, Lines};
 pub use old_disks::OldDisks;
@@ -66,6 +70,7 @@ pub use pages::{DroppedTables, PageRun, Pages};
 pub use parked::ParkedTable;
 pub use plan::{Force, RecoveryOptions, RecoveryPlan};
 pub use purge::{Purge, PurgeOptions, SetAsideStatus};
+pub use recover::Recovery;
 pub use refill::Backup;
 pub use remains::{Offer, Remains, SNAPSHOT};
 pub use restart::Restart;

@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use embedps_protocol::{Answer, ClusterMap, Decline, HistoryId, Op, OrderStep, ShardId, Source};
 use futures_util::stream::{self, StreamExt};
-use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::rewound::Rewound;
 use crate::text::group_names;
-use crate::{Admin, Backup, Error, RETRY_PAUSE, RecoveryPlan, Restart, Review};
+use crate::{Backup, Error, Io, RETRY_PAUSE, RecoveryPlan, Restart, Review, Survey};
 
 /// Each may take two seconds, while its node waits for word from the dead.
 const PARALLEL_ORDERS: usize = 128;
+/// Between two repetitions of an order that its node is still at work on.
+const ORDER_PAUSE: Duration = Duration::from_millis(50);
 /// Each has a file of the snapshot open.
 const PARALLEL_REFILLS: usize = 8;
 /// Time for a node to be restarted. After that, another plan is better than waiting.
@@ -54,8 +55,8 @@ fn is_unseen(Restart { shard, source, given_up, forced, .. }: &Restart) -> bool 
 }
 
 /// What all the orders of one run share.
-pub(crate) struct Orders<'a> {
-    pub(crate) admin: &'a Admin,
+pub(crate) struct Orders<'a, I> {
+    pub(crate) io: &'a I,
     pub(crate) map: &'a Arc<ClusterMap>,
     /// That map with the [splits that it lacks](crate::ownership).
     pub(crate) settled: &'a ClusterMap,
@@ -65,10 +66,10 @@ pub(crate) struct Orders<'a> {
     pub(crate) leap_at: Option<Duration>,
     pub(crate) backup: Option<&'a dyn Backup>,
     /// It is put off by the time that a snapshot takes to load.
-    pub(crate) deadline: &'a Cell<Instant>,
+    pub(crate) deadline: &'a Cell<Duration>,
 }
 
-impl Orders<'_> {
+impl<I: Io> Orders<'_, I> {
     /// Returns the restarts as they were carried out. The plan's closed shards are only asked whether they object to a new
     /// catalog, and its abandoned children whether they still run.
     pub(crate) async fn give(
@@ -89,9 +90,8 @@ impl Orders<'_> {
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
             let mut rewound = Rewound::default();
             if let (Wave::Refilled, Some(_), Some(backup)) = (wave, restarts.first(), self.backup) {
-                rewound =
-                    Rewound::find(self.admin, self.map, self.settled, &self.map.tables, backup, &restarts)
-                        .await?;
+                rewound = Rewound::find(self.io, self.map, self.settled, &self.map.tables, backup, &restarts)
+                    .await?;
                 rewound.text().iter().for_each(|text| progress(text));
                 progress("loading the snapshot");
             }
@@ -111,13 +111,13 @@ impl Orders<'_> {
         loop {
             let results = self.prepare_each(&running, rewound).await;
             for (restart, result) in running.drain(..).zip(results) {
-                stopped.extend(result.is_ok().then(|| (restart, Instant::now())));
+                stopped.extend(result.is_ok().then(|| (restart, self.io.now())));
                 outcome = outcome.and(result);
             }
             if stopped.is_empty() {
                 return outcome.map(|()| done);
             }
-            let survey = self.admin.survey_from_by(self.map.clone(), Op::InspectAncestry).await;
+            let survey = Survey::take_from(self.io, self.map.clone(), Op::InspectAncestry).await;
             let reviews =
                 Review::of(stopped.iter().map(|(restart, _)| restart), &survey.map, &survey.reports);
             let mut ready = Vec::new();
@@ -125,7 +125,7 @@ impl Orders<'_> {
                 let group = group_names(&[restart.shard]);
                 let fail =
                     |why: String| Err(Error::Invalid(format!("cannot recover {group}: {why} {AGAIN}")));
-                let has_time = Instant::now() < self.deadline.get();
+                let has_time = self.io.now() < self.deadline.get();
                 match review {
                     Review::Begin => ready.push(restart),
                     Review::StopAgain(better) if has_time => {
@@ -135,11 +135,7 @@ impl Orders<'_> {
                     Review::StopAgain(_) => outcome = outcome.and(fail("its replicas keep changing;".into())),
                     Review::RuleOut(leader, op) if has_time => {
                         progress(&format!("calling off the split of {group}"));
-                        _ = self
-                            .admin
-                            .links
-                            .ask(&leader, Some(self.map.cluster), op, self.admin.links.quick())
-                            .await;
+                        _ = self.io.ask(&leader, Some(self.map.cluster), op, self.io.quick()).await;
                         stopped.push((restart, since));
                     }
                     Review::RuleOut(leader, _) => {
@@ -147,7 +143,7 @@ impl Orders<'_> {
                             "{leader} does not call its split off; see `embedps status`, and"
                         )))
                     }
-                    Review::Wait(_) if has_time && since.elapsed() < MAX_SILENCE => {
+                    Review::Wait(_) if has_time && self.io.now() - since < MAX_SILENCE => {
                         stopped.push((restart, since))
                     }
                     Review::Wait(why) => outcome = outcome.and(fail(format!("{why}. Wait if you can, and"))),
@@ -157,20 +153,20 @@ impl Orders<'_> {
             outcome = outcome.and(self.tell_all(&ready, OrderStep::Begin, &survey.map).await);
             done.extend(ready);
             if !stopped.is_empty() {
-                sleep(RETRY_PAUSE).await;
+                self.io.sleep(RETRY_PAUSE).await;
             }
         }
     }
 
     /// Stops the groups, and loads those that come from a snapshot.
     async fn prepare_each(&self, restarts: &[Restart], rewound: &Rewound) -> Vec<Result<(), Error>> {
-        let (stops, began) = (self.tell_each(restarts, OrderStep::Stop, self.map).await, Instant::now());
+        let (stops, began) = (self.tell_each(restarts, OrderStep::Stop, self.map).await, self.io.now());
         let refills = stream::iter(restarts.iter().zip(stops)).map(async |(restart, stop)| match stop {
             Ok(()) if restart.source == Source::Snapshot => self.refill(restart, rewound).await,
             stop => stop,
         });
         let results = refills.buffered(PARALLEL_REFILLS).collect().await;
-        self.deadline.set(self.deadline.get() + began.elapsed());
+        self.deadline.set(self.deadline.get() + (self.io.now() - began));
         results
     }
 
@@ -198,28 +194,28 @@ impl Orders<'_> {
 
     /// Repeats the order until its node has taken that step.
     async fn tell(&self, restart: &Restart, step: OrderStep, map: &Arc<ClusterMap>) -> Result<(), Error> {
-        let random = self.histories.get(&restart.shard).map_or_else(embedps_net::random, |history| history.0);
+        let random = self.histories.get(&restart.shard).map_or_else(|| self.io.random(), |history| history.0);
         let leaping = self.leap_at.map(|time| restart.leaping(time));
         let (op, mut heard) =
-            (leaping.as_ref().unwrap_or(restart).step(step, random, map.clone()), Instant::now());
+            (leaping.as_ref().unwrap_or(restart).step(step, random, map.clone()), self.io.now());
         loop {
-            let reply = self.admin.links.ask(&restart.node, Some(self.map.cluster), op.clone(), SLOW).await;
+            let reply = self.io.ask(&restart.node, Some(self.map.cluster), op.clone(), SLOW).await;
             match reply {
                 Ok(Ok(Answer::Done)) => return Ok(()),
                 Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                Ok(Err(Decline::Behind)) => heard = Instant::now(),
+                Ok(Err(Decline::Behind)) => heard = self.io.now(),
                 _ => {}
             }
             let why = format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, reply));
-            if Instant::now() >= self.deadline.get() {
+            if self.io.now() >= self.deadline.get() {
                 return Err(Error::TimedOut { what: "a group to start anew", why });
             }
-            if heard.elapsed() >= MAX_SILENCE {
+            if self.io.now() - heard >= MAX_SILENCE {
                 return Err(Error::Invalid(format!(
                     "cannot recover {why}. Bring that node back if you can, and {AGAIN}"
                 )));
             }
-            sleep(RETRY_PAUSE).await;
+            self.io.sleep(ORDER_PAUSE).await;
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::catalog::CATALOG_PATIENCE;
 use crate::group::{Group, groups};
 use crate::text::{group_names, listed};
-use crate::{Admin, Error, RETRY_PAUSE, Reports};
+use crate::{Admin, Error, RETRY_PAUSE, Recovery, Reports};
 
 /// A table that some shards hold and the map lacks.
 #[derive(Clone, Debug, Serialize)]
@@ -178,7 +178,7 @@ impl Admin {
     pub async fn find_parked(&self, wanted: &str) -> Result<(Arc<ClusterMap>, ParkedTable), Error> {
         let map = self.latest_map().await?;
         // A shard parks its tables only as it takes the new catalog's.
-        self.spread_tables(&map, &self.survey_from(map.clone()).await.status()).await;
+        Recovery::new(self).spread_tables(&map, &self.survey_from(map.clone()).await.status()).await;
         let reports = self.survey_from(map.clone()).await.reports;
         let mut all = ParkedTable::list(&map, &reports, &groups(&map, &reports));
         let is_id = all.iter().any(|it| it.id == wanted);
@@ -204,7 +204,7 @@ impl Admin {
             self.ask_catalog(map.clone(), op, deadline).await?;
             map = self.latest_map_within(map, CATALOG_PATIENCE).await?;
             if shows(&map) {
-                self.spread_tables(&map, &self.survey_from(map.clone()).await.status()).await;
+                Recovery::new(self).spread_tables(&map, &self.survey_from(map.clone()).await.status()).await;
                 return Ok(());
             } else if matches!(ruling, Ruling::Adopt(table) if map.rulings.discarded.contains(&table.id)) {
                 return Err(Error::Invalid("somebody has dropped that parked table meanwhile".into()));

@@ -11,13 +11,12 @@ use embedps_protocol::{
 };
 use embedps_table::TableSet;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
-use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::orders::{AGAIN, MAX_SILENCE, Orders};
 use crate::restore::WRITERS_PER_REQUEST;
 use crate::rewound::Rewound;
-use crate::{Error, RETRY_PAUSE, Reports, Restart, SnapshotCut};
+use crate::{Error, Io, RETRY_PAUSE, Reports, Restart, SnapshotCut};
 
 /// About as long as a node takes over one parcel.
 const BUSY_PAUSE: Duration = Duration::from_millis(2);
@@ -65,7 +64,7 @@ pub(crate) fn spread(restarts: &mut [Restart], map: &ClusterMap, reports: &Repor
     }
 }
 
-impl Orders<'_> {
+impl<I: Io> Orders<'_, I> {
     /// Sends the shard to its node, which has taken the step `Stop`.
     pub(crate) async fn refill(&self, restart: &Restart, rewound: &Rewound) -> Result<(), Error> {
         let (shard, tables) = (restart.shard, self.map.tables.clone());
@@ -92,14 +91,16 @@ impl Orders<'_> {
     }
 
     async fn send(&self, Restart { node, .. }: &Restart, op: Op) -> Result<(), String> {
-        let began = Instant::now();
+        let began = self.io.now();
         loop {
-            match self.admin.links.ask(node, Some(self.map.cluster), op.clone(), SLOW).await {
+            match self.io.ask(node, Some(self.map.cluster), op.clone(), SLOW).await {
                 Ok(Ok(Answer::Done)) => return Ok(()),
                 Ok(Ok(Answer::Refused(refusal))) => return Err(format!("{node}: {refusal}")),
-                reply if began.elapsed() >= MAX_SILENCE => return Err(excuse(node, reply)),
-                Ok(Err(Decline::Busy)) => sleep(BUSY_PAUSE.max(began.elapsed()).min(RETRY_PAUSE)).await,
-                _ => sleep(RETRY_PAUSE).await,
+                reply if self.io.now() - began >= MAX_SILENCE => return Err(excuse(node, reply)),
+                Ok(Err(Decline::Busy)) => {
+                    self.io.sleep(BUSY_PAUSE.max(self.io.now() - began).min(RETRY_PAUSE)).await
+                }
+                _ => self.io.sleep(RETRY_PAUSE).await,
             }
         }
     }

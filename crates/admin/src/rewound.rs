@@ -10,11 +10,11 @@ use std::time::Duration;
 use embedps_protocol::{Batch, ClusterMap, Op, ShardId, WorkerMap, WriterOp, WriterState};
 use embedps_table::{TableId, TableSet};
 
-use crate::caller::{Caller, routes};
+use crate::caller::routes;
 use crate::group::{Group, groups};
 use crate::orders::MAX_SILENCE;
 use crate::scan::writer_page;
-use crate::{Admin, Backup, Error, Owner, Restart, ask_every_shard};
+use crate::{Admin, Backup, Error, Io, Owner, Restart, Survey, ask_every_shard};
 
 /// The names of those writers, each with a table.
 #[derive(Default)]
@@ -24,14 +24,14 @@ impl Rewound {
     /// Goes by the map's tombstones, and asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
     /// If they cannot tell, it waits for the others that are not `lost`, which may only be electing.
     pub(crate) async fn find(
-        admin: &Admin,
+        io: &impl Io,
         map: &Arc<ClusterMap>,
         settled: &ClusterMap,
         tables: &TableSet,
         backup: &dyn Backup,
         lost: &[Restart],
     ) -> Result<Self, Error> {
-        let survey = admin.survey_from(map.clone()).await;
+        let survey = Survey::take_from(io, map.clone(), Op::Inspect).await;
         let groups = groups(&survey.map, &survey.reports);
         let mut is_kept = BTreeMap::new();
         let sound = settled.shard_ids().filter(|shard| lost.iter().all(|it| it.shard != *shard));
@@ -42,7 +42,7 @@ impl Rewound {
             if then.keys().all(|key| is_kept.get(key).is_some_and(|is_kept| *is_kept || is_down)) {
                 continue;
             }
-            let (mut now, births) = writers(admin, routes(&survey.map)?, shard, MAX_SILENCE).await?;
+            let (mut now, births) = writers(io, routes(&survey.map)?, shard, MAX_SILENCE).await?;
             if let Some(index) = backup.cut(settled, shard) {
                 // A name that was taken anew may well have passed its old position.
                 for (writer, _) in now.iter_mut().zip(births).filter(|(_, born)| *born > index) {
@@ -121,16 +121,18 @@ fn positions(writers: Vec<WriterState>) -> BTreeMap<(Arc<str>, TableId), u64> {
 
 /// With their [births](embedps_protocol::WriterPage::births).
 async fn writers(
-    admin: &Admin,
+    io: &impl Io,
     map: Arc<WorkerMap>,
     shard: ShardId,
     patience: Duration,
 ) -> Result<(Vec<WriterState>, Vec<u64>), Error> {
     let mut births = Vec::new();
-    let (mut caller, mut writers) = (Caller::new(admin, map, shard, patience), Vec::<WriterState>::new());
+    let mut writers = Vec::<WriterState>::new();
     loop {
         let after = writers.last().map(|last| last.name.clone()).unwrap_or_default();
-        let page = caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;
+        let list = Op::Writers { shard, op: WriterOp::List { after } };
+        let page = writer_page(io.ask_shard(map.clone(), shard, list, patience).await?)
+            .ok_or_else(|| Error::Invalid(format!("shard {shard} has answered with no list of writers")))?;
         writers.extend(page.writers);
         births.extend(page.births);
         births.resize(writers.len(), 0);

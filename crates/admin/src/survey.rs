@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_net::{Callee, TwoClusters};
+use embedps_net::Callee;
 use embedps_protocol::{
     Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op, WorkerMap,
 };
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::group::groups;
-use crate::{Admin, Error, RETRY_PAUSE, Reports, Status};
+use crate::{Admin, Error, Io, RETRY_PAUSE, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
 const PARALLEL_NODES: usize = 256;
@@ -45,6 +45,48 @@ pub(crate) struct Silence {
 }
 
 impl Survey {
+    /// As [`Admin::survey`]. The `question` is one for a report.
+    pub(crate) async fn take(io: &impl Io, question: Op) -> Result<Self, Error> {
+        let map = io.first_map().await?;
+        // Side by side, so that a node that hangs is waited for only once.
+        let (agreement, survey) = join(io.check_seeds(map.cluster), Self::take_from(io, map, question)).await;
+        agreement.map(|()| survey)
+    }
+
+    /// As [`Admin::survey_from`].
+    pub(crate) async fn take_from(io: &impl Io, mut map: Arc<ClusterMap>, question: Op) -> Survey {
+        let (mut reports, mut silences) = (Reports::new(), Silences::new());
+        let mut asked = BTreeSet::new();
+        loop {
+            // A group may have members that the catalog has not heard of.
+            let replicas = reports.values().flat_map(|report| &report.replicas);
+            let reported = replicas.flat_map(|replica| replica.members.members().chain(&replica.awaited));
+            let members = map.placements().flat_map(|(_, placement)| placement.members.members());
+            let nodes = members.chain(reported).map(|member| &member.node).chain(map.nodes.keys());
+            let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
+            if new.is_empty() {
+                return Survey { map, reports, silences };
+            }
+            let answers = stream::iter(new).map(|node| inspect(io, node, map.cluster, question.clone()));
+            let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
+            for (node, answer) in answers {
+                match answer {
+                    Ok(report) => _ = reports.insert(node, report),
+                    Err(silence) => _ = silences.insert(node, silence),
+                }
+            }
+
+            // After a rollback two maps can have one version. Every survey must take the same, whoever answers first.
+            let rank = |report: &NodeReport| (report.map_version, report.map_claim.position);
+            if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| rank(report))
+                && rank(report) > (map.version, map.claim().position)
+                && let Ok(newer) = map_of(io, node, Callee::Member(Some(map.cluster))).await
+            {
+                map = newer;
+            }
+        }
+    }
+
     /// Judges what the nodes said.
     pub fn status(&self) -> Status {
         Status::assemble_with(&self.map, &self.reports, &self.silences)
@@ -67,7 +109,7 @@ impl Admin {
         if !nodes.is_empty() {
             sleep(HANDOVER_TIME).await;
         }
-        let answers = stream::iter(nodes).map(|node| self.inspect(node, survey.map.cluster, Op::Inspect));
+        let answers = stream::iter(nodes).map(|node| inspect(self, node, survey.map.cluster, Op::Inspect));
         let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
         survey.reports.extend(answers.into_iter().filter_map(|(node, report)| Some((node, report.ok()?))));
         survey.status()
@@ -75,69 +117,24 @@ impl Admin {
 
     /// Asks every node. It fails only if none of the given addresses yields a map, or they lead to two clusters.
     pub async fn survey(&self) -> Result<Survey, Error> {
-        self.survey_by(Op::Inspect).await
-    }
-
-    pub(crate) async fn survey_by(&self, question: Op) -> Result<Survey, Error> {
-        let map = self.first_map().await?;
-        // Side by side, so that a node that hangs is waited for only once.
-        let (agreement, survey) =
-            join(self.compare_seeds(map.cluster), self.survey_from_by(map, question)).await;
-        agreement.map(|()| survey)
+        Survey::take(self, Op::Inspect).await
     }
 
     /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
     pub async fn survey_from(&self, map: Arc<ClusterMap>) -> Survey {
-        self.survey_from_by(map, Op::Inspect).await
-    }
-
-    pub(crate) async fn survey_from_by(&self, mut map: Arc<ClusterMap>, question: Op) -> Survey {
-        let (mut reports, mut silences) = (Reports::new(), Silences::new());
-        let mut asked = BTreeSet::new();
-        loop {
-            // A group may have members that the catalog has not heard of.
-            let replicas = reports.values().flat_map(|report| &report.replicas);
-            let reported = replicas.flat_map(|replica| replica.members.members().chain(&replica.awaited));
-            let members = map.placements().flat_map(|(_, placement)| placement.members.members());
-            let nodes = members.chain(reported).map(|member| &member.node).chain(map.nodes.keys());
-            let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
-            if new.is_empty() {
-                return Survey { map, reports, silences };
-            }
-            let answers = stream::iter(new).map(|node| self.inspect(node, map.cluster, question.clone()));
-            let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
-            for (node, answer) in answers {
-                match answer {
-                    Ok(report) => _ = reports.insert(node, report),
-                    Err(silence) => _ = silences.insert(node, silence),
-                }
-            }
-
-            // After a rollback two maps can have one version. Every survey must take the same, whoever answers first.
-            let rank = |report: &NodeReport| (report.map_version, report.map_claim.position);
-            if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| rank(report))
-                && rank(report) > (map.version, map.claim().position)
-                && let Ok(newer) = self.map_of(node, Callee::Member(Some(map.cluster))).await
-            {
-                map = newer;
-            }
-        }
+        Survey::take_from(self, map, Op::Inspect).await
     }
 
     /// Some map of the one cluster that the given addresses lead to.
     pub(crate) async fn any_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let map = self.first_map().await?;
-        self.compare_seeds(map.cluster).await.map(|()| map)
-    }
-
-    async fn compare_seeds(&self, ours: ClusterId) -> Result<(), Error> {
-        Ok(TwoClusters::check(ours, &self.links.meet(&self.seeds).await)?)
+        self.check_seeds(map.cluster).await.map(|()| map)
     }
 
     /// The map of whichever given node answers first. Until one has, nobody knows how far away they are.
-    async fn first_map(&self) -> Result<Arc<ClusterMap>, Error> {
+    pub(crate) async fn map_of_any_seed(&self) -> Result<Arc<ClusterMap>, Error> {
         let asking =
-            self.seeds.iter().map(|node| self.map_within(node, Callee::Seed, SLOW)).collect::<Vec<_>>();
+            self.seeds.iter().map(|node| map_within(self, node, Callee::Seed, SLOW)).collect::<Vec<_>>();
         let mut answers = stream::iter(asking).buffer_unordered(PARALLEL_NODES);
         let (mut telling, mut excuses) = (None, Vec::new());
         while let Some(answer) = answers.next().await {
@@ -161,7 +158,7 @@ impl Admin {
         let nodes = Vec::from_iter(known.catalog.voters.iter().chain(known.nodes.keys()));
         let mut failure = Error::Unreachable("the map lists none".into());
         for few in nodes.chunks(MAPS_AT_ONCE).cycle() {
-            match select_ok(few.iter().map(|node| Box::pin(self.map_of(node, callee)))).await {
+            match select_ok(few.iter().map(|node| Box::pin(map_of(self, node, callee)))).await {
                 Ok((map, _)) => return Ok(map),
                 Err(error @ Error::Refused(_)) => return Err(error),
                 Err(error) => failure = error,
@@ -173,41 +170,40 @@ impl Admin {
         }
         Err(failure)
     }
+}
 
-    pub(crate) async fn map_of(&self, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
-        self.map_within(node, callee, self.links.quick()).await
-    }
+pub(crate) async fn map_of(io: &impl Io, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
+    map_within(io, node, callee, io.quick()).await
+}
 
-    async fn map_within(
-        &self,
-        node: &Address,
-        callee: Callee,
-        timeout: Duration,
-    ) -> Result<Arc<ClusterMap>, Error> {
-        match self.links.call(node, callee, Op::Map { have: 0, claims: Default::default() }, timeout).await {
-            Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
-            Ok(Ok(Answer::Refused(refusal))) => Err(refusal.into()),
-            Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
-            Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
-            other => Err(Error::Unreachable(excuse(node, other))),
-        }
+async fn map_within(
+    io: &impl Io,
+    node: &Address,
+    callee: Callee,
+    timeout: Duration,
+) -> Result<Arc<ClusterMap>, Error> {
+    match io.call(node, callee, Op::Map { have: 0, claims: Default::default() }.into(), timeout).await {
+        Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
+        Ok(Ok(Answer::Refused(refusal))) => Err(refusal.into()),
+        Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
+        Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
+        other => Err(Error::Unreachable(excuse(node, other))),
     }
+}
 
-    async fn inspect(
-        &self,
-        node: Address,
-        cluster: ClusterId,
-        question: Op,
-    ) -> (Address, Result<NodeReport, Silence>) {
-        let (why, turned_away) =
-            match self.links.ask(&node, Some(cluster), question, self.links.quick()).await {
-                Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
-                Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
-                Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
-                Ok(Err(decline)) => (decline.to_string(), false),
-                Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
-                Err(error) => (error.to_string(), error.is_permanent()),
-            };
-        (node, Err(Silence { why, turned_away }))
-    }
+async fn inspect(
+    io: &impl Io,
+    node: Address,
+    cluster: ClusterId,
+    question: Op,
+) -> (Address, Result<NodeReport, Silence>) {
+    let (why, turned_away) = match io.ask(&node, Some(cluster), question, io.quick()).await {
+        Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
+        Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
+        Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
+        Ok(Err(decline)) => (decline.to_string(), false),
+        Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
+        Err(error) => (error.to_string(), error.is_permanent()),
+    };
+    (node, Err(Silence { why, turned_away }))
 }

@@ -11,22 +11,21 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, Answer, Op, TURN_LEASE};
 use futures_util::future::{Either, join_all, select};
-use tokio::time::{Instant, sleep};
 
 use crate::ask::QUICK;
-use crate::{Admin, Error, RETRY_PAUSE, RecoveryPlan};
+use crate::{Error, Io, RETRY_PAUSE, Recovery, RecoveryPlan};
 
 const RENEWAL_PAUSE: Duration = Duration::from_millis(500);
 /// A node that misses the end of a turn lets it run out.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
 
-struct Turn<'a> {
-    admin: &'a Admin,
+struct Turn<'a, I> {
+    io: &'a I,
     run: u64,
     nodes: BTreeSet<&'a Address>,
 }
 
-impl Admin {
+impl<I: Io> Recovery<'_, I> {
     /// Does the work while no other run does any on the plan's nodes.
     pub(crate) async fn in_turn<T>(
         &self,
@@ -35,7 +34,7 @@ impl Admin {
     ) -> Result<T, Error> {
         let nodes =
             plan.restarts.iter().flat_map(|it| it.remains.iter().map(|it| &it.node).chain([&it.node]));
-        let turn = Turn { admin: self, run: embedps_net::random(), nodes: nodes.collect() };
+        let turn = Turn { io: self.io, run: self.io.random(), nodes: nodes.collect() };
         let outcome = async {
             turn.take().await?;
             match select(pin!(work), pin!(turn.keep())).await {
@@ -48,16 +47,16 @@ impl Admin {
     }
 }
 
-impl Turn<'_> {
+impl<I: Io> Turn<'_, I> {
     /// Waits for long enough that the turn of a killed run ends.
     async fn take(&self) -> Result<(), Error> {
-        let deadline = Instant::now() + 2 * TURN_LEASE;
+        let deadline = self.io.now() + 2 * TURN_LEASE;
         loop {
             let holders = join_all(self.nodes.iter().map(|node| self.ask(node, true, QUICK))).await;
             let Some(other) = holders.into_iter().flatten().filter(|run| *run != self.run).min() else {
                 return Ok(());
             };
-            if Instant::now() >= deadline {
+            if self.io.now() >= deadline {
                 let why = "nothing was changed: another `embedps recover` is at work. Run this one again if that fails";
                 return Err(Error::Invalid(why.into()));
             }
@@ -65,7 +64,7 @@ impl Turn<'_> {
             if other < self.run {
                 self.release().await;
             }
-            sleep(RETRY_PAUSE).await;
+            self.io.sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -74,7 +73,7 @@ impl Turn<'_> {
         let renew = async |node: &&Address| -> Infallible {
             loop {
                 self.ask(node, true, QUICK).await;
-                sleep(RENEWAL_PAUSE).await;
+                self.io.sleep(RENEWAL_PAUSE).await;
             }
         };
         join_all(self.nodes.iter().map(renew)).await;
@@ -87,7 +86,7 @@ impl Turn<'_> {
 
     /// The run that has this node's turn, if it tells of one.
     async fn ask(&self, node: &Address, is_wanted: bool, timeout: Duration) -> Option<u64> {
-        match self.admin.links.ask(node, None, Op::Turn { run: self.run, is_wanted }, timeout).await {
+        match self.io.ask(node, None, Op::Turn { run: self.run, is_wanted }, timeout).await {
             Ok(Ok(Answer::Turn(holder))) => holder,
             _ => None,
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 
 use bytesize::ByteSize;
-use embedps_admin::{Force, PurgeOptions, RecoveryOptions};
+use embedps_admin::{Force, PurgeOptions, Recovery, RecoveryOptions};
 use embedps_export::SnapshotBackup;
 use embedps_net::signals::{SIGINT, Signals};
 use embedps_net::{Credentials, Terms};
@@ -138,7 +138,7 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         keep,
     };
     let admin = args.cluster.admin()?;
-    let plan = admin.plan_recovery(&options).await?;
+    let plan = Recovery::new(&admin).plan(&options).await?;
     show(&plan)?;
     plan.lines.check(&options)?;
     plan.check_forks()?;
@@ -157,7 +157,9 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         if !args.yes {
             confirm()?;
         }
-        admin.recover(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell).await?;
+        Recovery::new(&admin)
+            .carry_out(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell)
+            .await?;
         show(
             "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
              `embedps status` shows how far that is. Pulls wait too where a majority survived without the last pushes.\n",

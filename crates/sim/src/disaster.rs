@@ -1,17 +1,17 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
-use std::sync::Arc;
-
-use embedps_admin::{Force, RecoveryOptions, RecoveryPlan, Reports, Restart, Review};
-use embedps_protocol::{ClusterMap, Durability, OrderStep, Phase, ShardId};
+use embedps_admin::{RecoveryOptions, RecoveryPlan, Restart};
+use embedps_protocol::{Durability, Phase, ShardId};
 use tracing::info;
 
 use crate::dice::ms;
 use crate::fault_model::Standing;
 use crate::{Weather, World};
 
-/// `embedps recover` looks this many times, a second apart, before it calls a majority lost.
-const SURVEYS: usize = 4;
+/// After a crash of the command, or a change that it has not planned for, the operator runs it again.
+const MAX_RUNS: usize = 4;
+/// About as many as a run sends.
+pub(crate) const MAX_REQUESTS_TO_CRASH: usize = 100;
 
 impl World {
     /// Takes the majority of one group, and of whichever others share its nodes. Then sees the cluster through.
@@ -183,101 +183,23 @@ impl World {
         self.restart_group(restart.clone(), &self.map().expect("a node runs"));
     }
 
-    /// Takes the command's steps. The nodes that are given up stay out of the operator's sight.
-    pub fn restart_group(&mut self, mut restart: Restart, map: &Arc<ClusterMap>) {
-        self.expect_restart(&restart);
-        let random = self.dice.bits();
-        let tell = |world: &mut Self, restart: &Restart, step| {
-            let (node, newest) = (world.numbers[&restart.node], world.map().expect("a node runs"));
-            let map = restart.map_for_order(map, &newest);
-            world.insist("recover", |_| Some(node), &restart.step(step, random, map.clone()));
-        };
-        tell(self, &restart, OrderStep::Stop);
-        self.eventually(|world| {
-            let mut reports = world.reports();
-            reports.retain(|node, _| !restart.given_up.contains(node));
-            match Review::of([&restart], &world.map().expect("a node runs"), &reports).remove(0) {
-                Review::Begin => Ok(()),
-                Review::StopAgain(better) => {
-                    world.count("disaster: another source is chosen after the stop");
-                    restart = *better;
-                    tell(world, &restart, OrderStep::Stop);
-                    Err("recover keeps choosing again".into())
-                }
-                Review::RuleOut(leader, op) => {
-                    world.count("disaster: a split is ruled out");
-                    world.tell(world.numbers[&leader], op);
-                    Err("recover cannot rule a split out".into())
-                }
-                Review::Wait(why) => Err(why),
-                Review::Abandon(why) => panic!("recover is abandoned: {why}"),
-            }
-        });
-        let pending = restart.undoes.filter(|child| self.ranges().parent_of(*child).is_some());
-        assert!(pending.is_none(), "a late message could still end a split that recover undoes: {pending:?}");
-        tell(self, &restart, OrderStep::Begin);
-        self.referee.tenancies.saw_restart(restart.shard);
-    }
-
-    /// Watches as `embedps recover` does, and returns its plan with the map that it goes by.
-    pub fn watch_and_plan(&mut self, options: &RecoveryOptions) -> Option<(RecoveryPlan, Arc<ClusterMap>)> {
-        let pause = if options.force == Force::default() { ms(1000) } else { ms(0) };
-        let mut survey = || {
-            self.run_for(pause);
-            self.reports()
-        };
-        let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
-        self.map().map(|map| self.plan_recovery(&map, &surveys, options))
-    }
-
-    /// Of several lines of maps, the operator keeps [the one that a story names](Self::kept_line), or else any.
-    fn plan_recovery(
-        &self,
-        map: &Arc<ClusterMap>,
-        surveys: &[Reports],
-        options: &RecoveryOptions,
-    ) -> (RecoveryPlan, Arc<ClusterMap>) {
-        let held = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
-        let held: Vec<_> = held.cloned().collect();
-        let draw = |options: &RecoveryOptions| RecoveryPlan::draw_among(map, &held, surveys, options);
-        let (lines, mut options) = (draw(options).0.lines, options.clone());
-        if lines.is_undecided {
-            info!("{lines}");
-            assert!(
-                self.has_rolled_back || self.was_recovered(ShardId::CATALOG),
-                "recover asks needlessly: {lines}"
-            );
-            let nodes = Vec::from_iter(lines.rivals.iter().flat_map(|line| &line.nodes));
-            let keeping = |node: &embedps_protocol::Address| {
-                let mut options = options.clone();
-                options.keep.insert(ShardId::CATALOG, node.to_string());
-                options
-            };
-            let named = nodes.iter().find(|node| Some(self.numbers[**node]) == self.kept_line);
-            let mut any = nodes.iter().cycle().skip(map.version as usize % nodes.len()).take(nodes.len());
-            let allowed = || any.find(|node| draw(&keeping(node)).0.lines.check(&keeping(node)).is_ok());
-            options = keeping(named.or_else(allowed).unwrap_or(&nodes[0]));
-        }
-        draw(&choose_sources(draw(&options).0, &options))
-    }
-
     fn start_anew(&mut self, may_lose: bool) {
         let mut drawn = None;
         self.eventually(|world| {
-            let (plan, map) =
-                world.watch_and_plan(&RecoveryOptions::emptying()).ok_or("no node has a map")?;
+            let (plan, options) = world.draw_plan(&RecoveryOptions::emptying()).ok_or("there is no plan")?;
+            let map = world.map().expect("a node has answered");
             world.expect_late_halt_of_catalog();
             let doomed: Vec<_> = world.referee.doomed.keys().copied().collect();
             let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
             // Only the plan can tell whether a child that the map does not show as an owner has become one.
             named.retain(|it| doomed.contains(it) || *it == ShardId::CATALOG || map.ranges.of(*it).is_some());
             named.sort();
-            drawn = Some((plan, map));
+            drawn = Some((plan, options));
             (named == doomed)
                 .then_some(())
                 .ok_or(format!("recover names the wrong groups: {named:?}, not {doomed:?}"))
         });
-        let (plan, map) = drawn.expect("the check has passed");
+        let (mut plan, mut options) = drawn.expect("the check has passed");
         for restart in plan.restarts.iter().filter(|it| it.offer.keep.is_some()) {
             self.count("disaster: the operator names a source");
             let may_have_forked = self.has_rolled_back || self.was_recovered(restart.shard);
@@ -288,34 +210,34 @@ impl World {
             let is_advised = problems.iter().any(|problem| advises_recover(problem, *shard));
             assert!(is_advised, "status does not name recover: shard {shard}, {problems:?}");
         }
-        // A new catalog may at once send the workers back to a parent.
-        for restart in plan.restarts.iter().filter(|_| may_lose && self.plan.splits).collect::<Vec<_>>() {
-            self.expect_restart(restart);
-            self.excuse_losses(restart);
-        }
-        for restart in &plan.restarts {
-            let (shard, node) = (restart.shard, self.numbers[&restart.node]);
-            info!(%shard, "RECOVERS on n{node}");
-            self.referee.doomed.remove(&shard);
-            if may_lose {
-                self.excuse_losses(restart);
+        // A second run would also end a halt that a story waits for.
+        let may_crash = self.referee.is_rolled_back || !self.referee.may_halt;
+        let mut crashes_after =
+            (may_crash && self.dice.chance(0.3)).then(|| self.dice.below(MAX_REQUESTS_TO_CRASH));
+        for _ in 0..MAX_RUNS {
+            for restart in &plan.restarts {
+                info!(shard = %restart.shard, "RECOVERS on n{}", self.numbers[&restart.node]);
+                self.referee.doomed.remove(&restart.shard);
+                self.expect_restart(restart);
+                may_lose.then(|| self.excuse_losses(restart));
+                self.count("disaster: group recovered");
             }
-            self.restart_group(restart.clone(), &map);
-            self.count("disaster: group recovered");
+            let outcome = self.run_recover((&plan, &options), crashes_after.take(), false);
+            let dead = std::mem::take(&mut plan.dead);
+            if let Some(Ok(())) = outcome {
+                return dead.into_iter().for_each(|node| self.give_up(node));
+            }
+            self.eventually(|world| {
+                (plan, options) = world.draw_plan(&RecoveryOptions::emptying()).ok_or("there is no plan")?;
+                let is_due = plan.waiting.is_empty() || !plan.restarts.is_empty();
+                is_due.then_some(()).ok_or(format!("a group neither serves nor is recovered: {plan}"))
+            });
+            if plan.restarts.is_empty() {
+                return dead.into_iter().for_each(|node| self.give_up(node));
+            }
         }
-        plan.dead.into_iter().for_each(|node| self.give_up(node));
+        panic!("recover keeps failing\n{}", self.picture());
     }
-}
-
-/// Where the plan asks, the operator keeps the source for which it shows the most pushes.
-fn choose_sources(plan: RecoveryPlan, options: &RecoveryOptions) -> RecoveryOptions {
-    let pushes = |what: &str| what.split(' ').find_map(|word| word.parse::<u64>().ok());
-    let chosen = plan.forks.into_iter().filter_map(|fork| {
-        info!("{fork}");
-        let (name, _) = fork.sources.into_iter().rev().max_by_key(|(_, what)| pushes(what))?;
-        Some((fork.shard, name))
-    });
-    RecoveryOptions { keep: options.keep.clone().into_iter().chain(chosen).collect(), ..options.clone() }
 }
 
 /// A problem opens with the groups that have it, as in "the catalog and shards 0, 1: ".

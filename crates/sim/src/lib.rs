@@ -23,6 +23,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod agreement;
+mod command;
 mod cpu;
 mod cuts;
 mod describe;
@@ -43,6 +44,7 @@ mod operator;
 mod packets;
 mod permits;
 mod plan;
+mod recovers;
 mod referee;
 mod regrowth;
 mod rollbacks;

@@ -16,6 +16,7 @@ use embedps_replica::Output;
 use embedps_replica::disk::LogOp;
 use embedps_table::mix;
 
+use crate::command::FIRST_ID;
 use crate::dice::{Dice, ms};
 use crate::disk::Stream;
 use crate::ledger::Ledger;
@@ -93,6 +94,8 @@ pub struct World {
     pub(crate) coverage: Coverage,
     /// The operator's latest request, and its response.
     pub(crate) question: (u64, Option<Response>),
+    /// For the [command](crate::command) that runs.
+    pub(crate) command_responses: Vec<Response>,
     fingerprint: u64,
     /// The start of the present [`STORM_WINDOW`], and the events in it.
     storm: (Duration, usize),
@@ -135,6 +138,7 @@ impl World {
             signatures: Signatures::default(),
             coverage: Coverage::new(),
             question: (0, None),
+            command_responses: Vec::new(),
             fingerprint: 0,
             storm: (Duration::ZERO, 0),
             plan,
@@ -231,6 +235,7 @@ impl World {
             Event::Worker(worker, event) => self.run_worker(worker, event),
             Event::Grow => self.grow(),
             Event::Cut => self.use_cuts(),
+            Event::Operator(response) if response.id >= FIRST_ID => self.command_responses.push(response),
             Event::Operator(response) if response.id == self.question.0 => self.question.1 = Some(response),
             _ => {}
         }

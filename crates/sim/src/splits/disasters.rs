@@ -13,11 +13,12 @@ use embedps_protocol::{Durability, ShardId, Source};
 use tracing::info;
 
 use crate::dice::{Dice, ms, us};
+use crate::disaster::MAX_REQUESTS_TO_CRASH;
 use crate::{Host, LeftBehind, Moment, Plan, World};
 
 /// One for the loss, one for an interruption, and one each for a child and a catalog that halt only afterwards.
 const MAX_RECOVERS: usize = 4;
-/// Each takes four seconds.
+/// They are at least four seconds apart.
 const MAX_PLANS: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -178,13 +179,15 @@ impl Disasters {
         let (mut options, mut recovers) = (RecoveryOptions { force, ..RecoveryOptions::emptying() }, 0);
         let mut since = self.world.now;
         for _ in 0..MAX_PLANS {
-            let Some((plan, map)) = self.world.watch_and_plan(&options) else { continue };
+            let Some((plan, answered)) = self.world.draw_plan(&options) else { continue };
             options = RecoveryOptions::emptying();
             if plan.restarts.is_empty() {
                 self.world.mend_all();
                 if plan.waiting.is_empty() && self.world.have_all_shown_their_claims(since) {
                     return self.world.end_rollback();
                 }
+                // The command does not watch a cluster that serves.
+                self.world.run_for(ms(4000));
                 continue;
             }
             info!("{plan}");
@@ -194,16 +197,10 @@ impl Disasters {
                 "a group keeps needing recover\n{plan}\n{}",
                 self.world.picture()
             );
-            let is_interrupted = recovers == 1 && self.dice.chance(0.2);
-            let count =
-                if is_interrupted { self.dice.below(plan.restarts.len()) } else { plan.restarts.len() };
-            plan.restarts[..count].iter().for_each(|restart| self.accept(restart));
-            for restart in &plan.restarts[..count] {
-                self.world.restart_group(restart.clone(), &map);
-            }
-            if !is_interrupted && !plan.waiting.contains(&ShardId::CATALOG) {
-                plan.dead.into_iter().for_each(|node| self.world.give_up(node));
-            }
+            let is_interrupted = recovers == 1 && self.dice.chance(0.3);
+            let crashes_after = is_interrupted.then(|| self.dice.below(MAX_REQUESTS_TO_CRASH));
+            plan.restarts.iter().for_each(|restart| self.accept(restart));
+            self.world.run_recover((&plan, &answered), crashes_after, true);
             since = self.world.now;
         }
         self.world.ledger.judge();

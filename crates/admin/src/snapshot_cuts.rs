@@ -8,7 +8,7 @@ use embedps_table::TableId;
 pub struct SnapshotCuts {
     /// The one that it was taken of.
     pub cluster: Option<ClusterId>,
-    /// The IDs that its tables had there.
+    /// The IDs that its tables had there, unless the operator gives some table another's rows.
     pub tables: Vec<TableId>,
     /// Each shard, with the range that it owned then.
     pub shards: Vec<(ShardId, HashRange, CutOrigin)>,
@@ -31,7 +31,8 @@ impl SnapshotCuts {
         let Some((source, _, origin)) = self.shards.iter().find(|(_, own, _)| covers(*own)) else {
             return SnapshotCut::default();
         };
-        let has_all_tables = map.tables.visible().all(|table| self.tables.contains(&table.id));
+        let has_all_tables =
+            !origin.has_parked_tables && map.tables.visible().all(|table| self.tables.contains(&table.id));
         SnapshotCut { origin: Some(origin.clone()), is_whole: *source == shard && has_all_tables }
     }
 }

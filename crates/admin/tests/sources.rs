@@ -67,7 +67,7 @@ fn reports(replica: Ancestry, checkpoint: Option<Ancestry>) -> Reports {
 }
 
 fn with_snapshot(ancestry: Ancestry, change: impl FnOnce(&mut SnapshotCuts)) -> RecoveryOptions {
-    let (map, origin) = (map(), CutOrigin { ancestry, pushes: 7 });
+    let (map, origin) = (map(), CutOrigin { ancestry, pushes: 7, has_parked_tables: false });
     let shards = vec![(SHARD, map.ranges.of(SHARD).unwrap(), origin)];
     let mut cuts = SnapshotCuts { cluster: Some(map.cluster), tables: vec![TableId(1)], shards };
     change(&mut cuts);
@@ -158,8 +158,9 @@ fn a_snapshot_is_ordered_like_any_other_source() {
 
 #[test]
 fn only_a_whole_snapshot_of_the_same_shard_stands_for_its_entries() {
-    let flaws: [fn(&mut SnapshotCuts); 4] = [
+    let flaws: [fn(&mut SnapshotCuts); 5] = [
         |cuts| cuts.tables.clear(),
+        |cuts| cuts.shards[0].2.has_parked_tables = true,
         |cuts| cuts.shards[0].0 = ShardId(9),
         |cuts| cuts.shards.clear(),
         |cuts| cuts.cluster = None,

@@ -59,9 +59,10 @@ impl SnapshotBackup {
         let (parts, source) = (&self.snapshot.parts, &self.snapshot.parts[0].source);
         let cluster = source.split('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
         let shards = parts.iter().flat_map(|part| part.about.ranges.iter().zip(&part.about.cut_origins));
+        let is_crossed = self.same_tables.iter().any(|pair| pair.contains('='));
         SnapshotCuts {
             cluster: cluster.map(ClusterId),
-            tables: Ticket::tables_in(source).collect(),
+            tables: Ticket::tables_in(source).filter(|_| !is_crossed).collect(),
             shards: shards.map(|(it, origin)| (ShardId(it.shard), it.range(), origin.clone())).collect(),
         }
     }

@@ -27,6 +27,8 @@ pub struct CutOrigin {
     pub ancestry: Ancestry,
     /// How many it had applied.
     pub pushes: u64,
+    /// Whether it had rows that no snapshot takes, and of which the map may not know.
+    pub has_parked_tables: bool,
 }
 
 impl Ancestry {

@@ -1,6 +1,7 @@
 //! What a state keeps, besides its lineage, so that it can be [compared](Ancestry) with another.
 
 use embedps_protocol::{Ancestry, CutOrigin, Lineage, Refusal, Verdict};
+use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
 use super::{Machine, State};
@@ -61,7 +62,8 @@ impl State {
     /// For a snapshot that is cut at the applied entry.
     pub(super) fn cut_origin(&self) -> CutOrigin {
         let ancestry = Ancestry { inherited: Vec::new(), ..self.ancestry(Ancestry::MAX_SNAPSHOT_REIGNS) };
-        CutOrigin { ancestry, pushes: self.updates }
+        let has_parked_tables = self.tables.tables.iter().any(Table::is_parked);
+        CutOrigin { ancestry, pushes: self.updates, has_parked_tables }
     }
 }
 
@@ -79,7 +81,7 @@ impl Machine {
     /// The state has been [filled](super::fill) with all that the shard had at this cut, so it goes on from there.
     /// Its own history is to begin at `first_index`.
     pub(crate) fn continue_from(&mut self, origin: CutOrigin, first_index: u64) -> Result<(), Refusal> {
-        let CutOrigin { ancestry, pushes } = origin;
+        let CutOrigin { ancestry, pushes, .. } = origin;
         let last = ancestry.lineage.last();
         if last.index.max(last.term).max(ancestry.last_update).max(pushes) >= first_index {
             return Err(Refusal::Invalid("the snapshot's lineage reaches beyond the new history".into()));

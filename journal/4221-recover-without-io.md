@@ -20,6 +20,12 @@ Three in ten of the simulator's disasters have such a crash, after which the ope
 
 A connection loses nothing, and the simulated network does. So the simulator sends a request again after 200 ms, which also repeats orders.
 
+## What it found
+
+The copy was handed every node's map, but the command asks only the nodes that the newest map lists. A catalog that was rolled back
+forgets the nodes that stay away. When they returned with another line of maps, they halted the catalog, and `recover` never heard of
+their line: it asked nothing, and parked nothing. Its survey now also follows the nodes that have halted a group, and the maps that those hold.
+
 ## What went wrong
 
 The first version failed 4 of 24 seeds of `--splits`, by a fault of the harness. Its old planner always took four seconds, and its loop

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embedps_net::Callee;
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op, WorkerMap,
+    Address, Answer, ClusterId, ClusterMap, Decline, Holder, MapUpdate, NodeReport, Op, WorkerMap,
 };
 use futures_util::future::{join, select_ok};
 use futures_util::stream::{self, StreamExt};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::group::groups;
-use crate::{Admin, Error, Io, RETRY_PAUSE, Reports, Status};
+use crate::{Admin, Error, Io, RETRY_PAUSE, RecoveryPlan, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
 const PARALLEL_NODES: usize = 256;
@@ -44,6 +44,33 @@ pub(crate) struct Silence {
     pub(crate) turned_away: bool,
 }
 
+/// The nodes that `recover` must hear though the newest map may lack them. A catalog that was rolled back forgets the nodes that
+/// stay away, and they may return with another line of maps.
+#[derive(Default)]
+struct Rivals {
+    nodes: BTreeSet<Address>,
+    /// The nodes whose maps have been fetched.
+    followed: BTreeSet<Address>,
+}
+
+impl Rivals {
+    /// Adds the nodes that have halted a group, and those of the maps of other lines.
+    async fn follow(&mut self, io: &impl Io, map: &ClusterMap, reports: &Reports) {
+        for loss in reports.values().flat_map(|it| &it.replicas).flat_map(|it| &it.halted) {
+            if let Holder::Node(node) = &loss.holder {
+                self.nodes.insert(node.clone());
+            }
+        }
+        for node in RecoveryPlan::holders_of_other_maps(map, reports) {
+            if self.followed.insert(node.clone())
+                && let Ok(other) = map_of(io, node, Callee::Member(Some(map.cluster))).await
+            {
+                self.nodes.extend(other.nodes.keys().cloned());
+            }
+        }
+    }
+}
+
 impl Survey {
     /// As [`Admin::survey`]. The `question` is one for a report.
     pub(crate) async fn take(io: &impl Io, question: Op) -> Result<Self, Error> {
@@ -56,14 +83,15 @@ impl Survey {
     /// As [`Admin::survey_from`].
     pub(crate) async fn take_from(io: &impl Io, mut map: Arc<ClusterMap>, question: Op) -> Survey {
         let (mut reports, mut silences) = (Reports::new(), Silences::new());
-        let mut asked = BTreeSet::new();
+        let (mut asked, mut rivals) = (BTreeSet::new(), Rivals::default());
         loop {
             // A group may have members that the catalog has not heard of.
             let replicas = reports.values().flat_map(|report| &report.replicas);
             let reported = replicas.flat_map(|replica| replica.members.members().chain(&replica.awaited));
             let members = map.placements().flat_map(|(_, placement)| placement.members.members());
             let nodes = members.chain(reported).map(|member| &member.node).chain(map.nodes.keys());
-            let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
+            let new: Vec<Address> =
+                nodes.chain(&rivals.nodes).filter(|&node| asked.insert(node.clone())).cloned().collect();
             if new.is_empty() {
                 return Survey { map, reports, silences };
             }
@@ -83,6 +111,9 @@ impl Survey {
                 && let Ok(newer) = map_of(io, node, Callee::Member(Some(map.cluster))).await
             {
                 map = newer;
+            }
+            if question == Op::InspectAncestry {
+                rivals.follow(io, &map, &reports).await;
             }
         }
     }

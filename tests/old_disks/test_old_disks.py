@@ -179,10 +179,9 @@ def test_two_histories_are_reported_and_the_operator_chooses(start_cluster: Star
     wait_for_problem(cluster, "histories", a.address, "embedps recover")
     eventually(lambda: "MAY BE LOST" in cluster.logs(), "the warning")
 
-    # As `status` advises, to keep A's history.
-    b.kill()
-    c.kill()
-    cluster.run("recover", "--yes")
+    asked = cluster.run("recover", "--yes", check=False)
+    assert asked.returncode == 1 and f"{a.address}: a replica with 20 pushes" in asked.stdout, asked
+    cluster.run("recover", "--yes", "--keep", f"0={a.address}")
     assert counts(cluster) == {20}
 
 

@@ -136,8 +136,18 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
     if let Some((_, loss)) = group.halted().next() {
-        let remedy = "Put newer disks back if there are any, and accept the loss with `embedps recover`. If there are two \
-                      histories, it asks which to keep";
+        // These reports have no ancestry, so logs that end under different leaders count as apart.
+        let remains = remains(group);
+        let remedy = match remains.iter().any(|it| it.is_apart) {
+            true => format!(
+                "There may be two histories among {}. Put newer disks back if there are any, and run `embedps recover`, \
+                 which asks which to keep",
+                listed(&sorted(remains.iter().map(|it| &it.node)))
+            ),
+            false => {
+                "Put newer disks back if there are any, and accept the loss with `embedps recover`".into()
+            }
+        };
         let what = if group.id == ShardId::CATALOG { "changes to the map" } else { "acknowledged pushes" };
         let holder = &loss.holder;
         return format!(

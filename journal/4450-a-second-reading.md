@@ -33,6 +33,9 @@ A request for a version that the node does not have either waits or can have no 
 |---|---|
 | `recover_keeps_a_learning_rate_that_only_the_shards_know` | It was removed with the merge, and that rate can now go back. No test shows what `recover` does about a rate after the maps have forgotten where they parted. |
 | The simulator's workers, for `--alterations` and drops | They send one record for the version in their own map. One that is out of date ends with no change, and the client's loop that chooses again and repeats a call is not simulated. |
+| The simulator's `start_anew` | It runs the real command and crashes it, which is stricter. But it allows four runs even without a crash, excuses "halted again" and "still no service", and checks only the first plan against the groups that were lost. |
+| The simulator's disasters beside splits | An interrupted run now excuses the losses of every planned restart, and not only of those that it carried out. |
+| The simulator's checks for stray replicas and abandoned children | After any `recover` or rollback, files that raise an alarm pass for the rest of the run. So a needless alarm goes unseen there. |
 | `assert_whole_sets` and `settle_on_distinct_hosts` | A catalog of five is exempt from replica sets, so nothing bounds how many new partners it gives its nodes. The second takes the number of seats from the plan that it checks. |
 | `recover_brings_back_no_table_that_has_a_tombstone` | It moved from level 2 to level 3, so levels 1 and 3 are covered, and 2 is not. |
 | `the_heirs_to_all_shards_of_a_dead_node_*`, and `thousands_of_clients_together_probe_*` | If a new leader does not announce itself, the limit among 3,000 clients rose from 7 s to 31 s, and the second test lost its 6 s for that case. With the announcement, both are far stricter. |

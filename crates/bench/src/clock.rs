@@ -23,9 +23,9 @@ impl Clock {
         Ok(Clock { zero: OnceLock::from(Instant::now() + delay) })
     }
 
-    /// Does nothing to a clock that has its start already.
-    pub(crate) fn start_in(&self, delay: Duration) {
-        self.zero.get_or_init(|| Instant::now() + delay);
+    /// Has it show `time` after the `delay`. Does nothing to a clock that has its start already.
+    pub(crate) fn start_in(&self, delay: Duration, time: Duration) {
+        self.zero.get_or_init(|| Instant::now() + delay - time);
     }
 
     pub(crate) fn at(&self, instant: Instant) -> Duration {

@@ -188,6 +188,35 @@ pub(crate) fn ack_timeline(steps: &[Step], job: &Job) -> Vec<f64> {
     worst_in_slots(steps.iter().map(|step| (step.pushed().unwrap_or(step.due()), ms(step.ack_us))), job)
 }
 
+/// What became of steps in one second of the window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Second {
+    /// Acknowledged in it.
+    pub(crate) saved: u32,
+    /// Pushed before its end, and acknowledged after that.
+    pub(crate) backlog: u32,
+    /// These two count when they were due, and those of the warm-up in the first second.
+    pub(crate) failed: u32,
+    pub(crate) skipped: u32,
+}
+
+pub(crate) fn by_second(steps: &[Step], job: &Job) -> Vec<Second> {
+    let mut seconds = vec![Second::default(); job.seconds as usize];
+    let slot =
+        |time: Duration| (time.saturating_sub(job.opens()).as_secs() as usize).min(job.seconds as usize);
+    for step in steps {
+        if let Some((pushed, done_us)) = step.pushed().zip(step.done_us) {
+            let done = step.due() + Duration::from_micros(done_us.into());
+            seconds[slot(pushed)..slot(done)].iter_mut().for_each(|second| second.backlog += 1);
+            let saved_in = seconds.get_mut(slot(done)).filter(|_| done >= job.opens());
+            saved_in.into_iter().for_each(|second| second.saved += 1);
+        } else if let Some(second) = seconds.get_mut(slot(step.due())) {
+            *if step.skipped { &mut second.skipped } else { &mut second.failed } += 1;
+        }
+    }
+    seconds
+}
+
 fn worst_in_slots(values: impl Iterator<Item = (Duration, f64)>, job: &Job) -> Vec<f64> {
     let slot = |time: Duration| (time.as_micros() / TIMELINE_SLOT.as_micros()) as usize;
     let mut worst = vec![0.0_f64; slot(job.closes() - job.opens())];

@@ -32,6 +32,10 @@ pub(crate) struct Job {
     /// Whether a step's rows are pulled during the step before.
     pub(crate) prefetch: bool,
     pub(crate) drop_overdue: bool,
+    /// The time over which the workers each push once before the run.
+    pub(crate) prime_s: Option<f64>,
+    /// Whether the clock starts at half a period.
+    pub(crate) underway: bool,
     pub(crate) soak: bool,
     pub(crate) seed: u64,
     /// In seconds since 1970. Only runs from many machines have one.
@@ -101,6 +105,8 @@ impl Job {
             seconds: options.seconds,
             prefetch: options.prefetch || full_step,
             drop_overdue: options.drop_overdue || surge.is_some(),
+            prime_s: options.prime.map(|span| span.as_secs_f64()),
+            underway: options.underway,
             soak: options.soak,
             // 53 bits, so that every reader of the JSON gets it back exactly.
             seed: options.seed.unwrap_or_else(|| embedps_net::random() >> 11),
@@ -132,6 +138,8 @@ impl Job {
             seconds: 16,
             prefetch: false,
             drop_overdue: false,
+            prime_s: None,
+            underway: false,
             soak: false,
             seed: embedps_net::random(),
             start_at: None,
@@ -146,6 +154,11 @@ impl Job {
 
     pub(crate) fn period(&self) -> Duration {
         Duration::from_secs_f64(self.period_ms / 1e3)
+    }
+
+    /// What the clock shows when the workers start.
+    pub(crate) fn starts(&self) -> Duration {
+        if self.underway { self.period() / 2 } else { Duration::ZERO }
     }
 
     /// When the timed window opens. Like every time in a run, it counts from the start of the warm-up.

@@ -76,6 +76,7 @@ pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
 
 fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
     let (job, fault) = (Job::new(options)?, Fault::new(options));
+    ensure!(job.starts() <= job.opens(), "--underway needs a --warmup of at least half the --period");
     let fits = |fault: Fault| job.opens() + fault.after + fault.lasts < job.closes();
     ensure!(
         fault.is_none_or(fits),

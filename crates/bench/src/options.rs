@@ -24,6 +24,13 @@ pub struct Options {
     pub(crate) run: RunOptions,
 }
 
+impl Options {
+    /// Whether so many workers share the process that the allocator's reserve for each thread would fill the machine.
+    pub fn has_crowd(&self) -> bool {
+        self.run.workers.unwrap_or(0) / self.run.part.map_or(1, |part| part.count) >= CROWD_WORKERS
+    }
+}
+
 #[derive(Subcommand, Debug)]
 pub(crate) enum Action {
     /// Fill the benchmark's table on a given cluster, as runs with --part need
@@ -75,6 +82,7 @@ pub(crate) enum Action {
 }
 
 const STANDARD_ROWS: u64 = 16_000_000;
+const CROWD_WORKERS: u32 = 1000;
 
 #[derive(Args, Debug)]
 pub(crate) struct RunOptions {
@@ -118,6 +126,12 @@ pub(crate) struct RunOptions {
     /// Skip and count a step once the next one is due too
     #[arg(long, help_heading = "The job")]
     pub(crate) drop_overdue: bool,
+    /// First let each worker push once, spread over this long, and keep all connected until the window closes
+    #[arg(long, value_parser = parse_duration, conflicts_with_all = ["part", "capacity"], help_heading = "The job")]
+    pub(crate) prime: Option<Duration>,
+    /// Begin half a period into the warm-up, so that pushes flow at once; without --prime, the pulls before them come at once too
+    #[arg(long, conflicts_with_all = ["part", "capacity", "no_pause"], help_heading = "The job")]
+    pub(crate) underway: bool,
     /// On hot-shard: how many times its share that shard gets; 1 gives the run to compare with
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) hot_factor: u32,

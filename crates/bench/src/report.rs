@@ -78,6 +78,7 @@ pub(crate) struct Speed {
     pub(crate) worst_wait_ms_per_100_ms: Vec<f64>,
     /// By when the push was made.
     pub(crate) worst_ack_ms_per_100_ms: Vec<f64>,
+    pub(crate) steps_by_second: Vec<figures::Second>,
     #[serde(flatten)]
     pub(crate) breakdown: Breakdown,
 }
@@ -235,6 +236,7 @@ impl Speed {
             surge: job.surge.map(|surge| SurgeFigures::of(steps, &surge, job)),
             worst_wait_ms_per_100_ms: figures::timeline(steps, job),
             worst_ack_ms_per_100_ms: figures::ack_timeline(steps, job),
+            steps_by_second: figures::by_second(steps, job),
             breakdown,
         }
     }

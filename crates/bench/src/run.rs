@@ -6,12 +6,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use embedps_client::{Client, Keys};
+use embedps_client::{Client, Gradients, Keys};
 use embedps_protocol::MAX_STALENESS;
 use embedps_table::Table;
 use futures_util::future::try_join_all;
+use rand::SeedableRng;
 
-use crate::batches::Batches;
+use crate::batches::{Batches, Random};
 use crate::clock::{Clock, nanos, process_cpu};
 use crate::cluster::{Cluster, Processes};
 use crate::fault::Fault;
@@ -70,9 +71,12 @@ impl Rig {
             tensors: Default::default(),
         };
         let clock = &shared.clock;
+        if let Some(span_s) = job.prime_s {
+            shared.runtime.block_on(prime(shared, &clients, Duration::from_secs_f64(span_s)))?;
+        }
 
         processes.iter().for_each(Processes::forget_peak_memory);
-        eprintln!("running {} workers for {} s", numbers.len(), job.seconds);
+        let count = numbers.len();
         let mut record = thread::scope(|scope| {
             let work = |(number, client)| scope.spawn(move || Worker::new(shared, number, client).run());
             let workers: Vec<_> = numbers.into_iter().zip(clients).map(work).collect();
@@ -81,7 +85,8 @@ impl Rig {
             let bystander =
                 shared.batches.hot_shard.map(|hot| scope.spawn(move || bystander::run(shared, auditor, hot)));
             let own_use = scope.spawn(|| watch(shared));
-            clock.start_in(HEAD_START);
+            clock.start_in(HEAD_START, job.starts());
+            eprintln!("running {count} workers for {} s", job.seconds);
             let nodes = processes.as_mut().map(|local| &mut local.nodes);
             let fault = fault.map(|fault| fault.inflict(cluster, nodes, job, clock)).transpose()?;
 
@@ -127,6 +132,27 @@ impl Rig {
         }
         Ok(record)
     }
+}
+
+/// Leaves each client as a long job would: connected to every node, with its sessions and its standing grants.
+async fn prime(
+    Shared { job, batches, tables, .. }: &Shared<'_>,
+    clients: &[Client],
+    span: Duration,
+) -> Result<()> {
+    let push_once = async |(nth, client): (u32, &Client)| {
+        tokio::time::sleep(span * nth / clients.len() as u32).await;
+        let mut random = Random::seed_from_u64(!job.seed ^ u64::from(nth));
+        let ids = batches.draw_ids(&mut random, job.ids_per_step as usize, Duration::ZERO);
+        let gradients = Vec::from_iter(tables.iter().zip(&ids).map(|(table, ids)| {
+            let values = batches.draw_gradients(&mut random, ids.len() * table.spec.dim as usize);
+            Gradients { table, ids, values }
+        }));
+        client.push_many(&gradients, job.patience()).await?;
+        client.flush(job.patience()).await
+    };
+    try_join_all((0..).zip(clients).map(push_once)).await.context("the pushes of --prime have failed")?;
+    Ok(())
 }
 
 /// Like the oracle's, a table that must start empty belongs to one run.

@@ -3,7 +3,7 @@
 //! Steps are due on a fixed schedule, and a step's wait counts from when it was due. So a stall is charged to
 //! every step that it delays, not only to the one that met it. An error ends a step, never the worker.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -97,7 +97,7 @@ impl<'a> Worker<'a> {
         self.trace.steps.reserve(steps);
         self.trace.history.pulls.reserve(steps);
         self.trace.history.pushes.reserve(steps * self.oracle_rows.of_step(0).count());
-        clock.sleep_until(Duration::ZERO);
+        clock.sleep_until(job.starts());
         for step in 0.. {
             let due = job.due(self.number, step).unwrap_or_else(|| clock.now());
             if due >= job.shift(self.number).end {
@@ -117,6 +117,10 @@ impl<'a> Worker<'a> {
             }
             self.collect_answers();
         }
+        if job.prime_s.is_some() {
+            // A worker that left after its last step would shrink the crowd, and cost the nodes its goodbyes.
+            clock.sleep_until(job.closes());
+        }
         self.finish()
     }
 
@@ -124,14 +128,21 @@ impl<'a> Worker<'a> {
     fn step(&mut self, step: u32, due: Duration, mut batch: Batch) -> Batch {
         let Shared { job, clock, progress, .. } = self.shared;
         let began = clock.now();
-        let distinct_ids = self.pull(&mut batch);
+        let is_past = due < job.starts();
+        let distinct_ids = match is_past && job.prime_s.is_some() {
+            true => Some(batch.ids.iter().map(|ids| HashSet::<_>::from_iter(ids).len() as u32).sum()),
+            false => self.pull(&mut batch),
+        };
         let in_hand = clock.now();
 
         let mut next = self.draw(step + 1);
         if job.prefetch {
             next.pull = Some(self.begin_pull(&next));
         }
-        clock.sleep_until(in_hand + job.period() / 2);
+        let computes_from = if is_past { due } else { in_hand };
+        let computed = computes_from + job.period() / 2;
+        // A crowd's periods take minutes, and what follows the window is not measured.
+        clock.sleep_until(if job.prime_s.is_some() { computed.min(job.closes()) } else { computed });
 
         let sent = clock.now();
         let pushed_all = self.push(step, sent, &batch, distinct_ids);

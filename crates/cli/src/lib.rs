@@ -64,7 +64,12 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Quota(args) => block_on(admin::quota(args)),
         Command::Token(args) => admin::token(args),
         Command::Demo => passed(embedps_bench::demo(&this)),
-        Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),
+        Command::Bench(args) => {
+            if args.has_crowd() {
+                allocator::be_compact();
+            }
+            passed(embedps_bench::bench(&args, &this))
+        }
         Command::Check(args) => passed(embedps_bench::check(&args)),
     };
     logging::finish();

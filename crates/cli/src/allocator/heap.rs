@@ -42,6 +42,11 @@ pub(crate) fn set_frugal(frugality: Frugality) {
     }
 }
 
+/// For a process with thousands of threads.
+pub(crate) fn be_compact() {
+    IS_COMPACT.store(true, Relaxed);
+}
+
 #[inline]
 pub(super) fn is_compact() -> bool {
     IS_COMPACT.load(Relaxed)

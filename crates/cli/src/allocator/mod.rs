@@ -13,7 +13,7 @@ use std::cell::Cell;
 use std::ptr::null_mut;
 
 use self::heap::Heap;
-pub(crate) use self::heap::set_frugal;
+pub(crate) use self::heap::{be_compact, set_frugal};
 
 /// Small blocks are aligned to this.
 const STEP_BYTES: usize = 16;

@@ -87,6 +87,8 @@ fn register_totals(registry: &mut Registry, totals: &Totals) {
         registry.register(name, help, totals.times[what as usize].clone());
     }
     registry.register("hedges", "Pulls that came because another replica was late", totals.hedges.clone());
+    registry.register("offers", "Requests for room for a push", totals.offers.clone());
+    registry.register("probes", "Questions whether the node runs, or who leads", totals.probes.clone());
     let help = "For how long some push had been waiting for over 0.25 s at a leader here";
     registry.register("overloaded_seconds", help, totals.overloaded_s.clone());
     registry.register("declines", "Requests that the client had to send again", totals.declines.clone());

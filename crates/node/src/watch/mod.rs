@@ -52,6 +52,8 @@ pub(crate) enum Timed {
 pub(crate) struct Totals {
     pub(crate) times: [Histogram; 4],
     pub(crate) hedges: Counter,
+    pub(crate) offers: Counter,
+    pub(crate) probes: Counter,
     pub(crate) overloaded_s: Counter<f64, AtomicU64>,
     pub(crate) declines: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -87,8 +89,8 @@ impl Watch {
     pub(crate) fn new(now: Time) -> Self {
         // From 125 µs to 8 s.
         let times = std::array::from_fn(|_| Histogram::new(exponential_buckets(125e-6, 2.0, 17)));
-        let (hedges, overloaded_s, declines) = Default::default();
-        let totals = Totals { times, hedges, overloaded_s, declines };
+        let (hedges, offers, probes, overloaded_s, declines) = Default::default();
+        let totals = Totals { times, hedges, offers, probes, overloaded_s, declines };
         // Prometheus sees no rise in a series that begins with its first event.
         REASONS.iter().for_each(|&reason| drop(totals.declines.get_or_create(&[("reason", reason)])));
         Self {
@@ -136,6 +138,11 @@ impl Watch {
     }
 
     pub(crate) fn request(&mut self, now: Time, from: ConnectionId, request: &Request) {
+        match request.op {
+            Op::Offer { .. } => _ = self.totals.offers.inc(),
+            Op::FindLeader { .. } => _ = self.totals.probes.inc(),
+            _ => {}
+        }
         let (shard, payload, column) = match &request.op {
             Op::Pull { shard, keys, .. } => (*shard, keys, 0),
             Op::Push { shard, batch, .. } => (*shard, batch, 1),

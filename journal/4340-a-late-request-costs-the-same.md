@@ -2,8 +2,9 @@
 
 **Only the rig is in the product. The mechanism is [a patch](patches/4340-a-late-request-costs-the-same.patch),** because two stories fail with its last version:
 
-- `a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed`: with seed 8 a push waited 72 s, where the other seeds and the old code take up to 27 s. The cause is unproved.
-  Most likely an offer was lost, and the leader's long line hid that from `overdue.rs`. An offer is cheap and keeps its place, so try repeating it with each question.
+- `a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed`: with seed 8 a push waited 72 s, where the old code takes up to 27 s, and the other 23 of the first 24 seeds up to 29 s.
+  In the trace, one worker made a dozen pushes in the first two seconds of the line, before its pace could shorten the window, and those took until second 79.
+  We first guessed at a lost offer, and did not find one. Whether the old code can meet the same luck has not been tried beyond its twelve seeds.
 - `pushes_that_outlast_the_patience_of_any_leader_are_saved_after_a_few_elections` fails with seed 2, and with none of the other first twelve. The old code fails with seeds 5, 7 and 8.
 
 ## The problem, and how we knew

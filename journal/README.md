@@ -338,4 +338,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4320: Copies that appear whole, and go with their source](4320-copies-that-appear-whole.md)
 - [4321: A manifest without a number of pods, and a snapshot that other programs can read](4321-manifests-and-snapshot-folders.md)
 - [4400: Tests wait for events](4400-tests-wait-for-events.md)
+- [4430: Where the five rules meet splits and the upgrade](4430-where-the-rules-meet.md)
 - [4450: A second reading of the changed tests, two decisions and the docs](4450-a-second-reading.md)

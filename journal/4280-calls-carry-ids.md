@@ -35,7 +35,7 @@ A call that ends in doubt leaves its record in the client, and the same call sen
 | Let a drop wait for every shard. | `recover --from` may need a drop while a shard is lost. |
 
 So a drop waits for the shards that serve. It used to tell a stopped shard by refused connections. Now it sends a pull that demands no version, and a shard that does not answer that one within a second holds up nothing.
-That narrows one promise: beside a shard that is merely paused, a drop returns, where it used to raise after it had taken effect.
+That narrows one promise: beside a shard that is merely paused, a drop returns, where it used to raise after it had taken effect. That was wrong, and [4460](4460-three-late-fixes.md) brought the old rule back.
 
 ## Wrong guesses
 

@@ -5,7 +5,7 @@ It built nothing, so it ran only Python tests, and its verdicts on Rust tests co
 
 ## Two decisions, and a fault in each
 
-Both were found by reading, and then shown on real processes, each with a control (`tests/known_issues/test_drops.py`).
+Both were found by reading, and then shown on real processes, each with a control. [4460](4460-three-late-fixes.md) has the fixes.
 
 **A drop can return while a shard still serves the table.** [4280](4280-calls-carry-ids.md) takes a shard that gives the caller no answer for a second as one that serves nobody.
 But silence towards one client shows nothing of the kind. The test cuts a shard off from the catalog, and pauses it during the drop. The drop returns, and afterwards a worker's push is acknowledged and its pull has the rows.

@@ -254,7 +254,7 @@ class Client:
     def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Deletes a table and its rows. A new table of the same name receives none of its pushes.
 
-        It does not wait for a silent shard, which may serve the table until it hears from the catalog.
+        It waits for every shard, except those whose nodes are known to be stopped.
 
         Raises:
             ShardUnavailable: The catalog or a shard has not confirmed it in time, but it may have happened.

@@ -34,6 +34,8 @@ pub struct Lines {
     needed_for_splits: Option<Address>,
     /// The nodes whose release would drop a table instead of parking it.
     outdated_nodes: Vec<Address>,
+    /// The nodes that could still go back to such a release, if tables will be in doubt. `recover` raises their floors.
+    pub(crate) reversible_nodes: Vec<Address>,
 }
 
 /// One line of maps.
@@ -229,6 +231,10 @@ impl Lines {
                 || later.iter().any(|it| it.has_dropped(own.id))
         };
         lines.emptied.extend(kept.tables.visible().filter(is_freed).map(|it| it.name.clone()));
+        if !lines.parked.is_empty() || !lines.unconfirmed.is_empty() {
+            let reversible = reports.iter().filter(|(_, it)| it.folder_levels.floor < Level::THIRD);
+            lines.reversible_nodes = reversible.map(|(node, _)| node.clone()).collect();
+        }
         if lines != Self::default() {
             let outdated = reports.iter().filter(|(_, it)| it.levels.newest < Level::THIRD);
             lines.outdated_nodes = outdated.map(|(node, _)| node.clone()).collect();
@@ -318,6 +324,12 @@ impl fmt::Display for Lines {
             let traits =
                 if traits.is_empty() { "no table or quota of its own".into() } else { listed(traits) };
             writeln!(f, "  {}the map on {}: {traits}", if *is_kept { "KEPT: " } else { "" }, listed(nodes))?;
+        }
+        if !self.reversible_nodes.is_empty() {
+            writeln!(
+                f,
+                "NO WAY BACK to release 0.4.0 after this, since that would delete the rows that are kept."
+            )?;
         }
         let mut tell = |names: &BTreeSet<String>, what: &str, how: &str| match names.is_empty() {
             true => Ok(()),

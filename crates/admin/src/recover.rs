@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, ClusterMap, HistoryId, Op, ShardId, Source};
+use embedps_protocol::{Address, ClusterMap, HistoryId, Level, Op, ShardId, Source};
+use futures_util::future::join_all;
 
 use crate::orders::{AGAIN, Orders, announce_choice};
 use crate::ownership::settle;
@@ -153,6 +154,10 @@ impl<'a, I: Io> Recovery<'a, I> {
         for (now, accepted) in restarts.iter().zip(&plan.restarts) {
             announce_choice(now, accepted, &mut progress);
         }
+        // A replica may move to any node. One that misses this raises its own floor when it gets a table in doubt.
+        let callee = || Callee::Member(Some(map.cluster));
+        let raise = |node| self.io.call(node, callee(), Op::RaiseFloor(Level::THIRD).into(), self.io.quick());
+        join_all(plan.lines.reversible_nodes.iter().map(raise)).await;
         let begun = self.draw_histories(&restarts);
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));

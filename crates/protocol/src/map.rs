@@ -533,6 +533,9 @@ impl ClusterMap {
             Change::EditTable { id, version, edit } => {
                 let before = self.tables.clone();
                 drop(self.tables.edit(*id, *version, edit));
+                if self.level >= Level::THIRD && edit.is_swap() {
+                    crate::copies::unmark_strangers(&before, &mut self.tables);
+                }
                 self.confirm_altered(&before, *id, edit);
                 self.limit_marks(*id);
                 for key in restores_crossed_by_renames(&before, &self.tables) {
@@ -541,7 +544,11 @@ impl ClusterMap {
             }
             Change::Restore(step) => {
                 let id_step = self.table_id_step();
+                let before = (self.level >= Level::THIRD).then(|| self.tables.clone());
                 step.apply(&mut self.tables, id_step, self.level);
+                if let Some(before) = before {
+                    crate::copies::unmark_strangers(&before, &mut self.tables);
+                }
                 self.follow_restore(step);
             }
             Change::WriterForgotten(team, name) => {

@@ -3,7 +3,8 @@
 //! A table in doubt has no expiry and no `max_rows`, so it loses no row while it waits for the operator.
 //!
 //! The note is stored as the table's only former name, which no shard reads. No real name has a control character. So it needs no
-//! new level, and that matters: a cluster whose catalog has halted cannot finalize an upgrade.
+//! new level, and that matters: a cluster whose catalog has halted cannot finalize an upgrade. Release 0.4.0 would ignore the
+//! note, so a node that has one raises its floor.
 
 use std::mem::discriminant;
 

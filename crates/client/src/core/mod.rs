@@ -366,6 +366,11 @@ impl Core {
         }
     }
 
+    /// Whether the shard is known to serve nobody. One that is only silent may serve others.
+    pub(crate) fn is_down(&self, shard: ShardId, is_stopped: impl Fn(&Address) -> bool) -> bool {
+        self.cx.is_down(shard, is_stopped)
+    }
+
     /// Whether the node has been probed or asked who leads, and has said nothing since.
     pub(crate) fn awaits_probe(&self, node: &Address) -> bool {
         self.cx.nodes.is_awaited(node)

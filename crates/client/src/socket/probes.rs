@@ -3,21 +3,23 @@
 //! A replica serves or refuses a pull only once it has applied the version of the tables that the pull names.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
 
-use embedps_protocol::{Refusal, WorkerMap};
+use embedps_protocol::{Refusal, ShardId, WorkerMap};
 use embedps_table::Table;
 
 use super::Client;
+use super::driver::State;
 use super::edits::countdown;
 use super::matrices::Rooms;
-use crate::{Error, Outage, PullPlan, Skip};
+use crate::{Error, PullPlan, Skip};
 
-/// A shard that has answered no pull in this time holds up no drop.
-const SERVING_PATIENCE: Duration = Duration::from_secs(1);
+/// In this time a pull has tried each node of its shard anew.
+const ASKING_TIME: Duration = Duration::from_millis(500);
 
 impl Client {
-    /// For a table that is gone, it waits only for the shards that serve, since recovering another may first need the drop.
+    /// For a table that is gone, it skips the shards that are known to be down. One that is only silent may serve others.
     pub(super) async fn await_shards(&self, table: &Table, timeout: Duration) -> Result<(), Error> {
         let (left, mut asked) = (countdown(timeout), Vec::new());
         loop {
@@ -27,20 +29,27 @@ impl Client {
             if ids == asked {
                 return Ok(());
             }
-            let is_gone = map.tables.has_dropped(table.id);
-            let patience = if is_gone { left().min(SERVING_PATIENCE) } else { left() };
-            let mut lacking = self.probe(&map, table, &ids, patience).await?;
-            if is_gone && !lacking.is_empty() && left() > SERVING_PATIENCE {
-                let (any_version, ids) =
-                    (Table { version: 0, ..table.clone() }, Vec::from_iter(lacking.keys().copied()));
-                if self.probe(&map, &any_version, &ids, SERVING_PATIENCE).await?.len() < ids.len() {
-                    continue;
+            // One for each shard, since the first refusal ends a pull.
+            let ask = |id: &u64| {
+                let plan = PullPlan::probe(&map, table, *id)?;
+                Ok(self.driver().pull(&plan, Rooms::new(), Skip::Nothing, left()))
+            };
+            let mut outages = Vec::new();
+            let (began, pulls) = (Instant::now(), ids.iter().map(ask).collect::<Result<Vec<_>, Error>>()?);
+            for (id, pull) in ids.iter().zip(pulls) {
+                let result = tokio::select! {
+                    biased;
+                    result = pull => result,
+                    // Recovering it may first need the table to be dropped.
+                    Ok(()) = self.await_down(map.shard_of(*id), began), if map.tables.has_dropped(table.id) => continue,
+                };
+                match result {
+                    Ok(mut pulled) => outages.extend(pulled.take_outages()),
+                    // A shard that has halted serves nobody.
+                    Err(Error::TableDropped(_) | Error::Refused(Refusal::Halted)) => {}
+                    Err(error) => return Err(error),
                 }
-                lacking.clear();
-            } else if is_gone && !lacking.is_empty() && !left().is_zero() {
-                continue;
             }
-            let mut outages = Vec::from_iter(lacking.into_values());
             if let Some(first) = outages.first_mut() {
                 first.reason += "; the catalog has made the change, and this shard may still lack it";
                 return Err(Error::Unavailable(outages));
@@ -49,30 +58,12 @@ impl Client {
         }
     }
 
-    /// Returns the IDs whose shards have not answered.
-    async fn probe(
-        &self,
-        map: &WorkerMap,
-        table: &Table,
-        ids: &[u64],
-        timeout: Duration,
-    ) -> Result<BTreeMap<u64, Outage>, Error> {
-        // One for each shard, since the first refusal ends a pull.
-        let ask = |id: &u64| {
-            Ok(self.driver().pull(&PullPlan::probe(map, table, *id)?, Rooms::new(), Skip::Nothing, timeout))
+    async fn await_down(&self, shard: ShardId, asked_at: Instant) -> Result<(), Error> {
+        let check = |state: &mut State, _, _| {
+            let is_stopped = |node: &_| matches!(state.link_failure(node), Some(embedps_net::Error::Io(why)) if why.kind() == ErrorKind::ConnectionRefused);
+            (asked_at.elapsed() >= ASKING_TIME && state.core.is_down(shard, is_stopped)).then_some(Ok(()))
         };
-        let (pulls, mut outages) = (ids.iter().map(ask).collect::<Result<Vec<_>, Error>>()?, BTreeMap::new());
-        for (id, pull) in ids.iter().zip(pulls) {
-            match pull.await {
-                Ok(mut pulled) => {
-                    outages.extend(pulled.take_outages().into_iter().map(|outage| (*id, outage)))
-                }
-                // A shard that has halted serves nobody.
-                Err(Error::TableDropped(_) | Error::Refused(Refusal::Halted)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(outages)
+        self.driver().wait_until(Duration::MAX, check).await
     }
 }
 

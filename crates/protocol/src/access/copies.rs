@@ -44,6 +44,20 @@ pub fn is_made_by_follower(table: &Table) -> bool {
     table.former_names.iter().any(|former| is_draft_name(former, &table.name)) && is_frozen(table)
 }
 
+/// Reserved names go with a table's name, but the mark must not. Only a follower's draft inherits it from the copy that it replaces.
+///
+/// Call it after each change that may put a table in another's place. Since level 3.
+pub(crate) fn unmark_strangers(before: &TableSet, after: &mut TableSet) {
+    for table in after.tables.iter_mut().filter(|it| it.version > before.version && it.staged.is_none()) {
+        let is_heir = |old: &Table| {
+            old.staged.is_none() && (old.name == table.name || is_draft_name(&old.name, &table.name))
+        };
+        if !before.get(table.id).is_some_and(is_heir) {
+            table.former_names.retain(|former| !is_draft_name(former, &table.name));
+        }
+    }
+}
+
 /// The table, its version and the edit, in the request of any level.
 pub(super) fn edit_in(op: &Op) -> Option<(TableId, u64, &TableEdit)> {
     if let Op::KeyedEdit(keyed) = op {

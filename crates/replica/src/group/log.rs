@@ -27,6 +27,10 @@ impl Replica {
         if is_awaited || matches!(&entry.command, Command::Split(step) if step.is_urgent()) {
             cx.links.rush(&cx.env);
         }
+        // The log keeps the floor before the entry.
+        if let Command::TablesOf(_, changes) = &entry.command {
+            cx.guard_doubts(&changes.defined);
+        }
         self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
     }
 
@@ -44,6 +48,7 @@ impl Replica {
 
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin, proof: Proof) {
+        cx.guard_doubts(&self.machine.state().tables.tables);
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
         self.storage.erase(
             &mut cx.out,

@@ -185,6 +185,8 @@ impl Replica {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
+        // They may have come with a copy or a split, and in no entry.
+        cx.guard_doubts(&self.machine.state().tables.tables);
         if self.fate().is_some() || self.is_retiring() {
             // One that retires may still replay its log, which counts as new rows until they are measured.
             if self.fate().is_none() {

@@ -1,6 +1,7 @@
-"""Drops that end too early, or that are allowed for the wrong table."""
+"""A drop does not end too early, and is not allowed for the wrong table."""
 
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -17,9 +18,10 @@ __all__ = ["follow", "pair"]  # fixtures
 
 
 @pytest.mark.isolated
-@pytest.mark.open_bug("A drop can return while a shard still serves the table", always=False)
 @pytest.mark.parametrize("is_paused", [False, True], ids=["control", "paused"])
-def test_no_push_is_saved_after_a_drop_has_returned(start_cluster: StartCluster, is_paused: bool) -> None:
+def test_a_drop_raises_beside_a_shard_that_may_still_save_pushes(
+    start_cluster: StartCluster, is_paused: bool
+) -> None:
     """The shard is cut off from the catalog. The pause stands for any cause of its silence."""
     network = Network()
     cluster = start_cluster(6, shards=2, prepare=network.attach)
@@ -32,27 +34,34 @@ def test_no_push_is_saved_after_a_drop_has_returned(start_cluster: StartCluster,
         operator.tables(PATIENCE_S)
         for node in apart if is_paused else []:
             node.pause()
-        try:
+        with pytest.raises(embedps.ShardUnavailable):
             operator.drop_table("t", timeout=10)
-        except embedps.ShardUnavailable:
-            return
-        finally:
-            for node in apart:
-                node.resume()
-        with suppress(embedps.TableNotFound):
-            assert failure(table, ids), f"a push is saved, and a pull has {table.pull(ids[:1], PATIENCE_S)}"
+        for node in apart:
+            node.resume()
+        assert not operator.tables(PATIENCE_S)
 
 
-@pytest.mark.open_bug("A train token can drop a frozen table that has taken a copy's place")
-@pytest.mark.parametrize("swaps", [False, True], ids=["control", "swapped in"])
-def test_a_train_token_drops_no_table_that_no_follower_made(pair: Pair, follow: Follow, swaps: bool) -> None:
+@pytest.mark.parametrize("way", ["control", "swapped in", "restored"])
+def test_a_train_token_drops_no_table_that_no_follower_made(
+    pair: Pair, follow: Follow, tmp_path: Path, way: str
+) -> None:
     source, destination = pair
     count_up(source)
     (follower := follow(source, destination)).wait_until_level()
     follower.kill()
     with destination.connect() as owner:
         owner.table("pretrained", 4, optimizer=embedps.SGD(0.0)).load(np.ones((9, 4)))
-        name = owner.rename_table("pretrained", "t", swap=True).name if swaps else "pretrained"
+        name = "pretrained" if way == "control" else "t"
+        if way == "restored":
+            owner.rename_table("pretrained", "t", swap=True)
+            owner.snapshot(tmp_path / "snapshot", tables=["t"]).result()
+            owner.drop_table("t")
+            owner.drop_table("pretrained")
+            (follower := follow(source, destination)).wait_until_level()
+            follower.kill()
+            owner.restore(tmp_path / "snapshot")
+        elif way == "swapped in":
+            owner.rename_table("pretrained", "t", swap=True)
         with Holder(destination, "").connect() as job, suppress(embedps.Error):
             job.drop_table(name, PATIENCE_S)
         assert name in owner.tables()

@@ -1,0 +1,82 @@
+"""Release 0.4.0 would delete a parked table's rows, so a folder that has any must keep it out."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from old.make_sample import TRAINED, at_ports
+from test_old_releases import open_folders, unpack
+from test_parked_tables import parked
+from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
+from test_recovered_definitions import fill, fork
+from test_rollbacks import save
+
+
+def at_level_2(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
+    cluster = open_folders(start_cluster, unpack("level-2", tmp_path), TRAINED, 3)
+    cluster.prepare = at_ports(TRAINED + 3)
+    for _ in range(3):
+        cluster.add_node()
+    # The first three will be down.
+    cluster.address = cluster.environment["EMBEDPS_ADDRESS"] = ",".join(
+        node.address for node in cluster.nodes
+    )
+
+    def is_spread() -> bool:
+        status = cluster.wait_settled()
+        return any(not {*status["catalog"]["replicas"]} & {*it["replicas"]} for it in status["shards"])
+
+    eventually(is_spread, "a shard to move to the new nodes")
+    assert not one_way_nodes(cluster)
+    return cluster
+
+
+def one_way_nodes(cluster: Cluster) -> set[str]:
+    upgrade = json.loads(cluster.run("upgrade", "status", "--json").stdout)
+    assert upgrade["level"] == 2
+    return {node["address"] for node in upgrade["nodes"] if node["floor"] == 3}
+
+
+@pytest.mark.isolated
+def test_a_recover_that_parks_ends_the_way_back_for_all_nodes(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    sound = shard_apart_from_the_catalog(cluster := at_level_2(start_cluster, tmp_path))
+    _, later = fork(
+        cluster,
+        lambda client: fill(client.table("lost", 1), sound),
+        lambda client: client.table("new", 1, timeout=PATIENCE_S),
+    )
+    assert "NO WAY BACK" in cluster.run("recover", "--yes", later).stdout
+    eventually(lambda: parked(cluster).get("lost"), "the shard to park the table")
+    eventually(lambda: one_way_nodes(cluster) == {node.address for node in cluster.nodes}, "all floors")
+    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    cluster.run("tables", "adopt", "lost", "--empty")
+
+
+@pytest.mark.isolated
+def test_a_shard_that_parks_on_its_return_ends_the_way_back_for_its_nodes(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    sound = shard_apart_from_the_catalog(cluster := at_level_2(start_cluster, tmp_path))
+    others = cluster.replicas(sound)
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    with cluster.connect() as client:
+        fill(client.table("lost", 1), sound)
+    cluster.verify()
+    for node in others:
+        node.kill()
+    reboot_onto(old_disks)
+    eventually(lambda: cluster.status()["catalog"]["healthy"], "the old disks to serve")
+    plan = cluster.run("recover", "--yes", "--force", "catalog", check=False).stdout
+    assert "LEFT CLOSED" in plan and "NO WAY BACK" not in plan
+    assert not one_way_nodes(cluster)
+    for node in others:
+        node.start()
+    cluster.wait_healthy()
+    with cluster.connect() as client:
+        client.table("new", 1, timeout=PATIENCE_S)
+    eventually(lambda: parked(cluster).get("lost"), "the shard to park the table")
+    eventually(lambda: one_way_nodes(cluster) >= {node.address for node in others}, "the shard's floors")

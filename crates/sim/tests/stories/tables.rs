@@ -246,8 +246,16 @@ fn a_shard_parks_a_table_before_an_upgrade_is_finalized() {
         plan.limits.levels = Levels::new(1, 2);
     };
     tell(stage, |world| {
+        for node in world.running() {
+            assert!(world.restart_as(node, Levels::new(2, 3)));
+            world.settle();
+        }
         let (table, shard) = park(world);
+        assert_eq!(world.map().unwrap().level.0, 2);
         assert_eq!(holding(world, shard, &table), (false, vec![3; 3]));
+        let node = world.voters(shard)[0];
+        assert!(!world.restart_as(node, Levels::new(1, 2)), "the old release opens the parked rows");
+        assert!(world.restart_as(node, Levels::new(2, 3)));
     });
 }
 

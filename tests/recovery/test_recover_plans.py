@@ -289,7 +289,7 @@ def test_a_damaged_checkpoint_is_used_only_once_the_plan_has_said_so(start_clust
         assert set(client.table("counts").pull(ids, timeout=PATIENCE_S).flat) == {0, 1}
 
 
-def test_of_two_histories_recover_keeps_the_one_with_the_most_pushes(start_cluster: StartCluster) -> None:
+def test_of_two_histories_recover_keeps_the_one_with_all_pushes(start_cluster: StartCluster) -> None:
     """Two runs of `recover` did not know of each other, and the shard halts. One side has 100 pushes more.
     The third must start from that side, as docs/recovery.md says."""
     cluster = start_cluster(shards=1)
@@ -314,7 +314,8 @@ def test_of_two_histories_recover_keeps_the_one_with_the_most_pushes(start_clust
     first.start()
     eventually(lambda: cluster.status()["shards"][0]["halted"], "the shard to halt", 20)
 
-    plan = cluster.run("recover", "--yes").stdout
+    # Both catalogs have changed, so one must be named. That does not choose the shard's side.
+    plan = cluster.run("recover", "--yes", "--keep", f"catalog={second.address}").stdout
     assert values(cluster) == {103}, plan
 
 

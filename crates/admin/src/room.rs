@@ -108,7 +108,11 @@ impl Admin {
             && let Ok(mut staged) = self.stage(map, Purpose::Clone, tables, None, patience).await
         {
             let bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, 0, true)).sum();
-            match staged.check_disks_for_capacities(bytes, true).await {
+            let ready = async {
+                staged.check_disks_for_capacities(bytes, true).await?;
+                staged.mark_loaded().await
+            };
+            match ready.await {
                 Ok(()) => drop(staged.finish(|_| Ok(())).await),
                 Err(_) => staged.abandon().await,
             }

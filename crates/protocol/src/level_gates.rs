@@ -205,7 +205,7 @@ impl Answer {
     pub(crate) fn layout(&self) -> Layout {
         match self {
             Self::Changes { pages, .. } => Layout::second_if(pages.len() != 1),
-            Self::Writers(page) if page.id > 0 => Layout::Third,
+            Self::Writers(page) | Self::CutWriters(page) if page.id > 0 => Layout::Third,
             Self::Writers(page) | Self::CutWriters(page) => {
                 Layout::second_if(page.births.iter().any(|born| *born > 0))
             }
@@ -217,7 +217,7 @@ impl Answer {
 
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
-        if let Self::Writers(page) = self
+        if let Self::Writers(page) | Self::CutWriters(page) = self
             && levels.newest < Level::THIRD
         {
             page.id = 0;

@@ -32,7 +32,7 @@ The random drivers depend on timing, and the upgrade runs need the old program, 
 A client that remembered a later push halted that shard again. `--force all` avoids both. The fix is to restart those shards too. But a plain `recover` would then close a shard that lacks a load's mark, where it now refuses only that table, so that needs a decision. `tests/known_issues/test_unrestarted_shards.py` has both cases.
 
 **Release 0.4.0 deleted a table that was parked before `finalize`.** Parking needs no level, because a halted catalog cannot finalize. The old program ignored the note, and dropped all 518 rows at the next change of tables.
-A fix must make such a folder one that 0.4.0 refuses. A test needs the old program.
+The fix makes such a folder one that 0.4.0 refuses; see 4460.
 
 **A restore or a clone of 0.4.0 that `finalize` overtakes** waited two minutes, and then said that the catalog had no leader. No table was harmed.
 
@@ -40,3 +40,5 @@ A fix must make such a folder one that 0.4.0 refuses. A test needs the old progr
 
 A table whose load a shard had lost was expected to leak as initial values through `lookup`, `changes`, a clone, a snapshot, an export or a follower, or when the old disks were of level 2. Each was refused.
 A follower was expected to drop its copy of a parked table, and kept it.
+
+The drivers are in `patches/4430-drivers.patch`. They depend on timing, or need a build of 0.4.0 in `target/41a38813`.

@@ -76,3 +76,7 @@ those of a shard that is not healthy.
 - A checkpoint without its log is judged by its head. Its later pieces may hold parts of later pushes.
 - A checkpoint whose head has wrong bytes is still overwritten. Nothing can load it.
 - No command loads an abandoned child's rows.
+
+**What the first full sweep found.** Six of 14,625 seeds failed. In five, a removed node held a copy of another node's checkpoint. Its replica was still a member, so the node kept the file for good, with no alarm.
+Only a member on the same node now counts. The sixth destroyed three of five nodes while the catalog rebooted, which is the accepted price of waiting for half of them.
+In that case alone the simulator's operator now runs `recover`, which must lose nothing.

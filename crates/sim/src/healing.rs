@@ -124,9 +124,21 @@ impl World {
         (0..self.machines.len()).for_each(|node| self.start(node));
     }
 
+    /// A catalog that has rebooted waits for half of its nodes. If more were destroyed, it takes `recover`, which must lose nothing.
+    fn recover_catalog_without_census(&mut self) {
+        let exists = |node: &Address| !self.machines[self.numbers[node]].destroyed;
+        if self.map().is_some_and(|map| !map.is_half_of_its_nodes(exists))
+            && self.leader(ShardId::CATALOG).is_none()
+            && self.expect_refusal_if_stuck_among(&[ShardId::CATALOG])
+        {
+            self.recover_without_loss();
+        }
+    }
+
     /// Mends everything, and holds the cluster and its whole history to every promise.
     pub fn finish(&mut self) {
         self.mend_all();
+        self.recover_catalog_without_census();
         // A new layout makes a copy start over, which is a documented limit. A slow copy must end in the time that is left.
         self.alterations_end = self.now + PATIENCE / 3;
         self.settle();

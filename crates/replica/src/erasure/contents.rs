@@ -4,8 +4,8 @@
 //! was told of. `recover` may have started from a log that lacks acknowledged pushes. So a later history must hold the very last.
 
 use embedps_protocol::{
-    ClusterMap, Command, Durability, Entry, HashRange, History, Membership, Position, ReplicaId, ShardId,
-    SplitStep, Tenancy,
+    Address, ClusterMap, Command, Durability, Entry, HashRange, History, Membership, Position, ReplicaId,
+    ShardId, SplitStep, Tenancy,
 };
 
 use super::inquiries::Question;
@@ -84,8 +84,12 @@ impl Contents {
     }
 
     /// Whether their replica may still be one of the group, which then counts on all that it has confirmed.
-    pub(crate) fn may_be_of(&self, members: &Membership) -> bool {
-        self.0.as_ref().is_some_and(|it| members.contains(it.replica) || it.members.is_newer_than(members))
+    /// The group counts on no copy of another node's files.
+    pub(crate) fn may_be_of(&self, members: &Membership, node: &Address) -> bool {
+        self.0.as_ref().is_some_and(|it| {
+            members.members().any(|member| member.id == it.replica && member.node == *node)
+                || it.members.is_newer_than(members)
+        })
     }
 
     pub(crate) fn is_held_by(&self, successor: &View) -> bool {

@@ -122,7 +122,8 @@ impl Node {
         let is_abandoned = cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard));
         let listed = cx.placement(shard).filter(|_| !is_abandoned);
         let is_listed = listed.is_some_and(|it| it.members.members().any(|member| member.node == cx.address));
-        let is_member = listed.is_some_and(|it| left.iter().any(|files| files.may_be_of(&it.members)));
+        let is_member =
+            listed.is_some_and(|it| left.iter().any(|files| files.may_be_of(&it.members, &cx.address)));
         // A new replica keeps the checkpoint until it has written its own.
         let is_vacant = !self.replicas.contains_key(&shard);
         let is_wanted = !is_vacant || is_listed || listed.is_some_and(|it| it.target.contains(&cx.address));

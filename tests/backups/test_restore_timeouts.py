@@ -14,8 +14,8 @@ from snapshots import count
 
 __all__ = ["proxies"]  # fixtures
 
-# A request's empty epoch, and then the variants of `Op::Restore(RestoreStep::Finish)`.
-LAST_STEP = bytes(8) + var(20, 1)
+# A request's empty epoch, and then the variants of `Op::Restore(RestoreStep::Replace)`.
+LAST_STEP = bytes(8) + var(20, 8)
 
 
 @pytest.mark.heavy

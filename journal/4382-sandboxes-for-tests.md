@@ -17,6 +17,8 @@ A review counted what the tests shared. Only 73 asked for a private network. All
 - A test named its cgroup after its process ID, which is no longer unique.
 - An `isolated` test starts a pytest of its own, which deletes the folders of all but the last three runs. It could not see the outer run's lock, and deleted the worker's folder: 68 tests failed in their setup.
 - Beside a load of 150, two cores were too few for the crowds of 3,000 workers and for `test_memory_runs_out`. They are now `heavy`, with the same assertions.
+- `test_a_node_with_more_replicas_than_descriptors_does_not_exit` failed once on an incremental build, and had not ended after a minute in three more runs. That build is slower. With 1,025 replicas the driver's thread is saturated, and elections repeat.
+  On the build of `make test` it passed in 39 and 46 s, and on a release build of 41a38813 in 41 s, of the 120 that it has. So it still depends on the machine's speed.
 
 **Planted bugs.** The 317 patched 153 files by exact text, and CI never applied them. 61 were kept, a few for each promise and invariant, and a test checks that each still applies. The others are in the history, at 41a38813.
 

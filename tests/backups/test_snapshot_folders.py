@@ -34,7 +34,8 @@ def test_the_folder_of_parts_that_failed_takes_those_of_a_later_step(
         for name in "ab":
             count(client.table(name, 1))
         s3.hang_after(1)  # the listing
-        failing = client.snapshot(remote, ticket=client.cut(1), part=(0, 2))
+        # A drop fails only a snapshot that has named the table.
+        failing = client.snapshot(remote, ticket=client.cut(1, tables=["a", "b"]), part=(0, 2))
         assert s3.hangs.wait(PATIENCE_S)
         client.drop_table("b")
         eventually(lambda: stored_rows(cluster) == len(IDS), "the dropped rows to be freed")

@@ -187,7 +187,8 @@ class Table:
             ValueError: The shape is wrong, a gradient is NaN or infinite, or `batch` is out of order.
             PushError: An earlier push of this thread has failed.
             Fenced: The client no longer holds its writer's name.
-            ShardUnavailable: Some shards were still that far behind after `timeout` seconds.
+            ShardUnavailable: Some shards were still that far behind after `timeout` seconds. Among
+                hundreds of workers, it waits longer for its turn at a shard that is only overloaded.
         """
         return push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), batch=batch)[0]
 

@@ -37,6 +37,12 @@ pub struct Limits {
     /// A push that an entry node has had for this long is sent directly, as are later ones until they are quicker.
     /// With fewer sets it is a fifth of this.
     pub relay_patience: Duration,
+    /// What may be sent to a leader unasked before it has said how much. Thousands of workers may begin at once.
+    pub first_credit_bytes: usize,
+    /// A standing grant expires when the leader has answered nothing for this long...
+    pub credit_lifetime: Duration,
+    /// ...but all the clients of a node together keep this much for each shard.
+    pub idle_credit_bytes: usize,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
     /// A shard's window is full for a table's gradients once it holds so many pushes of them.
@@ -67,6 +73,9 @@ impl Default for Limits {
             relay_sets: 16,
             max_relayed_bytes: 128 << 10,
             relay_patience: Duration::from_millis(500),
+            first_credit_bytes: 16 << 10,
+            credit_lifetime: Duration::from_secs(1),
+            idle_credit_bytes: 48 << 20,
             in_flight_bytes: 16 << 20,
             max_unacknowledged: 16,
             push_target: Duration::from_secs(2),

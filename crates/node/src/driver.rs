@@ -201,7 +201,7 @@ impl Driver {
             }
             FromClient::Arriving(id) => self.node.note_arrival(embedps_net::now(), id),
             FromClient::Closed(id) => {
-                self.node.note_closed(embedps_net::now());
+                self.node.note_closed(embedps_net::now(), id);
                 self.clients.close(id);
             }
         }
@@ -255,6 +255,7 @@ impl Driver {
         self.watch.polling(now, due);
         if now >= due {
             self.node.note_cpu_times(machine::cpu_times());
+            self.node.note_clients(self.clients.trainers());
             self.node.note_disk_room(self.store.room());
             self.watch.backlog(now, self.node.oldest_unanswered());
             self.count_permitted_pulls(now);

@@ -204,6 +204,11 @@ impl Clients {
         }
     }
 
+    /// How many connections may push.
+    pub(crate) fn trainers(&self) -> u32 {
+        (self.outlets.len() - self.reader_times.len()) as u32
+    }
+
     pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {
         self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
     }

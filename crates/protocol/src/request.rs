@@ -46,7 +46,7 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Op {
-    /// To any voter, for [`Answer::Rows`]. `hedge` says that another replica is late with it, and is only counted.
+    /// To any voter, for [`Answer::Rows`]. `hedge` says that another replica is late with it, so a node that is no better off may decline.
     Pull {
         shard: ShardId,
         claims: Claims,
@@ -70,6 +70,7 @@ pub enum Op {
     /// To the leader, for [`Answer::Done`].
     CloseSession { shard: ShardId, session: SessionId },
     /// To any member, for the [`Response::leader`], and [`Answer::Done`] or [`Answer::Backlog`] unless it is unfit for pulls.
+    /// A follower answers a connection's last such question once more if it comes to lead.
     FindLeader { shard: ShardId },
     /// To any node, for [`Answer::Map`] from its own copy. `have` is the client's version, or 0.
     /// `claims` are from [`Response::map_claim`], and expose a catalog that was rolled back.
@@ -343,9 +344,9 @@ pub enum Answer {
         rows: Digest,
         state: u64,
     },
-    /// This node leads, and pushes are queueing for room in its log.
+    /// This node leads, and has requests that it has yet to answer.
     Backlog {
-        /// Of the one that has queued longest.
+        /// Of the one that has waited longest, but at most two seconds unless some wait for room in the log.
         wait: Duration,
     },
     /// There is room for the push that was offered. `credit_bytes` is as in [`Answer::Saved`].

@@ -71,6 +71,8 @@ pub struct Limits {
     pub slow_span: Duration,
     /// For how long a node that was voted out for its delay is expected to be as slow again.
     pub slow_memory: Duration,
+    /// What an election costs a slow node for each of its clients, who all turn to the new leader.
+    pub time_per_client: Duration,
     /// A busy node syncs its log and sends its frames this often.
     pub turn: Duration,
     /// A turn comes sooner once this much waits in entries.
@@ -217,6 +219,7 @@ impl Default for Limits {
             slow_margin: Duration::from_millis(75),
             slow_span: Duration::from_millis(250),
             slow_memory: Duration::from_secs(30),
+            time_per_client: Duration::from_millis(2),
             turn: Duration::from_millis(15),
             turn_bytes: 1 << 20,
             bundle_patience: Duration::from_millis(110),

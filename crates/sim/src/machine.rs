@@ -258,6 +258,7 @@ impl World {
         trace::enter(self.now, Host::Node(node));
         let now = process.clock.read(self.now);
         process.node.note_cpu_times(cpu.times());
+        process.node.note_clients(self.plan.workload.workers as u32);
         let (mut own_outputs, row_bytes) = (Vec::new(), process.node.row_limit_bytes());
         for input in cpu.take_batch(self.now, self.weather.packet_cost, &mut process.inbox) {
             describe::input(&input);

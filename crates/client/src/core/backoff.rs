@@ -4,10 +4,15 @@
 //! that does so fills the links, and the votes and freshness proofs that would end the refusal are lost. So the pause grows,
 //! the further the more clients there are, and the next try is borrowed from the [retry budget](super::budget).
 
+use std::time::Duration;
+
 use embedps_protocol::Time;
 
 use super::budget::Retry;
 use super::context::Context;
+
+/// The longest pause, in [`crate::Limits::outage`].
+const MAX_BACKOFF_OUTAGES: u32 = 4;
 
 /// For the requests to one leader.
 #[derive(Default)]
@@ -21,7 +26,7 @@ impl Backoff {
     /// The request has waited `since` then, and had so many `failures` before. A single decline mostly names another leader, and pays for one try.
     pub(super) fn declined(&mut self, cx: &mut Context, failures: u32, since: Time) {
         self.paused_until = cx.backoff(failures, since);
-        self.owes_until = if failures == 0 { cx.now } else { cx.now + cx.max_queue_backoff() };
+        self.owes_until = if failures == 0 { cx.now } else { cx.now + cx.longest_pause() };
     }
 
     pub(super) fn prolong_to(&mut self, time: Time) {
@@ -50,8 +55,13 @@ impl Context {
     pub(super) fn backoff(&mut self, failures: u32, since: Time) -> Time {
         let alone =
             self.limits.min_backoff.saturating_mul(1 << failures.min(16)).min(self.limits.max_backoff);
-        let longest = self.crowd.resend_period(&self.limits).min(self.max_queue_backoff());
+        let longest = self.crowd.turn(&self.limits).min(self.longest_pause());
         self.jittered(alone.max(longest.min(self.now - since)))
+    }
+
+    /// However many clients there are.
+    pub(super) fn longest_pause(&self) -> Duration {
+        self.limits.outage * MAX_BACKOFF_OUTAGES
     }
 
     /// A request that had been declined has been served.

@@ -96,7 +96,10 @@ impl Budget {
         let (debt, price, limit) = match retry {
             Retry::Hedge => (&mut self.bets, 1.0, hedges),
             Retry::AroundSilence => {
-                (&mut self.bets, 1.0, hedges + self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE * share))
+                // Under overload a crowd finds every node silent, so it gets little more than one whole pull.
+                let beyond_pull = hedges.min(hedges * share);
+                let pull = self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE * share);
+                (&mut self.bets, 1.0, beyond_pull + pull)
             }
             Retry::Resend => (&mut self.repairs, 1.0, MAX_REPAIRS),
             Retry::Declined | Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),

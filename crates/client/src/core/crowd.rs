@@ -14,8 +14,8 @@ use crate::Limits;
 const MAX_PERIOD: Duration = Duration::from_secs(8);
 /// While a job starts, some nodes have met few of its workers. So the highest number counts, for this long.
 const MEMORY: Duration = Duration::from_secs(30);
-/// A copy of each of a node's shards' parts costs it more than one probe does.
-const PERIODS_PER_RESEND: u32 = 5;
+/// A step costs a slow node about so many times what it allows for a probe.
+const PERIODS_PER_TURN: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Crowd {
@@ -35,9 +35,14 @@ impl Crowd {
         (limits.probe_spacing * self.clients.saturating_sub(1)).min(MAX_PERIOD)
     }
 
-    /// The time between two copies of a request that keeps failing.
-    pub(super) fn resend_period(&self, limits: &Limits) -> Duration {
-        self.period(limits) * PERIODS_PER_RESEND
+    /// Whether a client must ration what a few do freely.
+    pub(super) fn is_large(&self, limits: &Limits) -> bool {
+        self.period(limits) > limits.max_backoff
+    }
+
+    /// How long an overloaded node may take to serve each of its clients once. A request is not overdue before that.
+    pub(super) fn turn(&self, limits: &Limits) -> Duration {
+        self.period(limits) * PERIODS_PER_TURN
     }
 
     /// What is left to each client of an allowance that a few may all use.
@@ -45,7 +50,12 @@ impl Crowd {
         limits.push_late.div_duration_f64(self.push_late(limits))
     }
 
-    /// How long a push may wait before anything is done about it.
+    /// What is left to each client of a standing grant that has expired.
+    pub(super) fn idle_credit_bytes(&self, limits: &Limits) -> usize {
+        limits.first_credit_bytes.max(limits.idle_credit_bytes / self.clients.max(1) as usize)
+    }
+
+    /// How long a request may wait at a relay, or for a leader that is not known, before anything is done about it.
     pub(super) fn push_late(&self, limits: &Limits) -> Duration {
         limits.push_late.max(self.period(limits) / 2)
     }

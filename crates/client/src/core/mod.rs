@@ -6,7 +6,6 @@
 
 mod asking;
 mod backoff;
-mod backpressure;
 mod budget;
 mod claims;
 mod context;
@@ -16,6 +15,7 @@ mod lag;
 mod latency;
 mod map;
 mod nodes;
+mod overdue;
 mod pace;
 mod pull;
 mod push;
@@ -194,6 +194,12 @@ impl Core {
         Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip, is_late)?))
     }
 
+    /// Whether a push waits in a line in which, among so many clients, its turn may well be yet to come.
+    pub(crate) fn awaits_turn(&mut self, now: Time) -> bool {
+        self.cx.now = now;
+        self.pushes.awaits_turn(&self.cx)
+    }
+
     /// Stands for a push that could not be made. If that was a batch, no later one overtakes it.
     pub(crate) fn give_up(&mut self, now: Time, batch: Option<&Batch>) -> CallId {
         self.pushes.writer.iter_mut().zip(batch).for_each(|(writer, batch)| writer.pushed(batch));
@@ -290,7 +296,7 @@ impl Core {
         let cx = &mut self.cx;
         cx.now = now;
         cx.crowd.hear(now, response.clients);
-        if cx.nodes.heard(from) {
+        if cx.nodes.heard(now, from) {
             cx.wake_all();
         }
         if let Ok(Answer::Rows(rows)) = &response.result {
@@ -316,7 +322,6 @@ impl Core {
             self.pushes.wake(cx, shard);
             self.tables.wake(cx, shard);
             self.writers.wake(cx, shard);
-            cx.ask_the_unasked(from);
         }
         if let (Some(shard), Err(Decline::WrongEpoch(said))) = (shard, &response.result) {
             cx.hear_ownership(shard, *said);
@@ -333,7 +338,10 @@ impl Core {
                 }
                 self.writers.handle(cx, &mut self.pushes.writer, (serial, attempt), response.result);
             }
-            Topic::Probe(_) => cx.probe_answered(from, attempt),
+            Topic::Probe(shard) => {
+                cx.probe_answered(from, attempt);
+                self.pushes.handle_probe(cx, shard, (from, attempt), &response.result);
+            }
             Topic::Close(_) => {}
         }
         // Pulls and writers' calls look for themselves, before they send anything.

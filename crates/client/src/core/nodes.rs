@@ -33,6 +33,7 @@ struct Node {
     /// When the oldest probe since it was last heard from was sent.
     probed_since: Option<Time>,
     last_probe: Option<Time>,
+    heard_at: Time,
     /// It has been sent a probe or a question on this connection since it was last heard from.
     is_asked: bool,
     /// Its probes are numbered: the last one sent, and the last one answered.
@@ -42,8 +43,6 @@ struct Node {
     timed: Option<(Attempt, Time)>,
     is_deferred: bool,
     probe_sent_at: Option<Time>,
-    /// Shards without a leader whose questions came too soon after a probe. They get the next probes, in this order.
-    unasked: VecDeque<ShardId>,
     /// Since when it has been probed without a break, and without an answer.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
@@ -59,9 +58,10 @@ struct Node {
     pace: Pace,
 }
 
-/// A point in what has been sent to one node: the number of the last probe before it.
-#[derive(Clone, Copy)]
-pub(super) struct LastProbe(Attempt);
+/// For the numbers of probes, which wrap round.
+pub(super) fn is_at_or_after(number: Attempt, other: Attempt) -> bool {
+    number.wrapping_sub(other) as i16 >= 0
+}
 
 /// How one node has served this client's pulls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,20 +108,16 @@ impl Nodes {
     }
 
     /// Says whether any task has been waiting for this.
-    pub(super) fn heard(&mut self, address: &Address) -> bool {
+    pub(super) fn heard(&mut self, now: Time, address: &Address) -> bool {
         let node = self.node(address);
+        node.heard_at = now;
         (node.probed_since, node.watched_since) = (None, None);
         (node.failure, node.is_asked) = (None, false);
         std::mem::take(&mut node.missed)
     }
 
-    pub(super) fn last_probe(&self, address: &Address) -> LastProbe {
-        LastProbe(self.get(address).map_or(0, |node| node.probe_sent))
-    }
-
-    /// Whether it has answered a probe that was sent after that one.
-    pub(super) fn has_read(&self, address: &Address, since: LastProbe) -> bool {
-        self.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(since.0) as i16 > 0)
+    pub(super) fn heard_at(&self, address: &Address) -> Time {
+        self.get(address).map_or(Time::default(), |node| node.heard_at)
     }
 
     pub(super) fn connection(&self, address: &Address) -> u32 {
@@ -203,8 +199,11 @@ impl Nodes {
 impl Context {
     pub(super) fn probe_answered(&mut self, address: &Address, number: Attempt) {
         let node = self.nodes.node(address);
-        node.probe_answered = number;
-        if let Some((_, sent)) = node.timed.take_if(|(timed, _)| number.wrapping_sub(*timed) as i16 >= 0) {
+        // A new leader answers an old one again.
+        if is_at_or_after(number, node.probe_answered) || number == node.probe_sent {
+            node.probe_answered = number;
+        }
+        if let Some((_, sent)) = node.timed.take_if(|(timed, _)| is_at_or_after(number, *timed)) {
             self.note_round_trip(self.now - sent);
         }
     }
@@ -257,15 +256,11 @@ impl Context {
 
     /// Sends what a probe sends, without holding a silence against the node. Says whether it was allowed.
     pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) -> bool {
-        let (lacks_leader, node) = (self.lacks_leader(shard), self.nodes.node(address));
+        let node = self.nodes.node(address);
         if !node.may_be_probed(self.now, self.crowd.period(&self.limits)) {
-            if lacks_leader && !node.unasked.contains(&shard) {
-                node.unasked.push_back(shard);
-            }
             return false;
         }
         if !node.owes_answer() || self.budget.borrow(Retry::Probe, &self.limits) {
-            let shard = self.next_unasked(address).unwrap_or(shard);
             self.send_probe(address, shard);
             return true;
         }
@@ -285,34 +280,26 @@ impl Context {
         false
     }
 
-    /// The node has named a new leader. A node that fails takes all its shards with it, so it most likely knows of more.
-    pub(super) fn ask_the_unasked(&mut self, address: &Address) {
-        while let Some(shard) = self.next_unasked(address) {
-            self.send_probe(address, shard);
-        }
+    /// A probe that is sent in any case, since its caller keeps a slower pace of its own. Returns its number.
+    pub(super) fn question(&mut self, address: &Address, shard: ShardId) -> Attempt {
+        self.nodes.node(address).probed_since.get_or_insert(self.now);
+        self.send_probe(address, shard)
     }
 
-    fn next_unasked(&mut self, address: &Address) -> Option<ShardId> {
-        loop {
-            let shard = self.nodes.node(address).unasked.pop_front()?;
-            if self.lacks_leader(shard) {
-                return Some(shard);
-            }
-        }
+    fn send_probe(&mut self, address: &Address, shard: ShardId) -> Attempt {
+        self.nodes.node(address).probe_sent_at = Some(self.now);
+        self.enquire(address, shard)
     }
 
-    fn lacks_leader(&self, shard: ShardId) -> bool {
-        let leader = self.routes.get(&shard).and_then(|route| route.leader.as_ref());
-        leader.is_none_or(|leader| self.nodes.is_doubted(&leader.node))
-    }
-
-    fn send_probe(&mut self, address: &Address, shard: ShardId) {
+    /// Asks who leads, without using up the node's next probe. Returns the question's number among the probes.
+    pub(super) fn enquire(&mut self, address: &Address, shard: ShardId) -> Attempt {
         let node = self.nodes.node(address);
         let number = node.probe_sent.wrapping_add(1);
-        (node.probe_sent, node.probe_sent_at, node.is_asked) = (number, Some(self.now), true);
+        (node.probe_sent, node.is_asked) = (number, true);
         // That one may have been lost, and would make this one's answer look late.
         node.timed.take_if(|(_, sent)| self.now - *sent > self.limits.prompt);
         node.timed.get_or_insert((number, self.now));
         self.send(address, Topic::Probe(shard), number, Op::FindLeader { shard });
+        number
     }
 }

@@ -31,7 +31,7 @@ pub(super) enum Pace {
 }
 
 impl Pace {
-    /// The leader has said that pushes have queued there for so long. It has been serving all that time.
+    /// Pushes have queued for so long at a leader that is in reach.
     pub(super) fn note_queue(&mut self, now: Time, queue_time: Duration, target: Duration) {
         let parts = match *self {
             _ if queue_time <= target => return,

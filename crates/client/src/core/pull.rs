@@ -4,6 +4,8 @@
 //! connection. If it is merely late it is *hedged*, as far as the retry budget allows. That allows more once a probe
 //! has shown the node to be silent, and more again when the silence has lasted.
 //!
+//! In a crowd, a saturated node declines a hedge unless another is worse off, and the next comes only once the wait has tripled.
+//!
 //! Once all replicas have declined, a part [backs off](super::backoff). It then asks for one key as a *trial*, and sends the rest only
 //! to a node that has served that.
 //!
@@ -95,6 +97,8 @@ struct Part {
     attempts: Attempt,
     /// A copy has been declined since the last was sent, so the next is no bet.
     is_answered: bool,
+    /// Until then no copy joins those that are out.
+    hedged_until: Time,
     /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
     pauses: u32,
@@ -155,6 +159,7 @@ impl Pulls {
                 first_asked: None,
                 attempts: 0,
                 is_answered: false,
+                hedged_until: Time::default(),
                 declined: Vec::new(),
                 pauses: 0,
                 paused_until: None,
@@ -323,7 +328,12 @@ impl Pulls {
                 part.forget_copy(cx, at);
                 cx.wake(Task::Pull(serial));
             }
+            Err(Decline::Busy) if at > 0 && cx.crowd.is_large(&cx.limits) => {
+                part.forget_copy(cx, at);
+                cx.wake(Task::Pull(serial));
+            }
             _ => {
+                part.hedged_until = cx.now;
                 let copy = part.forget_copy(cx, at);
                 let (took, usual) = (cx.now - copy.at, self.latency.usual(part.message_bytes));
                 cx.nodes.pull_declined(cx.now, &copy.node, took, usual);
@@ -451,6 +461,7 @@ impl Part {
 
     fn begin_next_slice(&mut self, now: Time) {
         (self.keys, self.answer_bytes) = self.slices.take_next().expect("only called when one is left");
+        self.hedged_until = now;
         (self.message_bytes, self.is_timed, self.landing) = (self.answer_bytes, true, None);
         (self.started, self.paused_until, self.attempts, self.pauses) = (now, None, 0, 0);
         self.copies.clear();
@@ -463,6 +474,10 @@ impl Part {
         while let Some(at) = self.copies.iter().position(|it| it.connection != cx.nodes.connection(&it.node))
         {
             self.forget_copy(cx, at);
+            self.hedged_until = now;
+        }
+        if now < self.hedged_until && !self.copies.is_empty() {
+            return self.hedged_until;
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
@@ -525,6 +540,10 @@ impl Part {
         if let Some(late) = self.copies.last() {
             cx.nodes.pull_was_late(&late.node);
             cx.stats.hedges += 1;
+            if cx.crowd.is_large(&cx.limits) {
+                self.hedged_until =
+                    cx.now + cx.longest_pause().min(2 * (cx.now - self.started)).max(cx.limits.resend);
+            }
         } else if self.attempts > 0 {
             cx.stats.pull_retries += 1;
         }

@@ -56,7 +56,7 @@ impl Pushes {
             if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
                 skipped.push(cx.outage(*shard));
             } else if window.is_full(cx, (!plan.trained.is_empty()).then_some(&earlier))
-                || (!is_late && !plan.trained.is_empty() && window.is_ahead_of_shard())
+                || (!is_late && !plan.trained.is_empty() && window.is_ahead_of_shard(cx))
             {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
@@ -184,6 +184,20 @@ impl Pushes {
     ) {
         let ended = self.windows.get_mut(&shard).map(|window| window.handle_session(cx, attempt, result));
         self.record(cx, shard, ended.unwrap_or_default());
+    }
+
+    pub(super) fn handle_probe(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        probe: (&Address, Attempt),
+        result: &Result<Answer, Decline>,
+    ) {
+        self.windows.get_mut(&shard).into_iter().for_each(|window| window.handle_probe(cx, probe, result));
+    }
+
+    pub(super) fn awaits_turn(&self, cx: &Context) -> bool {
+        self.windows.values().any(|window| window.awaits_turn(cx))
     }
 
     pub(super) fn unanswered(&self, cx: &Context, up_to: CallId) -> Vec<Outage> {

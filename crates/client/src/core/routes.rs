@@ -2,6 +2,9 @@
 //!
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
+//!
+//! A follower that has been asked who leads answers again if it comes to lead. So a request that waits asks each follower once, and
+//! hears of an election at once. Only as far as the [crowd](super::crowd) allows does it also keep asking, in case that news is lost.
 
 use std::time::Duration;
 
@@ -19,8 +22,6 @@ use crate::Outage;
 const MAX_DECLINES: usize = 8;
 /// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
 const MAX_SEARCH_BACKOFFS: u32 = 4;
-/// While a leader that had a queue is gone or owes an answer. The crowd that made the queue is asking too.
-const QUESTIONS_PER_QUEUE_BACKOFF: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -29,10 +30,9 @@ pub(super) struct Route {
     pub is_unverified: bool,
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
-    /// How long pushes wait at the leader, by its own word. Its heir is sent them all, and so inherits this.
-    pub queue_time: Duration,
-    pub queue_told_at: Time,
-    pub next_search: Time,
+    next_search: Time,
+    /// The followers that will say so if they come to lead.
+    heirs: Vec<Heir>,
     pub leader: Option<LeaderHint>,
     /// The last other node to name that leader, and when.
     named_by: Option<(Address, Time)>,
@@ -40,6 +40,12 @@ pub(super) struct Route {
     lost_since: Option<Time>,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
+}
+
+struct Heir {
+    node: Address,
+    connection: u32,
+    asked_at: Time,
 }
 
 /// How a request gets to a leader.
@@ -132,8 +138,8 @@ impl Context {
         } else {
             route.named_by.take_if(|(node, _)| node == from);
         }
-        if leads == Some(true) {
-            self.learn_queue_time(shard, &response.result);
+        if response.leader.as_ref().is_some_and(|hint| hint.node == *from) {
+            route.heirs.retain(|heir| heir.node != *from);
         }
         let changed = leads.is_some() && !is_same;
         if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
@@ -211,7 +217,7 @@ impl Context {
     /// that stands is not enough: behind a slow link or a busy node, another way only adds copies.
     pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
         let leader = self.route(shard).leader.clone()?;
-        if !self.is_silent(&leader.node, shard, self.limits.silence + self.queue_backoff(shard)) {
+        if !self.is_silent(&leader.node, shard, self.leader_patience()) {
             self.route(shard).lost_since = None;
             return Some(Way { leader, relay: None });
         }
@@ -223,9 +229,33 @@ impl Context {
         if named_at < lost_since + patience || self.is_silent(&member, shard, patience) {
             return None;
         }
-        // Only the leader could say when its queue has gone.
-        self.limit_queue_time(shard, Duration::ZERO);
         Some(Way { leader, relay: Some(member) })
+    }
+
+    /// For how long a leader may ignore a probe before it is searched for. Among many clients, it is most likely just busy.
+    pub(super) fn leader_patience(&self) -> Duration {
+        self.limits.silence.max(self.crowd.turn(&self.limits))
+    }
+
+    /// Asks each follower to say so if it comes to lead, unless it has been asked within `memory`, or before it fell silent.
+    pub(super) fn ask_heirs(&mut self, shard: ShardId, memory: Duration) {
+        let (mut nodes, mut heirs) = (self.replicas(shard), std::mem::take(&mut self.route(shard).heirs));
+        heirs.retain(|it| {
+            nodes.contains(&it.node)
+                && it.connection == self.nodes.connection(&it.node)
+                && (self.now - it.asked_at < memory || self.nodes.is_doubted(&it.node))
+        });
+        let leader = self.route(shard).leader.as_ref().map(|it| it.node.clone());
+        nodes.retain(|node| {
+            Some(node) != leader.as_ref()
+                && self.nodes.failure(node).is_none()
+                && heirs.iter().all(|it| it.node != *node)
+        });
+        for node in nodes {
+            self.enquire(&node, shard);
+            heirs.push(Heir { connection: self.nodes.connection(&node), node, asked_at: self.now });
+        }
+        self.route(shard).heirs = heirs;
     }
 
     /// Probes the leader and asks another replica who leads, for a request that has waited since `since`.
@@ -235,13 +265,16 @@ impl Context {
         let (next_search, leader) = (route.next_search, route.leader.as_ref().map(|it| it.node.clone()));
         // Only a leader that is connected has earned a long pause.
         let is_gone = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_some());
-        let brief_backoff = self.queue_backoff(shard) / QUESTIONS_PER_QUEUE_BACKOFF;
-        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff.max(brief_backoff)) {
+        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff) {
             return next_search;
         }
         // A leader that answers probes is most likely just busy, and hundreds may be. Questions would add to that.
         let is_there = leader.as_ref().is_some_and(|leader| !self.nodes.is_doubted(leader));
         let is_overdue = now - since >= 2 * self.limits.push_late;
+        // Among few clients it keeps asking anyway, at a pace that it sets for each node.
+        if self.crowd.is_large(&self.limits) || now - since >= self.limits.resend {
+            self.ask_heirs(shard, self.longest_pause().max(self.crowd.turn(&self.limits)));
+        }
         let mut others = self.replicas(shard);
         others.retain(|node| {
             Some(node) != leader.as_ref() && !self.is_silent(node, shard, self.limits.silence)
@@ -264,7 +297,6 @@ impl Context {
             let stretched = ((now - since).saturating_sub(self.limits.resend) / 2).min(longest);
             period = period.max(stretched);
         }
-        period = period.max(if is_there { self.queue_backoff(shard) } else { brief_backoff });
         self.route(shard).next_search = now + period;
         now + period
     }
@@ -300,7 +332,11 @@ impl Context {
         let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
         let describe = |node: &Address| {
             let decline = declines.iter().find(|(from, ..)| from == node);
-            let decline = decline.filter(|(_, at, _)| self.now - *at <= 2 * self.limits.outage);
+            // An heir is seldom asked again, so its answer stands.
+            let heir = self.routes.get(&shard).and_then(|it| it.heirs.iter().find(|it| it.node == *node));
+            let decline = decline.filter(|(_, at, _)| {
+                self.now - *at <= 2 * self.limits.outage || heir.is_some_and(|it| it.asked_at <= *at)
+            });
             match (self.nodes.failure(node), decline) {
                 (Some(failure), _) => format!("{node}: {failure}"),
                 (None, Some((.., decline))) => format!("{node}: {decline}"),

@@ -9,7 +9,10 @@
 //! Small parts that wait behind it join its offer, so the longer the backlog, the fewer messages each costs. They do so
 //! after a failure too: a repeated offer keeps its place in the leader's line, so a smaller one would wait out the turn of the larger.
 //!
-//! Time alone starts no attempt: the node must be known to have read the last one. Otherwise copies would fill a slow link.
+//! A standing grant is a share among the few that have just pushed, so it expires. Otherwise thousands would each keep one, and
+//! send whole parts to a leader that has slowed down. Those would lie in its sockets, and cost it more the longer they did.
+//!
+//! Time alone starts no attempt: see [`super::overdue`].
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,7 +25,7 @@ use super::backoff::Backoff;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Calls;
-use super::nodes::LastProbe;
+use super::overdue::Overdue;
 use super::pace::Pace;
 use super::recovered::Recovered;
 use super::routes::Way;
@@ -31,15 +34,13 @@ use crate::plan::Payload;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
 const PART_OVERHEAD_BYTES: usize = 256;
-/// Until a leader has said how much to send. Thousands of workers may begin at once.
-const FIRST_CREDIT_BYTES: usize = 16 << 10;
 /// Parts join an offer while it stays within this.
 const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 /// An offer is one turn at the leader. If that is too short of room to grant even one part unasked, turns of a whole
 /// window would serve each worker in rare bursts.
 const SHORT_TURN_PARTS: usize = 4;
-/// The wait before a resend doubles at most this often.
-const MAX_RESEND_DOUBLINGS: u32 = 2;
+/// A push outwaits its timeout for at most so many [turns](super::crowd::Crowd::turn), since a line may also stand still.
+const MAX_AWAITED_TURNS: u32 = 4;
 
 #[derive(Clone)]
 pub(super) struct Part {
@@ -83,23 +84,14 @@ enum Offer {
     Granted(usize),
 }
 
-/// Where and when an attempt began.
+/// Where an attempt went.
 struct Flight {
     way: Way,
     is_detour: bool,
     /// It began with a copy, and has made no progress. If it breaks off too, the next one only tests the way.
     is_repeat: bool,
     connection: u32,
-    at: Time,
-    /// None until the oldest part is late.
-    delivery: Option<Delivery>,
-}
-
-/// Whether the node has read the oldest part.
-#[derive(Clone, Copy)]
-enum Delivery {
-    Awaited(LastProbe),
-    Seen(Time),
+    overdue: Overdue,
 }
 
 pub(super) struct Window {
@@ -112,10 +104,11 @@ pub(super) struct Window {
     pace: Pace,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
-    /// The longest that any part has lately been the oldest.
-    longest_wait: Duration,
-    /// A later part has been answered before the oldest. So the answer to that is lost, and not late.
-    is_overtaken: bool,
+    /// What has been done about that wait.
+    has_probed: bool,
+    has_asked_heirs: bool,
+    /// The last part to be answered waited for as long as an election takes, so another such wait suggests none.
+    was_late: bool,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
@@ -126,8 +119,8 @@ pub(super) struct Window {
     /// How many of the first parts have been sent in this attempt, and their size.
     in_flight: usize,
     in_flight_bytes: usize,
-    /// How much the leader last allowed.
-    credit_bytes: usize,
+    /// How much the leader last allowed, once it has said so.
+    credit_bytes: Option<usize>,
     offer: Offer,
     /// Attempts that have failed since the last progress. After one, a single part or an offer tests the way.
     failures: u32,
@@ -182,29 +175,10 @@ impl Flight {
 
     /// Whether its relay has long left the oldest part unread, while another has answered every probe. A node with a
     /// growing backlog is never silent, since it keeps answering old requests.
-    fn has_quicker_detour(&self, cx: &Context, waiting_since: Time, now: &Way) -> bool {
-        matches!(self.delivery, Some(Delivery::Awaited(_)))
-            && cx.now >= self.at.max(waiting_since) + cx.limits.resend
+    fn has_quicker_detour(&self, cx: &Context, now: &Way) -> bool {
+        self.overdue.is_unread_for(cx.now, cx.limits.resend / 2)
             && now.relay != self.way.relay
             && !cx.nodes.owes_answer(now.first_stop())
-    }
-
-    /// Called while the oldest part is late, before each probe.
-    fn watch_delivery(&mut self, cx: &Context) {
-        let node = self.way.first_stop();
-        match self.delivery {
-            None => self.delivery = Some(Delivery::Awaited(cx.nodes.last_probe(node))),
-            Some(Delivery::Awaited(probe)) if cx.nodes.has_read(node, probe) => {
-                self.delivery = Some(Delivery::Seen(cx.now));
-            }
-            Some(_) => {}
-        }
-    }
-
-    /// A part that was long on its way still leaves its shard half of the time to answer.
-    fn is_lost(&self, now: Time, waiting_since: Time, patience: Duration) -> bool {
-        matches!(self.delivery, Some(Delivery::Seen(at)) if now >= at + patience / 2)
-            && now >= self.at.max(waiting_since) + patience
     }
 }
 
@@ -217,15 +191,16 @@ impl Window {
             bytes: 0,
             pace: Pace::default(),
             waiting_since: Time::default(),
-            longest_wait: Duration::ZERO,
-            is_overtaken: false,
+            has_probed: false,
+            has_asked_heirs: false,
+            was_late: false,
             is_slow: false,
             busy_since: None,
             attempt: 0,
             flight: None,
             in_flight: 0,
             in_flight_bytes: 0,
-            credit_bytes: FIRST_CREDIT_BYTES,
+            credit_bytes: None,
             offer: Offer::None,
             failures: 0,
             backoff: Backoff::default(),
@@ -273,8 +248,25 @@ impl Window {
     }
 
     /// See [`super::pace`].
-    pub(super) fn is_ahead_of_shard(&self) -> bool {
+    pub(super) fn is_ahead_of_shard(&mut self, cx: &Context) -> bool {
+        if let Some(flight) = self.flight_in_reach(cx) {
+            let queue_time = flight.overdue.queue_time(cx.nodes.heard_at(flight.way.first_stop()));
+            self.pace.note_queue(cx.now, queue_time, cx.limits.push_target);
+        }
         self.pace.holds_back(self.parts.len())
+    }
+
+    /// The attempt, unless the node that has it is silent.
+    fn flight_in_reach(&self, cx: &Context) -> Option<&Flight> {
+        self.flight
+            .as_ref()
+            .filter(|it| !cx.nodes.is_silent(cx.now, it.way.first_stop(), cx.leader_patience()))
+    }
+
+    /// See [`super::Core::awaits_turn`].
+    pub(super) fn awaits_turn(&self, cx: &Context) -> bool {
+        (self.flight_in_reach(cx).is_some() || self.busy_since.is_some())
+            && cx.now - self.waiting_since < cx.crowd.turn(&cx.limits) * MAX_AWAITED_TURNS
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
@@ -287,6 +279,9 @@ impl Window {
 
     pub(super) fn add(&mut self, cx: &mut Context, part: Part) {
         if self.parts.is_empty() {
+            if cx.now - self.waiting_since > cx.limits.credit_lifetime {
+                self.limit_credit(cx.crowd.idle_credit_bytes(&cx.limits));
+            }
             self.waiting_since = cx.now;
         }
         self.bytes += part.cost_bytes();
@@ -297,7 +292,6 @@ impl Window {
 
     pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
-        self.pace.note_queue(cx.now, cx.queue_time(self.shard), cx.limits.push_target);
         let Some(way) = cx.way_to_leader(self.shard) else {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };
@@ -305,47 +299,54 @@ impl Window {
             // An entry node may answer probes while its way to the leader is choked, and it adds to a narrow link's load.
             let is_held_up = match flight.is_detour {
                 true => {
-                    self.in_flight_bytes <= cx.limits.max_relayed_bytes
-                        && flight.has_quicker_detour(cx, self.waiting_since, &way)
+                    self.in_flight_bytes <= cx.limits.max_relayed_bytes && flight.has_quicker_detour(cx, &way)
                 }
                 false => flight.way.relay.is_some() && cx.now - self.parts[0].admitted >= cx.relay_patience(),
             };
             if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_attempt();
-            } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
+            } else if flight.overdue.is_lost() {
                 self.failures += 1;
                 self.new_attempt();
             }
         }
-        if let Some(until) = self.backoff.wait(cx) {
-            // Nothing else would tell a client that only pushes of a new leader.
-            let is_long = until - cx.now > cx.limits.resend;
-            let search = is_long.then(|| cx.search_leader(self.shard, self.waiting_since));
-            return Some(search.map_or(until, |at| at.min(until)));
-        }
-        self.send(cx, way);
-        let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits);
-        if cx.now < late_at {
-            return Some(late_at);
-        }
-        if let Some(flight) = &mut self.flight {
-            flight.watch_delivery(cx);
-            flight.way.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
-        }
-        // A lost attempt is noticed on time, however rare the questions have become.
-        let look_at = cx.now + cx.limits.max_backoff + cx.queue_backoff(self.shard);
-        Some(cx.search_leader(self.shard, self.waiting_since).min(look_at))
+        let next = self.backoff.wait(cx).unwrap_or_else(|| {
+            self.send(cx, way);
+            self.watch_flight(cx)
+        });
+        Some(self.watch_for_election(cx).map_or(next, |at| at.min(next)))
     }
 
-    /// How long a part that the node has read may go unanswered. An overloaded shard is slow with every answer, and
-    /// copies would only make it slower.
-    fn patience(&self, cx: &Context) -> Duration {
-        let doubled = |times: u32| cx.limits.resend * (1 << times.min(MAX_RESEND_DOUBLINGS));
-        let longest = doubled(if self.is_overtaken { 0 } else { MAX_RESEND_DOUBLINGS });
-        (3 * self.longest_wait).max(doubled(self.failures)).min(longest)
-            + 2 * cx.queue_time(self.shard)
-            + cx.crowd.resend_period(&cx.limits)
+    /// Has the heirs speak up once an election could be over. Returns when that is, unless it has been done.
+    fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
+        let ask_at = self.waiting_since + cx.limits.resend / 2;
+        if cx.now >= ask_at && !std::mem::replace(&mut self.has_asked_heirs, true) {
+            // An heir tells those first who have asked last.
+            cx.ask_heirs(self.shard, if self.was_late { Duration::MAX } else { cx.longest_pause() });
+        }
+        (!self.has_asked_heirs).then_some(ask_at)
+    }
+
+    /// Finds out whether the node that has the oldest part still runs, and still has it. Returns when to look again.
+    fn watch_flight(&mut self, cx: &mut Context) -> Time {
+        let flight = self.flight.as_mut().expect("`send` has made one");
+        let (node, is_relayed) = (flight.way.first_stop(), flight.way.relay.is_some());
+        let next = flight.overdue.drive(cx, node, self.shard);
+        let turn = if is_relayed { Duration::ZERO } else { cx.crowd.turn(&cx.limits) };
+        let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits).max(turn);
+        if cx.now < late_at {
+            return next.min(late_at);
+        }
+        if !std::mem::replace(&mut self.has_probed, true) || is_relayed {
+            cx.probe(node, self.shard);
+        }
+        match (flight.is_detour, is_relayed) {
+            (true, _) => next.min(cx.search_leader(self.shard, self.waiting_since)),
+            (false, true) => next.min(cx.now + cx.limits.max_backoff / 4),
+            _ if cx.nodes.is_doubted(node) => next.min(cx.now + cx.leader_patience()),
+            _ => next,
+        }
     }
 
     /// The entry node for the next part. Whatever has gone wrong is retried directly.
@@ -391,7 +392,10 @@ impl Window {
             }
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
-                let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
+                let credit_bytes = self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes);
+                // Behind a part that is overdue, others would only fill the log of a leader that has stalled.
+                let is_moving = self.failures == 0 && cx.now - self.waiting_since < cx.limits.resend;
+                let limit_bytes = if is_moving { cx.limits.in_flight_bytes } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0
                         || self.in_flight_bytes < limit_bytes
@@ -399,14 +403,14 @@ impl Window {
                     && (part.entry.is_some() || part.batch.len() < too_large_bytes)
                 {
                     let claims = cx.route(shard).claims.list();
-                    let fits = self.in_flight_bytes + part.cost_bytes() <= self.credit_bytes;
+                    let fits = self.in_flight_bytes + part.cost_bytes() <= credit_bytes;
                     match self.offer {
                         Offer::Granted(parts) if parts > 1 => self.offer = Offer::Granted(parts - 1),
                         Offer::Granted(_) => self.offer = Offer::None,
                         _ if fits => self.offer = Offer::None,
                         Offer::None if self.in_flight == 0 => {
                             let serial = part.serial;
-                            let is_short = self.credit_bytes < part.cost_bytes();
+                            let is_short = credit_bytes < part.cost_bytes();
                             // It names the last part, so that the leader keeps the rows of the whole backlog alive.
                             let unsent = self.parts.iter().rev().take_while(|it| it.sent.is_none()).count();
                             let sequence = *next_sequence + unsent as u64 - 1;
@@ -450,7 +454,8 @@ impl Window {
         match &mut self.flight {
             Some(flight) => (flight.way.relay, flight.connection) = (way.relay, connection),
             none => {
-                *none = Some(Flight { way, is_detour, is_repeat, connection, at: cx.now, delivery: None })
+                let overdue = Overdue::new(cx, self.failures);
+                *none = Some(Flight { way, is_detour, is_repeat, connection, overdue });
             }
         }
     }
@@ -470,21 +475,21 @@ impl Window {
             Ok(Answer::Granted { credit_bytes }) => {
                 if let (0, Offer::Made(parts)) = (at, self.offer) {
                     (self.offer, self.credit_bytes, self.busy_since) =
-                        (Offer::Granted(parts), credit_bytes as usize, None);
-                    self.flight.iter_mut().for_each(|flight| (flight.at, flight.delivery) = (cx.now, None));
+                        (Offer::Granted(parts), Some(credit_bytes as usize), None);
+                    self.wait_anew(cx);
                 }
                 Ended::new()
             }
             Ok(Answer::OfferAgain) => {
                 if let (0, Offer::Made(_)) = (at, self.offer) {
                     self.offer = Offer::None;
-                    self.flight.iter_mut().for_each(|flight| (flight.at, flight.delivery) = (cx.now, None));
+                    self.wait_anew(cx);
                 }
                 Ended::new()
             }
             Ok(_) if self.parts[at].sent.is_none() => Ended::new(),
             Ok(Answer::Saved { claim, credit_bytes }) => {
-                self.credit_bytes = credit_bytes as usize;
+                self.credit_bytes = Some(credit_bytes as usize);
                 let (part, serial) = (self.take(cx, at), cx.serial());
                 cx.note_round_trip(cx.now - part.admitted);
                 let first_sent = part.sent.map_or(0, |sent| sent.serial);
@@ -506,6 +511,24 @@ impl Window {
                 self.declined(cx, attempt)
             }
             _ => self.declined(cx, attempt),
+        }
+    }
+
+    pub(super) fn handle_probe(
+        &mut self,
+        cx: &mut Context,
+        (node, number): (&Address, Attempt),
+        result: &Result<Answer, Decline>,
+    ) {
+        if let Some(flight) = self.flight.as_mut().filter(|flight| flight.way.first_stop() == node) {
+            let wait = if let Ok(Answer::Backlog { wait }) = result { *wait } else { Duration::ZERO };
+            flight.overdue.hear(cx, number, wait);
+            self.pace.note_queue(cx.now, wait, cx.limits.push_target);
+            // The followers may know what holds the push up, and a call that times out should say so.
+            if self.has_asked_heirs && !cx.crowd.is_large(&cx.limits) {
+                cx.ask_heirs(self.shard, 2 * cx.limits.outage);
+            }
+            cx.wake(Task::Window(self.shard));
         }
     }
 
@@ -582,7 +605,7 @@ impl Window {
         if attempt == self.attempt {
             self.backoff.declined(cx, self.failures, self.waiting_since);
             if self.failures > 0 {
-                self.credit_bytes = self.credit_bytes.min(FIRST_CREDIT_BYTES);
+                self.limit_credit(cx.limits.first_credit_bytes);
             }
             self.failures += 1;
             self.new_attempt();
@@ -595,16 +618,20 @@ impl Window {
     fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
-        let pause = (cx.now - since).min(cx.max_queue_backoff()).max(cx.crowd.period(&cx.limits));
-        self.credit_bytes = 0;
+        let pause = (cx.now - since).min(cx.longest_pause()).max(cx.crowd.period(&cx.limits));
+        self.credit_bytes = Some(0);
         self.backoff.prolong_to(cx.jittered(pause));
         ended
     }
 
     /// It may have room. But all its clients turn to it at once, and it has granted them nothing yet.
     pub(super) fn meet_new_leader(&mut self, cx: &Context) {
-        (self.busy_since, self.credit_bytes) = (None, FIRST_CREDIT_BYTES);
+        (self.busy_since, self.credit_bytes) = (None, None);
         self.backoff.end_by(cx.now + cx.limits.max_backoff);
+    }
+
+    fn limit_credit(&mut self, most_bytes: usize) {
+        self.credit_bytes = self.credit_bytes.map(|bytes| bytes.min(most_bytes));
     }
 
     fn new_attempt(&mut self) {
@@ -616,15 +643,19 @@ impl Window {
         if self.failures > 1 {
             cx.note_recovery();
         }
-        self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
+        (self.was_late, self.has_probed) = (std::mem::take(&mut self.has_asked_heirs), false);
         (self.waiting_since, self.failures, self.busy_since) = (cx.now, 0, None);
-        self.flight.iter_mut().for_each(|flight| (flight.delivery, flight.is_repeat) = (None, false));
+        self.flight.iter_mut().for_each(|flight| flight.is_repeat = false);
+        self.wait_anew(cx);
+    }
+
+    fn wait_anew(&mut self, cx: &Context) {
+        self.flight.iter_mut().for_each(|flight| flight.overdue = Overdue::new(cx, self.failures));
     }
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         self.pace.note_answer(cx.now, cx.now - part.admitted, part.depth, cx.limits.push_target);
-        self.is_overtaken = at > 0;
         self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
@@ -636,10 +667,6 @@ impl Window {
         if at == 0 {
             self.offer = Offer::None;
             self.progress(cx);
-            cx.limit_queue_time(
-                self.shard,
-                if self.parts.is_empty() { Duration::ZERO } else { cx.now - part.admitted },
-            );
         }
         if self.parts.is_empty() {
             self.new_attempt();

@@ -26,6 +26,8 @@ use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Qu
 
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
+/// After so long, shards that fail have been found unavailable, and a waiter looks a tenth as often.
+const LONG_WAIT: Duration = Duration::from_secs(4);
 /// More connections than this are woken by a task of the runtime.
 const MAX_DIRECT_WAKES: usize = 16;
 /// How long a pull that may skip shards waits for the catalog to say whether a restore has replaced a table that is gone.
@@ -314,7 +316,7 @@ impl Driver {
         }
     }
 
-    /// Runs `check` until it gives a result. It is told when the time is up, and must give one then.
+    /// Runs `check` until it gives a result. It is told when the time is up, and as a rule gives one then.
     pub(super) async fn wait_until<T>(
         self: &Arc<Self>,
         limit: Duration,
@@ -327,7 +329,8 @@ impl Driver {
             if let Some(result) = self.act(|state, now| check(state, now, left.is_zero()))? {
                 return result;
             }
-            let _ = timeout(left.min(RECHECK), changed).await;
+            let recheck = if started.elapsed() < LONG_WAIT { RECHECK } else { 10 * RECHECK };
+            let _ = timeout(if left.is_zero() { recheck } else { left.min(recheck) }, changed).await;
         }
     }
 

@@ -425,6 +425,8 @@ impl Client {
             Ok((ack, skipped))
         };
         let admit_if_open = |state: &mut State, now, is_late: bool| {
+            // A crowd's turns take longer than a timeout. If each worker gave up and pulled on, little would be saved.
+            let is_late = is_late && (skip_when_late != Skip::Nothing || !state.core.awaits_turn(now));
             let result = if state.is_closing { Err(Error::Closed) } else { admit(state, now, is_late) };
             Some(result).filter(|it| is_late || !matches!(it, Err(Error::Unavailable(_))))
         };

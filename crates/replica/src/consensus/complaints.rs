@@ -22,6 +22,8 @@ pub(crate) struct Complaints {
     upheld: Option<(u64, Time)>,
     /// The term whose leader has seemed slow without a break, and since when.
     suspected: Option<(u64, Time)>,
+    /// The term whose leader was last judged, and its [balance](Self::weigh).
+    balance: Option<(u64, Duration)>,
 }
 
 impl Complaints {
@@ -29,6 +31,14 @@ impl Complaints {
     pub(crate) fn suspect(&mut self, now: Time, term: u64, is_slow: bool) -> Duration {
         self.suspected.take_if(|(suspected, _)| !is_slow || *suspected != term);
         if is_slow { now - self.suspected.get_or_insert((term, now)).1 } else { Duration::ZERO }
+    }
+
+    /// At each tick. Returns for how much longer the leader of this term has lately seemed slow than not, up to `most`.
+    pub(crate) fn weigh(&mut self, tick: Duration, term: u64, is_slow: bool, most: Duration) -> Duration {
+        let before = self.balance.filter(|(judged, _)| *judged == term).map_or(Duration::ZERO, |(_, it)| it);
+        let balance = if is_slow { most.min(before + tick) } else { before.saturating_sub(tick) };
+        self.balance = Some((term, balance));
+        balance
     }
 
     /// If a majority of the voters now make this complaint, returns the least delay that they name.

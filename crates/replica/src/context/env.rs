@@ -43,10 +43,17 @@ pub(crate) struct Env {
     pub(crate) all_change_bytes: usize,
     /// How many replicas share those.
     pub(crate) replicas: usize,
+    /// Those that are connected, and may push.
+    pub(crate) clients: u32,
     pub(crate) arrivals: crate::push::Arrivals,
 }
 
 impl Env {
+    /// What an election would cost the node, if it has so many clients that this matters.
+    pub(crate) fn crowd_time(&self) -> Option<std::time::Duration> {
+        Some(self.limits.time_per_client * self.clients).filter(|time| *time >= self.limits.slow_span)
+    }
+
     pub(crate) fn new(address: Address, limits: Limits, now: Time) -> Self {
         let claim_keys = ClaimKeys::default();
         Self {
@@ -65,6 +72,7 @@ impl Env {
             stopping: false,
             saving: false,
             replicas: 0,
+            clients: 0,
             arrivals: Default::default(),
         }
     }

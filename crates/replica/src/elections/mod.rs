@@ -198,11 +198,15 @@ impl Elections {
         voters.unelectable = is_left_behind.then_some(view.meta.id);
         let delay = voters.slow_leader(leader);
         let suspected = self.complaints.suspect(view.env.now, view.meta.term, delay.is_some());
-        let (delay, limits) = (delay?, &view.env.limits);
+        let (limits, crowd_time) = (&view.env.limits, view.env.crowd_time().unwrap_or_default());
+        let balance = self.complaints.weigh(limits.tick, view.meta.term, delay.is_some(), 2 * crowd_time);
+        let delay = delay?;
         let is_clear = voters.is_judged_by_cpu(leader) || !voters.are_mostly_slow();
         let wait = self.patience.of_predecessor(limits).max(limits.slow_span * if is_clear { 0 } else { 4 });
         let heir_spans = if self.may_beat_heir(view, &voters, leader) { HEIR_SPANS } else { 0 };
-        if suspected < wait + limits.slow_span * heir_spans {
+        // An heir with no time to spare must first take in the whole crowd, and under overload each node lags in its turn.
+        let is_too_dear = delays.own().is_saturated && balance < crowd_time;
+        if suspected < wait + limits.slow_span * heir_spans || is_too_dear {
             return None;
         }
         let is_unled = |voter: &&Member| voter.id != leader && view.prospects_of(voter.id).is_unled;

@@ -8,6 +8,9 @@
 //!
 //! Room that is kept for a client that has died or frozen is wasted until the grant lapses. So if that leaves the log without
 //! granted pushes, all who have waited for as long must offer again. Those who do keep their places, and the others go at once.
+//!
+//! A saturated node is itself late to read what it has granted. If it took that for dead clients, it would grant more and ask
+//! the whole line again, and so be later still. So its grants hardly age.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +36,9 @@ const SEVERAL_GRANTS: usize = 8;
 const OVERDUE_AFTER: Duration = Duration::from_secs(8);
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
+
+/// Grants age so many times more slowly at a saturated node. They lapse in the end, since other shards may be what keeps it busy.
+const SATURATED_SLOWDOWN: u32 = 16;
 
 /// Who is served in turn. Commands that belong to no session share one turn.
 pub(crate) type Pusher = Option<SessionId>;
@@ -220,6 +226,10 @@ impl<A: Copy, R> Inbox<A, R> {
         self.offers.pop().map(|waiting| waiting.offer)
     }
 
+    pub(crate) fn has_grants(&self) -> bool {
+        !self.grants.is_empty()
+    }
+
     /// Whether several granted pushes are still to come, and at least so many bytes.
     pub(crate) fn awaits(&self, bytes: usize) -> bool {
         self.grants.len() >= SEVERAL_GRANTS && self.grants.values().map(|it| it.bytes).sum::<usize>() >= bytes
@@ -252,6 +262,12 @@ impl<A: Copy, R> Inbox<A, R> {
         let pair_bytes = (2 * push_bytes).clamp(MIN_CREDIT_BYTES, MAX_PAIR_BYTES);
         let least_bytes = if self.requests.bytes() > bounds.half_bytes() / 2 { 0 } else { pair_bytes };
         share_bytes.max(least_bytes.min(bounds.half_bytes() / 8)).min(bounds.half_bytes()) as u64
+    }
+
+    /// The node has had no time to spare for so long.
+    pub(crate) fn excuse(&mut self, span: Duration) {
+        let excused = span - span / SATURATED_SLOWDOWN;
+        self.grants.values_mut().for_each(|grant| grant.until = grant.until + excused);
     }
 
     /// A push that comes after its grant has lapsed counts as unasked.

@@ -203,7 +203,7 @@ impl Replica {
         self.machine.tick(&cx.limits);
         let log_rate = self.log_rate(cx);
         if let Some(leader) = &mut self.leader {
-            leader.tick(cx);
+            leader.tick(cx, cx.delays.own().is_saturated);
             leader.throttle_pushes(view!(self, cx), log_rate);
         }
         if self.engine.leader().is_some() {

@@ -45,7 +45,19 @@ impl Replica {
         if cx.stopping || self.shard == ShardId::CATALOG || !self.stage.is_joined() {
             return None;
         }
-        self.reads.permit(&self.view(cx), || self.leader_for_clients(cx))
+        self.reads.permit(&self.view(cx), self.takes_hedges(cx), || self.leader_for_clients(cx))
+    }
+
+    /// Not if a crowd saturates this node, and no other voter is silent or slow. All pulls are then late, and hedges would double them.
+    pub(crate) fn takes_hedges(&self, cx: &Context) -> bool {
+        if cx.crowd_time().is_none() || !cx.delays.own().is_saturated {
+            return true;
+        }
+        let (view, voters) = (self.view(cx), self.view(cx).voters(&cx.delays));
+        view.other_voters().any(|voter| {
+            cx.delays.of(cx.now, &voter.node).is_none_or(|it| it.silence >= cx.election_timeout())
+                || voters.is_slow_by_itself(voter.id)
+        })
     }
 
     pub(crate) fn note_permitted_pulls(&mut self, cx: &mut Context, pulls: u64, rows: u64) {
@@ -441,9 +453,12 @@ impl Replica {
         self.is_leader() && !self.engine.has_committed_in_term()
     }
 
-    /// The longest that anybody in line has waited for room in the log, if there is a line.
+    /// The longest that any request has waited at this leader. A client whose push is older concludes that it is lost.
     fn queue_time(&self, cx: &Context) -> Option<Duration> {
-        let arrived = self.leader.as_ref()?.oldest_in_line()?;
-        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - arrived)
+        let leader = self.leader.as_ref()?;
+        let wait = cx.now - leader.oldest_arrival()?;
+        // A longer wait makes workers slow down. But a log that stalls without a line is an outage, which they ride out.
+        let has_line = leader.has_line() && self.is_in_office() && !self.has_admissible(cx);
+        Some(if has_line { wait } else { wait.min(cx.limits.push_patience) })
     }
 }

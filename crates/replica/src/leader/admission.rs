@@ -24,6 +24,9 @@ use crate::view::View;
 /// A saturated node awaits so many times [`crate::Limits::working_push_bytes`] of granted pushes: some ten milliseconds of work.
 const AWAITED_FACTOR: usize = 4;
 
+/// That is for each so many of its replicas, of which it leads about one.
+const REPLICAS_PER_SHARE: usize = 4;
+
 /// A request has left the line.
 pub(crate) struct Admission {
     pub(crate) asker: Asker,
@@ -47,7 +50,7 @@ impl Leader {
             self.note_waiting(view, asker, opening);
         }
         proposal.tag().into_iter().for_each(|tag| self.aging.arrived(tag));
-        let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal));
+        let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal, view.env.now));
         if fits_in_log && self.inbox.take_in(view.env.now, request, inbox_bounds(view.env), reserve) {
             return Ok(());
         }
@@ -105,6 +108,8 @@ impl Leader {
         is_saturated: bool,
     ) -> Option<(Asker, Answer)> {
         let enough_bytes = view.env.limits.working_push_bytes * view.env.threads_per_shard() * AWAITED_FACTOR;
+        // A node with more shards has no more time to read.
+        let enough_bytes = enough_bytes / view.env.replicas.div_ceil(REPLICAS_PER_SHARE).max(1);
         if view.is_log_full() || (is_saturated && self.inbox.awaits(enough_bytes)) {
             return None;
         }
@@ -202,7 +207,8 @@ impl Leader {
             self.next = Some(next);
             return None;
         };
-        let (Next { asker, proposal, loan: _loan, crowding, ignored_by, .. }, mut logged) = (next, None);
+        let (Next { asker, proposal, loan: _loan, arrived, crowding, ignored_by, .. }, mut logged) =
+            (next, None);
         let (tag, attempt, saves) = (proposal.tag(), proposal.attempt(), proposal.saves());
         let entry = match in_epoch.and_then(|()| self.let_writers_in(view, asker, &proposal)) {
             Ok(true) => self.vet(view, out, asker, proposal, fit).map_err(Err),
@@ -238,6 +244,7 @@ impl Leader {
                 shows,
                 needs_all,
                 cost_bytes,
+                arrived,
                 admitted: now,
                 _loan,
             });
@@ -252,7 +259,7 @@ impl Leader {
     }
 
     fn take_next(&mut self, now: Time) -> Option<Next> {
-        let popped = |((asker, proposal), loan)| Next::new(asker, proposal, loan, now);
+        let popped = |(request, loan)| Next::new(request, loan, now);
         self.next.take().or_else(|| self.inbox.pop().map(popped))
     }
 

@@ -64,7 +64,7 @@ impl Leader {
         let (offerers, requests) = self.inbox.close();
         (self.unanswered.iter().map(|pending| pending.asker))
             .chain(self.next.map(|next| next.asker))
-            .chain(requests.into_iter().map(|(asker, _)| asker))
+            .chain(requests.into_iter().map(|(asker, ..)| asker))
             .chain(offerers)
             .collect()
     }

@@ -59,7 +59,7 @@ impl Leader {
         [
             view.has_disk_trouble().then(|| obstacle(Impasse::Disk, (0, 0))),
             view.is_log_full().then(|| obstacle(Impasse::Log, (0, 0))),
-            self.oldest_work(view, reserve, is_in_office).map(|reached| Obstacle {
+            self.oldest_work(view, reserve, is_in_office, voters).map(|reached| Obstacle {
                 allowance: self.allowance(view, voters),
                 ..obstacle(Impasse::Entries, reached)
             }),
@@ -73,7 +73,13 @@ impl Leader {
 
     /// The first entry that is still to be applied or answered, and how far a majority have got towards committing it.
     /// With an empty log, the work is whatever waits to get in.
-    fn oldest_work(&self, view: &View, reserve: &Reserve, is_in_office: bool) -> Option<(u64, u64)> {
+    fn oldest_work(
+        &self,
+        view: &View,
+        reserve: &Reserve,
+        is_in_office: bool,
+        voters: &Voters,
+    ) -> Option<(u64, u64)> {
         let index = self.oldest_index().unwrap_or(u64::MAX).min(view.machine.applied() + 1);
         // Any other leader would keep to the same rate.
         if index > view.log().last().index
@@ -83,6 +89,10 @@ impl Leader {
             return None;
         }
         if index > view.log().last().index && is_in_office && !self.has_requests() {
+            // Any other leader would wait as long for the pushes that it has granted.
+            if self.inbox.has_grants() && voters.is_saturated(view.meta.id) {
+                return None;
+            }
             // Only offers can be left. They take turns at the reserve with those of the node's other shards.
             return (!self.is_idle()).then(|| (index, reserve.repayments()));
         }

@@ -41,7 +41,9 @@ use crate::push::{Aging, Outcome, Proposal, Unanswered};
 use crate::split::Giving;
 use crate::view::View;
 
-type Requests = Inbox<Asker, (Asker, Proposal)>;
+/// With the time of its arrival.
+type Request = (Asker, Proposal, Time);
+type Requests = Inbox<Asker, Request>;
 
 /// Lives as long as one term of leadership.
 pub(crate) struct Leader {
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: Requests,
+    last_tick: Time,
     next: Option<Next>,
     /// In the log. `majority` counts their bytes.
     unanswered: Unanswered,
@@ -81,6 +84,7 @@ impl Leader {
             term,
             first_index,
             inbox: Inbox::default(),
+            last_tick: now,
             next: None,
             unanswered: Unanswered::default(),
             account: Account::new(first_index),
@@ -168,7 +172,11 @@ impl Leader {
         self.unanswered.handle_applied(entry.position.index, outcome);
     }
 
-    pub(crate) fn tick(&mut self, env: &Env) {
+    pub(crate) fn tick(&mut self, env: &Env, is_saturated: bool) {
+        let passed = env.now - std::mem::replace(&mut self.last_tick, env.now);
+        if is_saturated {
+            self.inbox.excuse(passed);
+        }
         self.inbox.tick(env.now, 2 * env.limits.rate_period);
         self.vetting.tick(env);
         self.majority.tick(env.now, env.limits.rate_period);
@@ -195,6 +203,16 @@ impl Leader {
         logged.map(|pending| pending.admitted).into_iter().chain(self.in_line_since()).min()
     }
 
+    /// When the request arrived that has waited longest, in line or in the log.
+    pub(crate) fn oldest_arrival(&self) -> Option<Time> {
+        let taken = self.unanswered.iter().map(|it| it.arrived).chain(self.next.iter().map(|it| it.arrived));
+        taken.chain(self.inbox.oldest()).min()
+    }
+
+    pub(crate) fn has_line(&self) -> bool {
+        self.in_line_since().is_some()
+    }
+
     fn in_line_since(&self) -> Option<Time> {
         self.next.iter().map(|next| next.since).chain(self.inbox.oldest()).min()
     }
@@ -212,10 +230,6 @@ impl Leader {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.oldest_unanswered().is_none()
-    }
-
-    pub(crate) fn oldest_in_line(&self) -> Option<Time> {
-        self.inbox.oldest()
     }
 
     pub(crate) fn has_entries_under_way(&self) -> bool {

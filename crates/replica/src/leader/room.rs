@@ -5,6 +5,7 @@ use embedps_protocol::peer::Want;
 use embedps_protocol::{ClusterMap, ReplicaId, Time};
 use embedps_table::{FULL_CROWD, Table, TableSet, batch, most_crowding};
 
+use super::Request;
 use crate::asker::Asker;
 use crate::context::{Env, Outbox};
 use crate::link::Links;
@@ -19,6 +20,8 @@ pub(super) struct Next {
     pub(super) asker: Asker,
     pub(super) proposal: Proposal,
     pub(super) loan: Loan,
+    pub(super) arrived: Time,
+    /// When it left the line.
     pub(super) since: Time,
     pub(super) weight: Weight,
     /// Whether it was weighed while earlier entries were still to be applied.
@@ -30,11 +33,12 @@ pub(super) struct Next {
 }
 
 impl Next {
-    pub(super) fn new(asker: Asker, proposal: Proposal, loan: Loan, since: Time) -> Self {
+    pub(super) fn new((asker, proposal, arrived): Request, loan: Loan, since: Time) -> Self {
         Self {
             asker,
             proposal,
             loan,
+            arrived,
             since,
             weight: Weight::Unknown,
             is_weighed_early: false,

@@ -3,6 +3,7 @@
 mod catalog;
 mod discovery;
 mod disk_events;
+mod enquirers;
 mod frames;
 mod hold_ups;
 mod init;
@@ -29,6 +30,7 @@ use embedps_protocol::{Claim, ClaimKeys, ShardId, Time};
 use embedps_table::TableSet;
 
 use self::discovery::Discovery;
+use self::enquirers::Enquirers;
 use self::hold_ups::HoldUps;
 use self::maps::Maps;
 #[cfg(test)]
@@ -80,6 +82,7 @@ pub struct Node {
     salvaged_tables: Option<(TableSet, Option<Claim>)>,
     remains: Remains,
     discovery: Discovery,
+    enquirers: Enquirers,
     hold_ups: HoldUps,
     maps: Maps,
     reports: Reports,
@@ -141,6 +144,7 @@ impl Node {
             checkpoints: found.checkpoints,
             salvaged_tables,
             remains: Remains::new(found.traces),
+            enquirers: Enquirers::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),

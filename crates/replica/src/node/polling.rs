@@ -96,6 +96,11 @@ impl Node {
         self.cpu_times = times;
     }
 
+    /// Likewise, with the number of connections that may push.
+    pub fn note_clients(&mut self, clients: u32) {
+        self.cx.env.clients = clients;
+    }
+
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
         // Replicas in memory do not wait for the disk.
@@ -120,6 +125,7 @@ impl Node {
         }
         let Outbox { bundles, outputs, .. } = &mut self.cx.out;
         outputs.extend(bundles.tick(self.cx.env.now).map(|(to, response)| Output::Response(to, response)));
+        self.tell_of_new_leads();
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.pace_copies();

@@ -43,8 +43,9 @@ impl Node {
         self.cx.env.arrivals.insert(on, now);
     }
 
-    /// A client's connection has ended. It is forgotten only later, since its client has a while to come back.
-    pub fn note_closed(&mut self, now: Time) {
+    /// A client's connection has ended. Its arrivals are forgotten only later, since its client has a while to come back.
+    pub fn note_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.enquirers.forget(connection);
         self.cx.env.arrivals.retain(|_, at| now < *at + crate::push::RETRY_PATIENCE);
     }
 
@@ -150,6 +151,12 @@ impl Node {
             | Op::Cut { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
+            Op::Pull { shard, hedge: true, .. }
+                if self.replicas.get(&shard).is_some_and(|replica| !replica.takes_hedges(&self.cx)) =>
+            {
+                self.cx.cover("a saturated node declines a hedge");
+                return Some(Err(Decline::Busy));
+            }
             Op::Pull { shard, claims, tables_version, keys, .. } => {
                 let pull =
                     Pull { asker, arrived: self.cx.now, claims, tables_version, wanted: Wanted::Keys(keys) };
@@ -172,6 +179,9 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.handle_offer(cx, asker, tag, bytes));
             }
             Op::FindLeader { shard } => {
+                if self.replicas.get(&shard).is_some_and(|replica| !replica.is_leader()) {
+                    self.enquirers.remember(asker.connection, shard, asker.id);
+                }
                 return self.hand_to(shard, |replica, cx| replica.handle_enquiry(cx, asker));
             }
             Op::ReadDigest { shard, index } => {
@@ -317,6 +327,17 @@ impl Node {
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
         };
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
+    }
+
+    /// At each tick. See [`super::enquirers`].
+    pub(super) fn tell_of_new_leads(&mut self) {
+        let led = self.replicas.iter().filter(|(_, replica)| replica.is_leader()).map(|(shard, _)| *shard);
+        for (connection, shard, id) in self.enquirers.tick(led.collect()) {
+            self.cx.cover("a new leader tells a client");
+            let asker =
+                Asker { connection, id, route: Route::Direct, epoch: Epoch::NONE, team: Team::UNCONFINED };
+            self.replicas[&shard].handle_enquiry(&mut self.cx, asker);
+        }
     }
 
     /// For each shard.

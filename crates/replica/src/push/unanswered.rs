@@ -17,6 +17,7 @@ pub(crate) struct Pending {
     /// Whether its answer says that [every voter has it](crate::view::View::do_all_voters_hold).
     pub(crate) needs_all: bool,
     pub(crate) cost_bytes: usize,
+    pub(crate) arrived: Time,
     pub(crate) admitted: Time,
     pub(crate) _loan: Loan,
 }

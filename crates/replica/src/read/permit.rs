@@ -27,6 +27,7 @@ pub struct ReadPermit {
     pub(super) tables: Arc<TableSet>,
     pub(super) leader: Option<LeaderHint>,
     pub(super) map_version: u64,
+    pub(super) takes_hedges: bool,
     /// For the keys and the rows of all the pulls that wait under it.
     pub(super) queue_bytes: usize,
 }
@@ -46,10 +47,11 @@ pub struct PermittedPull {
 impl ReadPermit {
     /// `now` must be read after the request arrived. `waiting_bytes` are those of the permitted pulls that have no answer yet.
     pub fn check(&self, now: Time, request: &Request, waiting_bytes: usize) -> Option<PermittedPull> {
-        let Op::Pull { shard: _, claims, tables_version, hedge: _, keys } = &request.op else { return None };
+        let Op::Pull { shard: _, claims, tables_version, hedge, keys } = &request.op else { return None };
         let is_applied =
             |it: &SignedClaim| it.claim.history == self.applied.history && self.applied.covers(&it.claim);
         let is_covered = now <= self.lease_end
+            && (self.takes_hedges || !hedge)
             && request.cluster.is_none_or(|theirs| theirs == self.cluster)
             && request.epoch == self.epoch
             && *tables_version <= self.tables.version
@@ -71,6 +73,7 @@ impl ReadPermit {
     pub(super) fn is_as_good_as(&self, later: &Self) -> bool {
         (self.lease_end, self.applied, &self.leader, self.map_version, self.queue_bytes)
             == (later.lease_end, later.applied, &later.leader, later.map_version, later.queue_bytes)
+            && self.takes_hedges == later.takes_hedges
     }
 }
 

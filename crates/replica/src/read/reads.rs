@@ -134,6 +134,7 @@ impl Reads {
     pub(crate) fn permit(
         &self,
         view: &View,
+        takes_hedges: bool,
         leader: impl FnOnce() -> Option<LeaderHint>,
     ) -> Option<ReadPermit> {
         let (env, state) = (view.env, view.machine.state());
@@ -150,6 +151,7 @@ impl Reads {
             applied: view.claim_at(state.lineage.last()),
             tables: state.tables.clone(),
             leader: leader(),
+            takes_hedges,
             map_version: view.map_version_of_rows(),
             queue_bytes: env.limits.pull_bytes.min(env.queue_bound(env.limits.pending_pull_bytes) / 4),
         })

@@ -187,6 +187,8 @@ fn a_worker_with_small_steps_is_not_held_up_by_those_with_large_ones() {
             crowd(plan);
             (plan.workload.step, plan.workload.model_rows) = (ms(200), 5000);
             plan.workload.heavy_workers = WORKERS - 1;
+            // The others must not shorten their backlog by themselves.
+            plan.client_limits.push_target = Duration::from_secs(3600);
         },
         |world| {
             narrow_the_leaders_links(world, 200e3);

@@ -73,8 +73,8 @@ fn a_cluster_recovers_from_a_tenfold_surge() {
 #[test]
 #[should_panic(expected = "the cluster has not recovered")]
 fn a_cluster_recovers_from_a_surge_though_probes_alone_could_fill_its_cpus() {
-    // It shows with about one seed in twelve.
-    for seed in 0..100 {
+    // It shows with about one seed in fifty.
+    for seed in 0..400 {
         let mut plan = Plan::calm(seed);
         half_busy(&mut plan);
         plan.client_limits.probe_spacing = embedps_client::Limits::default().probe_spacing;

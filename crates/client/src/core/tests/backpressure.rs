@@ -13,6 +13,8 @@ const QUEUE_TIME: Duration = Duration::from_secs(8);
 struct Overload {
     story: Story,
     has_backlog: bool,
+    /// Whether an heir says so by itself.
+    has_news: bool,
     questions: usize,
     pushes: Vec<Sent>,
     /// A node that answers nothing, and the leader that the others of shard 0 then name.
@@ -29,7 +31,7 @@ impl Overload {
             let Op::OpenSession { key, .. } = open.1.op else { panic!("{open:?}") };
             story.reply(&open, Ok(Answer::Session(SessionId { index: 1, key })));
         }
-        Self { story, has_backlog: true, questions: 0, pushes: Vec::new(), failed: None }
+        Self { story, has_backlog: true, has_news: false, questions: 0, pushes: Vec::new(), failed: None }
     }
 
     /// Pushes are declined as busy, or else left unanswered.
@@ -60,7 +62,11 @@ impl Overload {
 
     /// Has `b` take over shard 0 from `a`, which hangs. Returns how long it is until `b` is sent a push.
     fn fail_over_ms(&mut self) -> u64 {
-        self.failed = Some(("a".into(), LeaderHint { term: 2, node: "b".into() }));
+        let heir = LeaderHint { term: 2, node: "b".into() };
+        if self.has_news {
+            self.story.elect(0, &heir);
+        }
+        self.failed = Some(("a".into(), heir));
         let is_done = |it: &Self| it.pushes.iter().any(|sent| sent.0 == "b".into());
         (0..3000).take_while(|_| (self.run(10, false), !is_done(self)).1).count() as u64 * 10
     }
@@ -80,7 +86,56 @@ fn thousands_of_clients_together_probe_a_node_at_a_bounded_rate_even_if_it_tells
     (overload.has_backlog, overload.story.clients) = (false, 3000);
     overload.run(12_000, false);
     assert!(overload.questions <= 2 * 3 * SHARDS as usize, "{} questions", overload.questions);
-    assert!(overload.fail_over_ms() <= 6000);
+    overload.has_news = true;
+    assert_eq!(overload.fail_over_ms(), 0);
+}
+
+#[test]
+fn a_push_that_waits_its_turn_in_a_crowd_costs_one_question_to_each_follower() {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = 3000;
+    story.push(&[0], Skip::Nothing).unwrap();
+    let [open] = story.expect();
+    story.reply(&open, super::pushes::session(&open, 1));
+    story.running.clear();
+    for questions in [vec!["b", "c"], vec![], vec![]] {
+        story.wait_ms(29_000);
+        let asked = std::mem::take(&mut story.swallowed);
+        assert_eq!(Vec::from_iter(asked.iter().map(|(node, _)| node.as_str())), questions);
+        asked.iter().for_each(|sent| story.reply(sent, Ok(Answer::Done)));
+        let [push] = story.expect();
+        // Any answer shows that the leader runs, and so that the push waits in its line.
+        story.reply(&open, super::pushes::session(&open, 1));
+        assert!(story.push(&[0], Skip::Nothing).is_err() && story.core.awaits_turn(story.now));
+        story.reply(&push, super::pushes::saved());
+        story.push(&[0], Skip::Nothing).unwrap();
+    }
+}
+
+#[test]
+fn a_crowd_rides_out_a_leaders_silence_with_its_whole_window() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    story.clients = 3000;
+    let [first] = story.expect();
+    story.reply(&first, super::pushes::saved());
+    story.running.clear();
+    for _ in 0..16 {
+        story.push(&[0], Skip::Nothing).unwrap();
+        story.wait_ms(5000);
+    }
+    assert!(story.push(&[0], Skip::Nothing).is_err());
+}
+
+#[test]
+fn a_push_outwaits_its_timeout_only_in_a_crowd_and_not_for_ever() {
+    let waited_s = [1, 3000].map(|clients| {
+        let mut overload = Overload::new();
+        overload.story.clients = clients;
+        let waits =
+            |_: &u32| (overload.run(1000, false), overload.story.core.awaits_turn(overload.story.now)).1;
+        (0..1000).take_while(waits).count()
+    });
+    assert!(waited_s[0] == 0 && (30..=120).contains(&waited_s[1]), "{waited_s:?}");
 }
 
 #[test]

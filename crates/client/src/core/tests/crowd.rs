@@ -6,12 +6,13 @@ use super::*;
 
 /// Between two probes of one node, among 3,000 clients.
 const PERIOD_MS: u64 = 6000;
+const TURN_MS: u64 = 5 * PERIOD_MS;
 /// For the next search after a probe has become possible.
 const SLACK_MS: u64 = 1000;
 
 /// `a` leads all shards, and dies with a push for each. Half a second later `b` leads those that are `elected`.
 /// Returns how long it is until they have all been sent to `b`.
-fn fail_over_ms(shards: u32, elected: impl Fn(u32) -> bool) -> u64 {
+fn fail_over_ms(shards: u32, has_news: bool, elected: impl Fn(u32) -> bool) -> u64 {
     let mut story = Story::new(shards, Limits::default());
     story.clients = 3000;
     story.push(&Vec::from_iter(0..shards), Skip::Nothing).unwrap();
@@ -32,6 +33,9 @@ fn fail_over_ms(shards: u32, elected: impl Fn(u32) -> bool) -> u64 {
             story.leader = LeaderHint { term, node: node.into() };
             story.reply(&sent, Ok(Answer::Done));
         }
+        for shard in awaited.iter().filter(|_| has_news && ms == 500) {
+            story.elect(*shard, &LeaderHint { term: 2, node: "b".into() });
+        }
         for (node, request) in story.take() {
             awaited.retain(|shard| node != "b".into() || request.op.relayable_to() != Some(ShardId(*shard)));
         }
@@ -44,9 +48,14 @@ fn fail_over_ms(shards: u32, elected: impl Fn(u32) -> bool) -> u64 {
 }
 
 #[test]
-fn the_heirs_to_all_shards_of_a_dead_node_are_found_in_one_period() {
-    let took_ms = fail_over_ms(32, |_| true);
-    assert!(took_ms <= PERIOD_MS + SLACK_MS, "{took_ms} ms");
+fn the_heirs_to_all_shards_of_a_dead_node_are_found_as_soon_as_they_are_elected() {
+    assert_eq!(fail_over_ms(32, true, |_| true), 500);
+}
+
+#[test]
+fn heirs_that_do_not_say_so_are_found_in_one_turn() {
+    let took_ms = fail_over_ms(32, false, |_| true);
+    assert!(took_ms <= TURN_MS + SLACK_MS, "{took_ms} ms");
 }
 
 #[test]
@@ -57,9 +66,12 @@ fn a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes()
     story.map.shards[0].target.truncate(1);
     story.push(&[0], Skip::Nothing).unwrap();
     story.wait_ms(PERIOD_MS);
-    let before = story.maps_sent;
+    story.running.clear();
+    story.wait_ms(2 * TURN_MS + PERIOD_MS);
+    story.swallowed.clear();
     story.wait_ms(2 * PERIOD_MS);
-    assert!((1..=2).contains(&(story.maps_sent - before)), "{} maps", story.maps_sent - before);
+    let maps = story.swallowed.iter().filter(|(_, it)| matches!(it.op, Op::WorkerMap { .. })).count();
+    assert!((1..=2).contains(&maps), "{maps} maps");
 }
 
 #[test]
@@ -81,9 +93,27 @@ fn a_crowd_whose_pulls_are_all_late_does_not_send_each_to_every_replica() {
 }
 
 #[test]
+fn a_crowd_hedges_ever_more_rarely_while_saturated_nodes_decline_that() {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = 3000;
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    story.wait_ms(1100);
+    story.take().iter().skip(1).for_each(|hedge| story.reply(hedge, Err(Decline::Busy)));
+    let mut hedges = 0;
+    for _ in 0..1000 {
+        story.wait_ms(10);
+        for hedge in story.take() {
+            story.reply(&hedge, Err(Decline::Busy));
+            hedges += 1;
+        }
+    }
+    assert!((1..=3).contains(&hedges), "{hedges} hedges");
+}
+
+#[test]
 fn shards_that_stay_without_a_leader_do_not_use_up_the_probes_of_another() {
     for elected in 0..8 {
-        let took_ms = fail_over_ms(8, |shard| shard == elected);
+        let took_ms = fail_over_ms(8, false, |shard| shard == elected);
         assert!(took_ms <= 8 * (PERIOD_MS + SLACK_MS), "{took_ms} ms");
     }
 }

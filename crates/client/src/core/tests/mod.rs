@@ -61,6 +61,8 @@ struct Story {
     /// These answer probes and requests for the map by themselves. Others swallow them.
     running: Vec<&'static str>,
     swallowed: Vec<Sent>,
+    /// The last question about each shard that each node has answered as a follower.
+    enquiries: BTreeMap<(Address, ShardId), Request>,
     /// What the nodes say beside their answers.
     leader: LeaderHint,
     map: ClusterMap,
@@ -78,6 +80,7 @@ impl Story {
             now: Time::default(),
             running: NODES.to_vec(),
             swallowed: Vec::new(),
+            enquiries: BTreeMap::new(),
             leader: LeaderHint { term: 1, node: "a".into() },
             map: cluster_map(shards),
             clients: 1,
@@ -123,6 +126,11 @@ impl Story {
     }
 
     fn reply(&mut self, (node, request): &Sent, result: Result<Answer, Decline>) {
+        if let Op::FindLeader { shard } = request.op
+            && self.leader.node != *node
+        {
+            self.enquiries.insert((node.clone(), shard), request.clone());
+        }
         let (leader, map_version) = (Some(self.leader.clone()), self.map.version);
         self.core.handle_response(
             self.now,
@@ -130,6 +138,15 @@ impl Story {
             Response { id: request.id, leader, map_version, map_claim: None, clients: self.clients, result },
         );
         self.settle();
+    }
+
+    /// The heir comes to lead the shard, and says so if it has been asked. Nodes of release 0.4.0 do not.
+    fn elect(&mut self, shard: u32, heir: &LeaderHint) {
+        let usual = std::mem::replace(&mut self.leader, heir.clone());
+        if let Some(request) = self.enquiries.remove(&(heir.node.clone(), ShardId(shard))) {
+            self.reply(&(heir.node.clone(), request), Ok(Answer::Done));
+        }
+        self.leader = usual;
     }
 
     fn wait_ms(&mut self, ms: u64) {

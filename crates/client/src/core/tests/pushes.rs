@@ -141,9 +141,9 @@ fn no_copy_joins_a_push_that_still_waits_for_a_slow_link() {
 
     // Once it has arrived, the shard gets time to save it. Only then is it taken for lost.
     story.running = NODES.to_vec();
-    story.wait_ms(1500);
+    story.wait_ms(490);
     story.expect::<0>();
-    story.wait_ms(1500);
+    story.wait_ms(1000);
     assert_eq!(tag(&story.expect::<1>()[0]).sequence, tag(&second).sequence);
 }
 
@@ -333,6 +333,23 @@ fn a_part_that_exceeds_the_standing_grant_is_offered_and_is_not_in_doubt_until_i
 }
 
 #[test]
+fn a_standing_grant_expires_in_a_crowd() {
+    let is_offered = [(3000, 900), (3000, 1100), (30, 60_000)].map(|(clients, idle_ms)| {
+        let (mut story, _) = Story::pushing(1, Limits::default());
+        let [first] = story.expect();
+        story.clients = clients;
+        story.reply(&first, saved());
+        story.wait_ms(idle_ms);
+        let (ids, values) = (&Vec::from_iter(0..20_000), &vec![1.0; 20_000]);
+        let plan = PushPlan::new(&story.routes(), &[Gradients { table: &table(1, 1), ids, values }]).unwrap();
+        story.core.push(story.now, &plan, Skip::Nothing).unwrap();
+        story.settle();
+        matches!(story.expect::<1>()[0].1.op, Op::Offer { .. })
+    });
+    assert_eq!(is_offered, [false, true, false]);
+}
+
+#[test]
 fn small_parts_that_have_queued_share_one_offer() {
     let (mut story, _) = Story::pushing(1, Limits::default());
     let [first] = story.expect();
@@ -409,6 +426,7 @@ fn a_client_that_only_pushes_finds_the_successor_of_a_busy_leader_that_died() {
     }
     story.running.retain(|node| *node != "a");
     story.leader = LeaderHint { term: 2, node: "b".into() };
+    story.elect(0, &story.leader.clone());
     let mut waited_ms = 0;
     while !story.take().iter().any(|sent| sent.0 == "b".into()) && waited_ms < 20_000 {
         story.wait_ms(10);

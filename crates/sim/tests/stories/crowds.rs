@@ -1,0 +1,116 @@
+//! The ways in which thousands of workers have kept a replica set overloaded. Here each worker counts for hundreds.
+
+use std::time::Duration;
+
+use embedps_sim::{Plan, World, ms};
+
+use crate::{SHARD, cast, elections, tell, terms_led_by};
+
+const WORKERS: usize = 8;
+/// What a worker counts for. Together they are 3,000.
+const WEIGHT: u32 = 375;
+
+fn crowd(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.workers, plan.workload.step) = (3, WORKERS, ms(100));
+    (plan.client_limits.max_unacknowledged, plan.timeouts) = (16, true);
+    plan.client_limits.probe_spacing *= WEIGHT;
+    plan.limits.time_per_client *= WEIGHT;
+}
+
+/// How often the path is taken `during` that.
+fn count(world: &mut World, path: &str, during: impl FnOnce(&mut World)) -> u64 {
+    let count = |world: &World| world.coverage().get(path).copied().unwrap_or(0);
+    let before = count(world);
+    during(world);
+    count(world) - before
+}
+
+fn saved(world: &World, since: Duration) -> u64 {
+    (0..WORKERS).map(|worker| world.acknowledgements(worker, since).len() as u64).sum()
+}
+
+fn saturate(world: &mut World) {
+    world.running().into_iter().for_each(|node| world.slow_down(node, 60));
+    world.run_for(ms(3000));
+}
+
+#[test]
+fn workers_that_seldom_push_offer_their_parts_and_busy_ones_need_not() {
+    for (step, offers_most) in [(ms(5000), true), (ms(20), false)] {
+        let stage = |plan: &mut Plan| {
+            crowd(plan);
+            plan.workload.step = step;
+            (plan.client_limits.first_credit_bytes, plan.client_limits.idle_credit_bytes) = (0, 0);
+        };
+        tell(stage, |world| {
+            world.run_for(step * 4);
+            let since = world.now();
+            let offers = count(world, "an offer is granted", |world| world.run_for(step * 20));
+            let saved = saved(world, since);
+            assert!(saved > 0 && (2 * offers > saved) == offers_most, "{offers} offers for {saved} parts");
+        });
+    }
+}
+
+/// The leaders read each push later than its grant would lapse, and have room for one at a time.
+#[test]
+fn a_saturated_leader_does_not_take_its_own_lateness_for_dead_workers() {
+    let stage = |plan: &mut Plan| {
+        crowd(plan);
+        (plan.limits.pending_push_bytes, plan.limits.grant_lifetime) = (256, ms(20));
+    };
+    tell(stage, |world| {
+        saturate(world);
+        let since = world.now();
+        let doubts = count(world, "an offer is asked for again", |world| world.run_for(ms(20_000)));
+        let saved = saved(world, since);
+        assert!(saved > 100 && doubts < saved / 20, "{doubts} offers are repeated for {saved} parts");
+    });
+}
+
+#[test]
+fn a_crowd_hears_of_the_heir_to_a_paused_or_dead_leader_within_a_second() {
+    for fault in [World::pause, World::crash, World::power_off] {
+        tell(crowd, |world| {
+            world.run_for(ms(2000));
+            let ([leader, ..], since) = (cast(world), world.now());
+            fault(world, leader);
+            world.run_for(ms(2000));
+            let service = world.service(SHARD, since);
+            assert!(service.pushes_saved > 50 && service.pushes_failed == 0, "{service:?}");
+            assert!(service.slowest_push < ms(1000), "{service:?}");
+        });
+    }
+}
+
+#[test]
+fn saturated_nodes_serve_a_crowds_hedges_only_while_one_of_them_is_silent() {
+    tell(crowd, |world| {
+        const DECLINED: &str = "a saturated node declines a hedge";
+        // Pulls that were quick are suddenly late.
+        assert!(count(world, DECLINED, saturate) > 0);
+        let [paused, ..] = cast(world);
+        world.pause(paused);
+        world.run_for(ms(600));
+        let hedges = count(world, "client: hedge", |world| {
+            assert_eq!(count(world, DECLINED, |world| world.run_for(ms(5000))), 0);
+        });
+        assert!(hedges > 0, "the story needs pulls that wait for the paused node");
+    });
+}
+
+#[test]
+fn a_crowds_saturated_leader_stays_through_slow_seconds_and_goes_if_they_last() {
+    tell(crowd, |world| {
+        saturate(world);
+        let ([robbed, ..], before) = (cast(world), elections(world));
+        for _ in 0..4 {
+            world.slow_down(robbed, 120);
+            world.run_for(ms(3000));
+            saturate(world);
+        }
+        assert_eq!(elections(world), before);
+        world.slow_down(robbed, 300);
+        assert!(world.run_until(ms(15_000), |world| terms_led_by(world, robbed).is_empty()));
+    });
+}

@@ -47,11 +47,11 @@ SCRAPE_PERIOD_S = 5
 MAX_REAL_LOAD = 0.9
 PR_SET_THP_DISABLE = 41
 STEADY_SCENARIOS = ("steady", "burst", "lockstep")
-SEEDS = ",".join(f"{host_of(number)}:7400" for number in range(SERVERS))
+SERVE = "serve --join {seeds} --threads 1 --memory-limit 3200MiB --log-limit {log_limit}"
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def options_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("program", type=os.path.abspath, help="the embedps command of the workers")
     add("scenario", choices=[*STEADY_SCENARIOS, "dip", "slow", "cut", "pause", "kill"])
@@ -68,7 +68,7 @@ def parse_options() -> argparse.Namespace:
     add("--link-mbit-s", type=float, help="of one link that all workers share, each way")
     add("--max-gb", type=float, default=10, help="the run is given up at this much memory")
     add("--out", type=Path, help="a folder for the report, the samples and the servers' logs")
-    return parser.parse_args()
+    return parser
 
 
 def bisect(low: float, high: float, is_too_low: Callable[[float], bool]) -> float:
@@ -103,6 +103,7 @@ class Rig:
         self.options, self.folder, self.cleanup = options, folder, cleanup
         self.steps_per_s: float = options.capacity / ROWS_PER_SERVER_AND_STEP
         self.servers: list[Server] = []
+        self.seeds = ",".join(f"{host_of(number)}:7400" for number in range(SERVERS))
         self.peak_gb = self.real_load = 0.0
         # By default glibc keeps an arena for each of hundreds of threads, and maps each part anew.
         tuning = {"ARENA_MAX": "4", "MMAP_THRESHOLD_": "4000000", "TRIM_THRESHOLD_": "200000000"}
@@ -112,17 +113,20 @@ class Rig:
     def start_servers(self) -> None:
         options, program = self.options, self.options.servers_program or self.options.program
         prepare_machine(self.folder, options.link_mbit_s)
-        serve = f"serve --join {SEEDS} --threads 1 --memory-limit 3200MiB --log-limit {options.log_limit}"
+        serve = SERVE.format(seeds=self.seeds, log_limit=options.log_limit)
         for number in range(SERVERS):
             server = Server(number, self.folder, [program, *serve.split(), f"--zone=z{number}"], self.env)
             self.cleanup.callback(server.close)
             self.servers.append(server)
+
+    def form(self) -> None:
+        options, program = self.options, self.options.servers_program or self.options.program
         for line in (
             f"init --nodes {SERVERS} --shards {options.shards}",
             f"bench preload --rows {options.rows}",
         ):
             done = subprocess.run(
-                [program, *line.split(), "--address", SEEDS], env=self.env, capture_output=True
+                [program, *line.split(), "--address", self.seeds], env=self.env, capture_output=True
             )
             if done.returncode:
                 sys.exit(f"VOID: {line} has failed: {done.stderr.decode()[-2000:]}")
@@ -135,7 +139,7 @@ class Rig:
         is_lockstep = options.scenario == "lockstep"
         warmup_ms = 1e3 * settling_s + (0 if is_lockstep else 1e3 * period_s / 2 + 1)
         line = (
-            f"bench --address {SEEDS} --rows {options.rows} --workers {options.workers} --json "
+            f"bench --address {self.seeds} --rows {options.rows} --workers {options.workers} --json "
             f"--drop-overdue --ids-per-step {ids_to_draw(options.rows, SERVERS * ROWS_PER_SERVER_AND_STEP)} "
             f"--period {1e3 * period_s:.0f}ms --warmup {warmup_ms:.0f}ms --seconds {options.seconds} "
             # At this pace a shard grants as much as it does when it is calm.
@@ -199,11 +203,15 @@ class Rig:
 
     def run(self) -> Run:
         self.start_servers()
+        self.form()
         workers, opens = self.start_workers()
         samples = self.watch(workers, opens)
-        (self.folder / "samples.json").write_text(json.dumps(samples))
         for server in self.servers:
             server.set_speed(UNCAPPED)
+        return self.finish(workers, samples)
+
+    def finish(self, workers: "subprocess.Popen[str]", samples: list[Sample]) -> Run:
+        (self.folder / "samples.json").write_text(json.dumps(samples))
         workers.wait(600)
         report = json.loads((self.folder / "report.json").read_text() or "{}")
         if not report.get("speed"):
@@ -229,7 +237,7 @@ def tell(run: Run, options: argparse.Namespace) -> range:
 
 
 def main() -> None:
-    options = parse_options()
+    options = options_parser(__doc__).parse_args()
     if options.scenario not in STEADY_SCENARIOS and options.after + options.lasts >= options.seconds:
         sys.exit("the fault would outlast the run; raise --seconds")
     if "RIG_INSIDE" not in os.environ:

@@ -37,6 +37,13 @@ def resident_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * PAGE_BYTES
 
 
+def metrics_of(host: str) -> dict[str, float]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{host}:7401/metrics", timeout=3) as page:
+        found = re.findall(r"^embedps_(\S+) (\S+)$", page.read().decode(), re.MULTILINE)
+    return {name: float(value) for name, value in found}
+
+
 def prepare_machine(folder: Path, link_mbit_s: float | None) -> None:
     """Builds the virtual core. All that the workers send and receive shares the link, if one is given."""
     shell(f"cc -O2 -shared -fPIC -o {folder}/core.so {Path(__file__).with_name('virtual_core.c')} -ldl")
@@ -101,10 +108,8 @@ class Server:
 
     def scrape(self) -> None:
         """Renews `metrics`, unless the server does not answer."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with contextlib.suppress(OSError), opener.open(f"http://{self.host}:7401/metrics", timeout=3) as page:
-            found = re.findall(r"^embedps_(\S+) (\S+)$", page.read().decode(), re.MULTILINE)
-            self.metrics = {name: float(value) for name, value in found}
+        with contextlib.suppress(OSError):
+            self.metrics = metrics_of(self.host)
 
     def sample(self) -> dict[str, float]:
         """Its last metrics, with what only its machine knows."""

@@ -8,7 +8,7 @@ import json
 import socket
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 # Ports. The servers skip the workers' meetings, and must not walk into one while they wait for their next.
@@ -38,7 +38,7 @@ def host(
 
     with socket.create_server(("", port), backlog=4096) as door, ThreadPoolExecutor(64) as pool:
         door.settimeout(PATIENCE_S)
-        arrivals = []
+        arrivals: list[Future[tuple[Any, Report, bytes]]] = []
         with contextlib.suppress(TimeoutError):
             while len(arrivals) < guests:
                 arrivals.append(pool.submit(receive, door.accept()[0]))

@@ -23,25 +23,21 @@ import time
 from pathlib import Path
 
 import meeting
+import usage
 from figures import Run
 from rig import SCRAPE_PERIOD_S, SERVE, SERVERS, Rig, options_parser, tell
 from servers import PAGE_BYTES, metrics_of, shell
 
 
-def kernel_counters() -> dict[str, float]:
+def kernel_counters(interface: str) -> dict[str, float]:
     """Of this whole machine."""
-    counters: dict[str, float] = {}
-    for file in ("snmp", "netstat"):
-        lines = [
-            it.split() for it in Path("/proc/net", file).read_text().splitlines() if it.startswith("Tcp")
-        ]
-        counters |= zip(lines[0][1:], map(float, lines[1][1:]), strict=True)
-    user, nice, system, _, _, irq, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    names, values = (it.split() for it in Path("/proc/net/netstat").read_text().splitlines()[:2])
     socket_pages = Path("/proc/net/sockstat").read_text().split(" mem ")[1].split()[0]
+    used = usage.counters(interface)
     return {
-        "busy_s": (user + nice + system + irq + soft + stolen) / 100,
-        "packets": counters["InSegs"] + counters["OutSegs"],
-        "zero_window_probes": counters["TCPWinProbe"],
+        "busy_s": used["busy"] / 100,
+        "packets": used["packets"],
+        "zero_window_probes": int(values[names.index("TCPWinProbe")]),
         "machine_socket_bytes": int(socket_pages) * PAGE_BYTES,
     }
 
@@ -100,7 +96,7 @@ class OwnServer:
             if second % SCRAPE_PERIOD_S == 0:
                 threading.Thread(target=self.scrape, daemon=True).start()
             time.sleep(max(0, (opens_ms + ahead_ms) / 1e3 + second - time.time()))
-            samples.append(self.metrics | kernel_counters())
+            samples.append(self.metrics | kernel_counters(options.interface))
             if second == options.after:
                 self.begin_fault()
             elif second == options.after + options.lasts:
@@ -129,6 +125,7 @@ def main() -> None:
     parser.add_argument("--workers-host", required=True, metavar="HOST")
     parser.add_argument("--host", required=True, help="which of those this machine is")
     parser.add_argument("--data", required=True, type=Path, help="a folder for the servers' files")
+    parser.add_argument("--interface", default="eth0", help="on which to count packets")
     options = parser.parse_args()
     if len(options.servers) != SERVERS or options.link_mbit_s or not options.out:
         parser.error(f"give {SERVERS} servers and --out, and no --link-mbit-s")

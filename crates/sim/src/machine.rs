@@ -10,7 +10,7 @@ use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{
     Address, ClusterMap, Identity, Levels, NodeReport, Phase, Request, Response, ShardId, Tenancy,
 };
-use embedps_replica::disk::{DiskEvent, Ticket};
+use embedps_replica::disk::{DiskEvent, LogOp, Ticket};
 use embedps_replica::{
     Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened, SplitJob,
     check_levels,
@@ -347,6 +347,9 @@ impl World {
             Output::Meet(seed) => self.meet(pid, seed),
             Output::MarkLife(life) => self.machines[node].disk.mark_life(life),
             Output::Log(op) => {
+                if let LogOp::Write { records, .. } = &op {
+                    records.iter().for_each(|record| self.referee.saw_write(record));
+                }
                 self.referee.pass(Moment::Writing, [node; 2]);
                 self.machines[node].disk.submit_log(op);
             }

@@ -307,8 +307,7 @@ impl Referee {
                     }
                     _ => None,
                 })?;
-                let known = self.proposed_voters.entry(shard).or_insert(change);
-                *known = change.max(*known);
+                self.saw_proposed_voters(shard, change);
                 Some(Moment::ChangingMembers)
             }
             RaftKind::AppendResponse if !message.reject => {
@@ -318,6 +317,20 @@ impl Referee {
             RaftKind::VoteResponse if !message.reject => Some(Moment::Voting),
             RaftKind::TimeoutNow => Some(Moment::HandingOver),
             _ => None,
+        }
+    }
+
+    fn saw_proposed_voters(&mut self, shard: ShardId, change: (u64, usize)) {
+        let known = self.proposed_voters.entry(shard).or_insert(change);
+        *known = change.max(*known);
+    }
+
+    /// A change of members binds its leader from the moment that it is written, which can be a turn before it is sent.
+    pub(crate) fn saw_write(&mut self, record: &Record) {
+        if let Record::Entry(shard, entry) = record
+            && let Command::Members { voters, .. } = &entry.command
+        {
+            self.saw_proposed_voters(*shard, (entry.position.index, voters.len()));
         }
     }
 

@@ -200,7 +200,8 @@ pub(crate) struct Serve {
     /// Nodes that may fail together share a zone; a shard's replicas go to different ones
     #[arg(long, value_name = "NAME")]
     pub(crate) zone: Option<String>,
-    /// Threads for rows and sockets [default: one for each core, or fewer with little memory]
+    /// Threads for rows and sockets [default: one for each core of the machine, the CPU quota or the pod's request,
+    /// or fewer with little memory]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     pub(crate) threads: Option<u16>,
     /// Memory for the process, such as 32GiB; pushes are refused before it is reached [default: 80% of the

@@ -15,7 +15,7 @@ use embedps_protocol::{Address, Identity};
 use futures_util::stream::{self, StreamExt};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, split};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -26,7 +26,9 @@ use crate::read_ahead::ReadAhead;
 use crate::route::Route;
 use crate::secret::Secret;
 use crate::traffic::{Packets, tcp_info};
-use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls, tunnel};
+use crate::{
+    Callee, Credentials, Error, Names, Pass, Purpose, Reader, Writer, handshake, identity, tls, tunnel,
+};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
@@ -39,9 +41,9 @@ const MAX_RETRANSMIT_MS: libc::c_int = 2000;
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// With its headers this fits the least MTU of IPv6. So small notes get through a wrong MTU, however many TCP joins.
 const CONTROL_SEGMENT_BYTES: u32 = 1200;
-/// An idle connection is probed after this long. That only clears away dead ones that nobody uses, and a node
-/// may have thousands.
-const PROBE_AFTER: Duration = Duration::from_secs(60);
+/// The kernel probes a connection on which nothing has arrived for this long, and ends it if that one packet is lost.
+/// So nodes send pulses sooner, which are retransmitted, and this only clears away connections to those that are gone.
+pub(crate) const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -92,27 +94,41 @@ impl Backlog {
     }
 }
 
-/// Looks the address up, and tries each result until it has proved a secret to the node that is meant. It gives
-/// up by itself, within seconds.
+/// As [`Names::connect`], for a caller that dials once.
 pub async fn connect(
     address: &Address,
     callee: Callee,
     purpose: Purpose,
     credentials: &Credentials,
 ) -> Result<Connection, Error> {
-    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
-    for candidate in lookup_host(address.as_str()).await? {
-        let reached = call(address, candidate, purpose, credentials).await;
-        match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
-            Ok(connection) => return Ok(connection),
-            // What a node has said tells more than that another address leads nowhere.
-            Err(error) if matches!(failure, Error::Io(_) | Error::Closed | Error::TimedOut) => {
-                failure = error
+    Names::default().connect(address, callee, purpose, credentials).await
+}
+
+impl Names {
+    /// Looks the address up, and tries each result until it has proved a secret to the node that is meant. It gives
+    /// up by itself, within seconds.
+    pub async fn connect(
+        &self,
+        address: &Address,
+        callee: Callee,
+        purpose: Purpose,
+        credentials: &Credentials,
+    ) -> Result<Connection, Error> {
+        let mut failure = Error::Closed;
+        for candidate in self.look_up(address).await? {
+            let reached = call(address, candidate, purpose, credentials).await;
+            match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
+                Ok(connection) => return Ok(connection),
+                // What a node has said tells more than that another address leads nowhere.
+                Err(error) if matches!(failure, Error::Io(_) | Error::Closed | Error::TimedOut) => {
+                    failure = error
+                }
+                Err(_) => {}
             }
-            Err(_) => {}
         }
+        self.doubt(address);
+        Err(failure)
     }
-    Err(failure)
 }
 
 /// Finds out who is at each address of each seed, and hangs up. What has not ended within `patience` is left out.
@@ -133,8 +149,10 @@ pub async fn meet_by_address(
     credentials: &Credentials,
     patience: Duration,
 ) -> Vec<(Address, Option<SocketAddr>, Result<Identity, Error>)> {
+    // A service's name may lead elsewhere each time.
+    let names = &Names::default();
     let look_up = |seed: Address| async move {
-        let candidates = match lookup_host(seed.as_str()).await {
+        let candidates = match names.look_up(&seed).await {
             // Sorted, so that all who look the name up pick the same few.
             Ok(found) => BTreeSet::from_iter(found).into_iter().take(MAX_SEED_ADDRESSES).map(Ok).collect(),
             Err(error) => vec![Err(Error::from(error))],

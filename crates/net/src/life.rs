@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use crate::connection::PROBE_AFTER;
 use crate::{Error, Outbox};
 
 /// A connection is given up after so many looks in a row have found that nothing has arrived. Looks are counted, and not
@@ -56,8 +57,17 @@ impl Arrivals {
 
 /// Sends pulses for as long as it is awaited, but none behind other messages.
 pub async fn keep_pulsing(outbox: &Outbox) -> Infallible {
+    pulse_every(PULSE_PERIOD, outbox).await
+}
+
+/// For a connection on which nobody waits. It sends just enough pulses that neither kernel ever probes it.
+pub async fn keep_alive(outbox: &Outbox) -> Infallible {
+    pulse_every(PROBE_AFTER / 4 * 3, outbox).await
+}
+
+async fn pulse_every(period: Duration, outbox: &Outbox) -> Infallible {
     loop {
-        sleep(PULSE_PERIOD).await;
+        sleep(period).await;
         outbox.pulse();
     }
 }

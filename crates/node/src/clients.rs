@@ -9,7 +9,7 @@ use std::ops::ControlFlow::Break;
 use std::time::Duration;
 
 use embedps_net::strangers::complain;
-use embedps_net::{Error, Reader, Writer, keep_pulsing, now};
+use embedps_net::{Error, Reader, Writer, keep_alive, keep_pulsing, now};
 use embedps_protocol::{Access, Decline, Op, Request, Response, Role, Time, codec};
 use embedps_replica::ConnectionId;
 
@@ -61,6 +61,7 @@ pub(crate) async fn serve(
         result = open.read_requests(&mut reader) => result,
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
         () = open.guest.displaced() => Ok(()),
+        never = keep_alive(&open.outlet.outbox) => match never {},
     }
 }
 

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use embedps_net::signals::Signals;
 use embedps_net::{Credentials, now};
-use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, Time};
+use embedps_protocol::disk::Ticket;
+use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, ShardId, Time};
 use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::busy_time::BusyTime;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
@@ -52,6 +54,17 @@ pub(crate) struct Driver {
     pub(crate) watch: Watch,
     pub(crate) credentials: Credentials,
     pub(crate) failpoints: Failpoints,
+    pub(crate) busy: BusyTime,
+}
+
+/// What has ended a wait of the driver's.
+enum Wake {
+    Signal,
+    Urgent(Urgent),
+    Applied(ShardId, Ticket),
+    Bulk(Bulk),
+    Client(FromClient),
+    Timer,
 }
 
 impl Driver {
@@ -94,20 +107,32 @@ impl Driver {
                 timer_is_for = Some(next_tick);
             }
 
-            tokio::select! {
+            self.busy.begin_wait(now());
+            let wake = tokio::select! {
                 biased;
-                _ = signals.next(), if stop_notice_at.is_none() => {
+                _ = signals.next(), if stop_notice_at.is_none() => Wake::Signal,
+                Some(input) = inputs.urgent.recv() => Wake::Urgent(input),
+                Some((shard, ticket)) = inputs.applied.recv(), if self.node.awaits_applied() => {
+                    Wake::Applied(shard, ticket)
+                }
+                Some(bulk) = inputs.bulk.recv() => Wake::Bulk(bulk),
+                Some(input) = inputs.clients.recv() => Wake::Client(input),
+                () = &mut timer => Wake::Timer,
+            };
+            self.busy.begin_work(now());
+            match wake {
+                Wake::Signal => {
                     tracing::info!("stopping");
                     stop_notice_at = Some(now() + STOP_NOTICE_PERIOD);
                     self.node.begin_stop(now());
                 }
-                Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,
-                Some((shard, ticket)) = inputs.applied.recv(), if self.node.awaits_applied() => {
-                    self.node.handle_rows(now(), shard, ticket, RowResult::Applied);
+                Wake::Urgent(input) => self.handle_urgent(input)?,
+                Wake::Applied(shard, ticket) => {
+                    self.node.handle_rows(now(), shard, ticket, RowResult::Applied)
                 }
-                Some(bulk) = inputs.bulk.recv() => self.handle_frame(bulk),
-                Some(input) = inputs.clients.recv() => self.handle_client(input),
-                () = &mut timer => timer_is_for = None,
+                Wake::Bulk(bulk) => self.handle_frame(bulk),
+                Wake::Client(input) => self.handle_client(input),
+                Wake::Timer => timer_is_for = None,
             }
             self.take_batch(inputs)?;
         }
@@ -254,7 +279,7 @@ impl Driver {
         let due = self.node.next_tick();
         self.watch.polling(now, due);
         if now >= due {
-            self.node.note_cpu_times(machine::cpu_times());
+            self.node.note_cpu_times(machine::cpu_times(self.busy.total(now)));
             self.node.note_clients(self.clients.trainers());
             self.node.note_disk_room(self.store.room());
             self.watch.backlog(now, self.node.oldest_unanswered());

@@ -13,6 +13,8 @@
 
 mod allowance;
 mod audit;
+mod busy_time;
+mod cgroups;
 mod clients;
 mod cores;
 mod driver;
@@ -108,8 +110,7 @@ pub fn default_memory_limit_bytes() -> u64 {
 
 /// For a node with this memory limit, among so many on its machine.
 pub fn default_threads(memory_bytes: u64, nodes: usize) -> usize {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    cores.div_ceil(nodes).min(Budget::new(memory_bytes).default_threads())
+    machine::usable_cores().div_ceil(nodes).min(Budget::new(memory_bytes).default_threads())
 }
 
 /// Why a node did not start, or could not go on.
@@ -251,7 +252,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         http::spawn(port.listen()?, budget.http_connections(), inbox.clone(), options.credentials.clone())
             .map_err(|error| Error::System("start the HTTP server", error))?;
     }
-    tracing::info!(%address, data = %options.data.display(), "the node is listening");
+    tracing::info!(%address, data = %options.data.display(), threads, "the node is listening");
 
     let driver = Driver {
         watch: Watch::new(embedps_net::now()),
@@ -266,6 +267,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         rows,
         huge_pulls: inbox.huge_pulls,
         failpoints: failpoints::Failpoints::new(),
+        busy: Default::default(),
     };
     driver.run(inputs, signals).await
 }

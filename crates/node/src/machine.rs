@@ -8,6 +8,8 @@ use embedps_protocol::Counters;
 use embedps_replica::CpuTimes;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::cgroups::Cgroups;
+
 /// The filesystem that holds a folder.
 #[derive(Clone, Copy)]
 pub(crate) struct Disk {
@@ -24,23 +26,21 @@ pub(crate) fn disk(folder: &Path) -> io::Result<Disk> {
 /// The least of the machine's memory and the limits of the control groups that the process is in.
 pub(crate) fn memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = groups.lines().filter_map(|line| match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-        [_, "", group] => group_limit("/sys/fs/cgroup", group, "memory.max"),
-        [_, "memory", group] => group_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"),
-        _ => None,
-    });
-    limits.fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    let machine_bytes = system.totalram * u64::from(system.mem_unit);
+    Cgroups::of_this_process().memory_limit_bytes().map_or(machine_bytes, |limit| limit.min(machine_bytes))
 }
 
-/// A group is bound by every group above it. In a container only the root, which is its own, is there.
-fn group_limit(root: &str, group: &str, file: &str) -> Option<u64> {
-    let read =
-        |group: &Path| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
-    Path::new(group.trim_start_matches('/')).ancestors().filter_map(read).min()
+/// The cores that the process can count on: those that it may run on, its CPU quota, or what its pod has requested.
+pub(crate) fn usable_cores() -> usize {
+    let allowed = std::thread::available_parallelism().map_or(1, usize::from);
+    let groups = Cgroups::of_this_process();
+    // A pod with a limit has said how far it may go beyond its request.
+    let has_only_request =
+        std::env::var_os("KUBERNETES_SERVICE_HOST").is_some() && groups.cpu_quota().is_none();
+    groups.requested_cores().filter(|_| has_only_request).map_or(allowed, |cores| cores.min(allowed))
 }
 
-fn used_cpu() -> Duration {
+pub(crate) fn used_cpu() -> Duration {
     cpu_time(ClockId::ProcessCPUTime)
 }
 
@@ -54,17 +54,13 @@ fn cpu_time(clock: ClockId) -> Duration {
     Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
 }
 
-/// Of this process, and of the runtime that calls.
-pub(crate) fn cpu_times() -> CpuTimes {
+/// Of this process, and of the runtime that calls. Among several threads the driver's is none of the runtime's workers.
+pub(crate) fn cpu_times(driver_busy: Duration) -> CpuTimes {
     let runtime = tokio::runtime::Handle::current().metrics();
     let threads = runtime.num_workers();
     let busy: Duration = (0..threads).map(|thread| runtime.worker_total_busy_duration(thread)).sum();
-    CpuTimes {
-        busy: busy / threads as u32,
-        used: used_cpu(),
-        cores_busy_percent: crate::cores::busy_percent(),
-        cores: crate::cores::count(),
-    }
+    let (cores, quota) = crate::cores::loads();
+    CpuTimes { busy: busy / threads as u32, driver_busy, used: used_cpu(), cores, quota }
 }
 
 /// Adds what the IO-free node cannot know.

@@ -19,7 +19,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{
-    Callee, Connection, Credentials, Error, Outbox, PULSE_BYTES, Purpose, Reader, Writer, keep_pulsing, now,
+    Callee, Connection, Credentials, Error, Names, Outbox, PULSE_BYTES, Purpose, Reader, Writer,
+    keep_pulsing, now,
 };
 use embedps_protocol::codec::decode;
 use embedps_protocol::peer::{Frame, Hello, Lane, Stripe};
@@ -64,6 +65,7 @@ pub(crate) struct Exchange {
     own: OwnIdentity,
     hello: Hello,
     credentials: Credentials,
+    names: Names,
     inbox: Inbox,
     max_lane_bytes: usize,
     threads: usize,
@@ -85,6 +87,7 @@ impl Exchange {
             own,
             hello,
             credentials,
+            names: Names::default(),
             inbox,
             max_lane_bytes,
             threads,
@@ -121,7 +124,7 @@ impl Exchange {
     /// One connection of a call, as far as this node's greeting.
     async fn dial(&self, to: &Address, lane: Lane, stripe: Stripe) -> Result<Connection, Error> {
         let callee = Callee::Member(self.own.get().cluster);
-        let mut connection = embedps_net::connect(to, callee, Purpose::Peer(lane), &self.credentials).await?;
+        let mut connection = self.names.connect(to, callee, Purpose::Peer(lane), &self.credentials).await?;
         connection.writer.write(self.hello.clone()).await?;
         connection.writer.write(stripe).await?;
         Ok(connection)

@@ -41,7 +41,7 @@ pub use config::{Config, Limits};
 pub use context::check_levels;
 pub use embedps_protocol::disk;
 pub use io::{ConnectionId, Output, RowJob, RowResult};
-pub use link::CpuTimes;
+pub use link::{CpuLoad, CpuTimes};
 pub use machine::lineage_in;
 pub use node::Node;
 pub use push::screening::Screened;

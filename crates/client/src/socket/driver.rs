@@ -35,6 +35,7 @@ const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Driver {
     pub credentials: Credentials,
+    pub names: embedps_net::Names,
     pub home: Arc<Home>,
     pub losses: Losses,
     state: Mutex<State>,
@@ -244,6 +245,7 @@ impl Driver {
         };
         let driver = Arc::new(Self {
             credentials,
+            names: Default::default(),
             home,
             losses: Losses::default(),
             state: Mutex::new(state),

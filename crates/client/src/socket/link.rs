@@ -36,7 +36,7 @@ pub(super) async fn run(
             () = outbox.filled() => {}
             () = holds.notified() => {}
         }
-        let error = match embedps_net::connect(&node, callee, Purpose::Client, &driver.credentials).await {
+        let error = match driver.names.connect(&node, callee, Purpose::Client, &driver.credentials).await {
             Ok(Connection { reader, mut writer, pass, .. }) => {
                 driver.lock().hear_levels(pass.offer);
                 let releasing = async {

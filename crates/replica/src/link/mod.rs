@@ -28,7 +28,7 @@ use embedps_protocol::{Address, ShardId, Time};
 
 use self::batches::{Batches, OVERDUE_TICKS};
 pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
-pub use self::effort::CpuTimes;
+pub use self::effort::{CpuLoad, CpuTimes};
 use self::fragments::Fragments;
 use self::kept::Kept;
 use self::pings::Pings;

@@ -341,5 +341,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4430: Where the five rules meet splits and the upgrade](4430-where-the-rules-meet.md)
 - [4450: A second reading of the changed tests, two decisions and the docs](4450-a-second-reading.md)
 - [4460: Parked rows end the way back, a drop waits for silent shards, and a copy's mark stays with the copy](4460-three-late-fixes.md)
+- [4580: The last silent differences from PyTorch](4580-the-last-silent-differences.md)
 - [4600: The driver's load, DNS, keepalives and a container's limits](4600-the-machine-around-a-node.md)
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)

@@ -93,7 +93,7 @@ def test_keeping_the_rows_for_a_resume_does_not_cover_a_load_after_training(
 
     best = copy.deepcopy(counter.state_dict())
     save({"model": counter}, tmp_path, client).result()
-    with keep_rows():
+    with keep_rows(new_batches=True):
         go_back()
         step(SGD(counter.parameters(), 1.0), counter)
         with keep_rows() if has_own_block else pytest.raises(RuntimeError, match="has trained"):
@@ -115,6 +115,40 @@ def test_a_collection_is_clipped_as_a_whole_but_not_as_one_layer(
     client.flush()
     rows = [it.pull([7]).item() for it in tables.values()]
     assert rows == pytest.approx([-0.6, -0.8] if recurse else [0, 0])
+
+
+LEAVES: dict[str, Callable[[nn.Module], list[nn.Module]]] = {
+    "children": lambda model: [it for it in model.modules() if not list(it.children())],
+    "modules": lambda model: [it for it in model.modules() if len(list(it.modules())) == 1],
+    "_modules": lambda model: [it for _, it in model.named_modules() if not it._modules],
+    "recursion": lambda model: (
+        [leaf for it in model.children() for leaf in LEAVES["recursion"](it)] or [model]
+    ),
+}
+
+
+@pytest.mark.parametrize("way", LEAVES)
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_loop_over_childless_modules_does_not_clip_a_collection_as_one(
+    client: embedps.Client, name: str, way: str, is_nested: bool
+) -> None:
+    both = EmbeddingCollection(tables := {key: sums(client, name + key) for key in "ab"})
+    model = nn.Sequential(both) if is_nested else both
+    optimizer, leaves = SGD(model.parameters(), 1.0), LEAVES[way](model)
+
+    def train(layers: list[nn.Module]) -> list[float]:
+        optimizer.zero_grad()
+        outputs = model({"a": IDS, "b": IDS})
+        (3 * outputs["a"] + 4 * outputs["b"]).backward()
+        for layer in layers:
+            nn.utils.clip_grad_norm_(layer.parameters(), 1.0)
+        optimizer.step()
+        client.flush()
+        return [it.pull([7]).item() for it in tables.values()]
+
+    with pytest.raises(RuntimeError, match="each table by itself"):
+        train(leaves)
+    assert train([nn.ModuleList([both])]) == pytest.approx([-0.6, -0.8])
 
 
 def test_a_fused_step_leaves_the_gradients_unscaled(counter: Embedding) -> None:

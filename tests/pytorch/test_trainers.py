@@ -79,12 +79,25 @@ def check_resume(models: Models, train: Callable[..., None], checkpoint: Path, r
         train(models.ours(), "without rows", checkpoint)
     models.assert_alike(ours, plain)
 
+    with keep_rows(), pytest.raises(RuntimeError, match="batches that the rows have had"):
+        train(models.ours(), "on the live rows", checkpoint)
+    models.assert_alike(ours, plain)
+
     at_end, resumed = models.rows(), models.ours()
     load({"model": resumed}, rows, models.client)
     assert not torch.allclose(models.rows(), at_end)
     with keep_rows():
         train(resumed, "resumed", checkpoint)
     models.assert_alike(resumed, plain)
+
+    # That load does not cover a second resume.
+    with keep_rows(), pytest.raises(RuntimeError, match="batches that the rows have had"):
+        train(models.ours(), "resumed again", checkpoint)
+    models.assert_alike(resumed, plain)
+
+    with keep_rows(new_batches=True):
+        train(models.ours(), "a stream", checkpoint)
+    assert not torch.allclose(models.rows(), at_end)
 
 
 def test_lightning_trains_and_resumes(models: Models, tmp_path: Path) -> None:
@@ -96,6 +109,7 @@ def test_lightning_trains_and_resumes(models: Models, tmp_path: Path) -> None:
             self.model, self.folder = model, folder
 
         def training_step(self, batch: Any) -> Tensor:
+            self.log("size", sum(it.numel() for it in self.parameters()))
             return self.model(**batch)["loss"]
 
         def configure_optimizers(self) -> Any:

@@ -23,7 +23,7 @@ from embedps._table import Table
 from embedps.torch._dense import Dense, open_folder, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
-from embedps.torch._state_dict import keeps_rows, refuse_late_load
+from embedps.torch._state_dict import keeps_rows, note_load, refuse_late_load
 
 # That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v3-"
@@ -181,6 +181,7 @@ def load(
     for connection, (*_, saved) in notes.items():
         connection.batches.note_load({table: it.position for table, it in saved.items()})
     ranks.together(lambda: model.follow(restored, timeout))
+    note_load()
     return json.loads(metadata)
 
 

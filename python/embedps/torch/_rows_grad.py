@@ -18,21 +18,20 @@ from embedps.torch._held import Held
 from embedps.torch._sealed import (
     ALIASES,
     LIKES,
-    NO_SIZE,
     SHAPES,
     WAY_OUT,
     Sealed,
-    UnknownSize,
     find,
     is_fact,
     name_of,
-    read_shape,
     refuse_use,
     release_memory,
 )
+from embedps.torch._sizes import NO_SIZE, UnknownSize, read_shape
 
 _NORMS = {"norm", "linalg_norm", "linalg_vector_norm"}
 _TESTS = {"isfinite", "isnan", "isinf"}
+_LOGIC = {"__invert__", "__or__", "__and__", "logical_not", "logical_or", "logical_and"}
 # Rows that were not looked up have a gradient of 0. These three kinds leave that at 0.
 _COPIES = {"abs", "square", "clone", "double"}
 _VIEWS = {"flatten", "ravel", "contiguous", "float", "cpu", "to"}
@@ -101,9 +100,24 @@ class _Values(_SealedGrad):
         return new
 
 
+class _Mask(_SealedGrad):
+    """The result of a test. `flat` has that of the rows that were looked up, and of one other."""
+
+    flat: Tensor
+    # It cannot be if it is true of the other rows, or if other workers have a share.
+    is_countable: bool
+    is_true_of_others: bool
+
+    def __new__(cls, held: Held, flat: Tensor, is_true_of_others: bool) -> "_Mask":
+        new: _Mask = cls._make(held, flat.shape, flat)
+        new.flat, new.is_true_of_others = flat, is_true_of_others
+        new.is_countable = not is_true_of_others and _norms.group_of(held) is None
+        return new
+
+
 _types_for_clipping.append(RowsGrad)
 # The compiler leaves code that uses them to Python, where the lists hold.
-torch._dynamo.config.nontraceable_tensor_subclasses.update([RowsGrad, _Values])
+torch._dynamo.config.nontraceable_tensor_subclasses.update([RowsGrad, _Values, _Mask])
 
 
 def _refuse(name: str, arguments: Any) -> NoReturn:
@@ -134,17 +148,33 @@ def _view(of: Any, flat: Tensor) -> "_Values":
     return _Values(of.held, flat, of.held.gradients if isinstance(of, RowsGrad) else of.source)
 
 
-def _test(func: Any, grad: RowsGrad) -> Any:
+def _test(name: str, func: Any, grad: RowsGrad) -> _Mask:
     """Under DistributedDataParallel all workers get one answer, so that they can skip a step together."""
-    if _norms.group_of(held := _readable(grad)) is None:
-        return func(_norms.own_values(held))
-    return func(_norms.norm(held, torch.inf)).expand(grad.shape)
+    is_alone = _norms.group_of(held := _readable(grad)) is None
+    values = _norms.own_values(held) if is_alone else _norms.norm(held, torch.inf)
+    return _Mask(held, func(values), name == "isfinite")
+
+
+def _read_mask(name: str, func: Any, mask: _Mask, rest: list[Any], kwargs: Any) -> Any:
+    if name in _LOGIC and not kwargs and all(type(it) is _Mask and it.held is mask.held for it in rest):
+        masks = mask, *rest
+        others = func(*(torch.tensor(it.is_true_of_others, device="cpu") for it in masks))
+        return _Mask(mask.held, func(*(it.flat for it in masks)), bool(others))
+    if rest or kwargs.keys() - {"dtype"}:
+        return NotImplemented
+    if name in ("any", "all") or (name in ("sum", "count_nonzero") and mask.is_countable):
+        return func(mask.flat, **kwargs)
+    if name in ("float", "int", "long") and mask.is_countable:
+        return _Values(mask.held, func(mask.flat))
+    return NotImplemented
 
 
 def _read(name: str, func: Any, args: Any, kwargs: Any) -> Any:
     if not args or kwargs.get("out") is not None:
         return NotImplemented
     first, *rest = args
+    if isinstance(first, _Mask):
+        return _read_mask(name, func, first, rest, kwargs)
     if name == "_foreach_norm" or name in _NORMS:
         return _norm(name, func, first, rest, kwargs)
     if name == "cat" and all(isinstance(it, _Values) or it.ndim == 1 for it in first):
@@ -157,7 +187,7 @@ def _read(name: str, func: Any, args: Any, kwargs: Any) -> Any:
         if name in LIKES:
             return func(first.own, *rest, **kwargs)
         if name in _TESTS:
-            return _test(func, first)
+            return _test(name, func, first)
     if name in ALIASES or (name == "__getitem__" and _is_all(rest[0])):
         return first
     if name in _TOTALS and not rest and kwargs.keys() <= {"dtype"}:
@@ -246,15 +276,18 @@ def _change_rows(held: Held, name: str, *operands: Any, **bounds: Any) -> None:
         _clamp(held, bounds.get("min"), bounds.get("max"))
 
 
+def _refuse_size(held: Held, number: Any) -> None:
+    if held.is_size_used or isinstance(number, UnknownSize):
+        held.refuse(f"were changed by a number that may come from the size of their stand_in, but {NO_SIZE}")
+
+
 def _scale(held: Held, factor: float | Tensor, divides: bool) -> None:
-    if isinstance(factor, UnknownSize):
-        factor.note_use()
-    if held.is_size_used and not _norms.is_clipping_all():
-        held.refuse(f"were scaled by a factor that may come from the size of their stand_in, but {NO_SIZE}")
+    _refuse_size(held, factor)
     held.scale(factor, divides)
 
 
 def _clamp(held: Held, least: Any, most: Any) -> None:
+    _refuse_size(held, find(UnknownSize, (least, most)))
     least, most = (None if it is None else float(it) for it in (least, most))
     if _norms.is_a_share(held) or len(held.sharers()) > 1:
         held.refuse(

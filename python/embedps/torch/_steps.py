@@ -4,7 +4,8 @@ Only a *plain* step pushes: that of a class of `torch.optim`, that of ZeRO, or o
 so. It pushes first, so one that raises has changed nothing and can be tried again, and then it runs with the
 stand-ins open. Any other step is code like the loop's. It may clip, skip, or call a plain step, and if it
 computes with a stand-in itself, that raises. Some dense layers may have stepped by the time that it calls
-one, so that push is queued in the background.
+one, so that push is queued in the background. So is that of a declared step, once its algorithm has shown
+that it does not clip (`_declared.py`).
 """
 
 import threading
@@ -19,6 +20,7 @@ from torch import Tensor
 from embedps._connection import Connection
 from embedps.torch import _joins
 from embedps.torch._backward import BackwardPass, is_in_backward
+from embedps.torch._declared import Watch
 from embedps.torch._gradient import Gradient
 from embedps.torch._held import PLAIN_STEP, Held, members_of, set_own_grad
 from embedps.torch._link import Link
@@ -61,7 +63,7 @@ def begin(
     if not is_plain and optimizer not in declared:
         stack.push(_OuterStep(optimizer, members, callable(closure)).end)
         return args, options
-    stack.push((step := _PlainStep(optimizer, members, closure)).end)
+    stack.push((step := _PlainStep(optimizer, members, closure, is_declared=not is_plain)).end)
     if not callable(closure):
         step.push()
     elif "closure" in options:
@@ -85,6 +87,12 @@ def _helds(members: list[Member]) -> list[Held]:
     return [member.link.held for member in members]
 
 
+def _wait_for_earlier_pushes(members: list[Member]) -> None:
+    for member in members:
+        member.link.connection.in_order(member.link.timeout)
+        member.link.connection.raise_late()
+
+
 class _OuterStep:
     """A step that is not plain. What can fail does so first, while it can still be tried again."""
 
@@ -94,9 +102,7 @@ class _OuterStep:
         if not self._was_within:
             with _noting_failure(optimizer, members):
                 prepare(it for each in members if not has_closure for it in each.link.held.due())
-                for member in members:
-                    member.link.connection.in_order(member.link.timeout)
-                    member.link.connection.raise_late()
+                _wait_for_earlier_pushes(members)
         _unfinished.add(optimizer)
         _thread.is_within = True
 
@@ -106,8 +112,8 @@ class _OuterStep:
         if is_unlisted(error):
             raise RuntimeError(
                 f"{type(self._optimizer).__name__} computes with a stand_in, so it is unclear what its step "
-                "means for the rows. If each step() should push their gradients as they are, with none of "
-                "its own clipping or skipping, call embedps.torch.attach(optimizer, plain=True); or "
+                "means for the rows. If each step() should push their gradients as they are, and does no "
+                "clipping or skipping of its own, call embedps.torch.attach(optimizer, plain=True); or "
                 f"{PLAIN_STEP}"
             ) from error
         if error is None:
@@ -116,11 +122,14 @@ class _OuterStep:
 
 
 class _PlainStep:
-    """It pushes the gradients as they are, before the algorithm runs, or after its closure's first call."""
+    """It pushes the gradients as they are before the algorithm runs, or after its closure's first call."""
 
-    def __init__(self, optimizer: Any, members: list[Member], closure: Any) -> None:
+    def __init__(self, optimizer: Any, members: list[Member], closure: Any, is_declared: bool) -> None:
         self._optimizer, self._members, self._closure = optimizer, members, closure
-        self._has_pushed = False
+        self._has_pushed, self._is_declared = False, is_declared
+        # What a declared step pushes when it ends.
+        self._due: tuple[list[Member], list[Gradient]] | None = None
+        self._watches: list[Watch] = []
         # While the stand-ins are open, each one's own gradient with its version.
         self._flags: list[tuple[Member, Tensor, int]] = []
 
@@ -135,13 +144,21 @@ class _PlainStep:
                 if held.gradients and any(it.gradients and it not in helds for it in held.sharers()):
                     held.refuse("are a part of their table's; give all of its modules to one optimizer")
             gradients = [it for each in members for it in _of_step(optimizer, each, each.link.held.due())]
-            _push(optimizer, members, gradients)
+            if self._is_declared:
+                prepare(gradients)
+                _wait_for_earlier_pushes(members)
+                self._due = members, gradients
+                _unfinished.add(optimizer)
+            else:
+                _push(optimizer, members, gradients, getattr(_thread, "is_within", False))
         self._has_pushed = True
 
     def set_open(self, is_open: bool) -> None:
         """A closing also takes in what the algorithm has done to the stand-ins' own gradients."""
         is_sparse = isinstance(self._optimizer, torch.optim.SparseAdam)
         flags, self._flags = self._flags, []
+        while self._watches:
+            self._watches.pop().end()
         for member, flag, version in flags:
             held = member.link.held
             if is_sparse:
@@ -157,6 +174,8 @@ class _PlainStep:
                 self._flags.append((member, flag, flag._version))
                 if is_sparse:
                     set_own_grad(member.stand_in, flag.to_sparse())
+                elif self._is_declared:
+                    self._watches.append(Watch(member.link.held, flag))
 
     def run_closure(self, *args: Any, **options: Any) -> Any:
         """The closure is the loop's code, so the stand-ins are closed for it."""
@@ -170,7 +189,7 @@ class _PlainStep:
         # A line search calls it again and again, and that is still one step.
         if not self._has_pushed:
             self.push()
-        for member in self._members:
+        for member in () if self._is_declared else self._members:
             member.link.held.note_push(self._optimizer)
         self.set_open(True)
 
@@ -178,6 +197,11 @@ class _PlainStep:
     def end(self, _: Any, error: BaseException | None, __: Any) -> None:
         self.set_open(False)
         if error is None:
+            if self._due is not None:
+                _push(self._optimizer, *self._due, is_queued=True)
+                _unfinished.discard(self._optimizer)
+                for held in _helds(self._members):
+                    held.note_push(self._optimizer)
             self._unscale()
             for member in self._members:
                 member.link.held.end_step()
@@ -225,7 +249,7 @@ def _of_step(optimizer: Any, member: Member, gradients: list[Gradient]) -> list[
     return [gradient.times(factor)._replace(rate_factor=rate) for gradient in gradients]
 
 
-def _push(optimizer: Any, members: list[Member], gradients: list[Gradient]) -> None:
+def _push(optimizer: Any, members: list[Member], gradients: list[Gradient], is_queued: bool) -> None:
     def on_accepted(connection: Connection) -> None:
         for member in members:
             if member.link.connection is connection:
@@ -233,7 +257,7 @@ def _push(optimizer: Any, members: list[Member], gradients: list[Gradient]) -> N
 
     if gradients and is_in_backward():
         BackwardPass.current().push_at_end(gradients)
-    elif getattr(_thread, "is_within", False):
+    elif is_queued:
         queue(gradients)
     else:
         push(gradients, on_accepted)

@@ -5,25 +5,36 @@
 ## Sizes
 
 A table has no number of rows, so no answer of `numel()` is true. But every program counts its parameters for a log line, so it cannot raise either.
-The same sum may go to a log or to a limit. So the number must be followed to its use.
+The same sum may go to a log or to a limit. We tried to follow the number to its use, and a second reader took that out again. **Sizes are `int`, and remain a known issue.**
 
-| the size is | what escapes it |
+| the size is | what escapes it | what it breaks |
+|---|---|---|
+| a subclass of `int`. Chosen. | `0.1 * size` and sums, since Python does not ask it | YAML of one size, though not of a sum |
+| a subclass of `float` | all of `math` | whatever needs an `int` |
+| an `int` too large for a float, or a NaN underneath | nothing | `100.0 * trainable / total`, `%f` and JSON |
+| a plain number, with clipping refused after any count | rates and losses | a log line beside any clipping |
+| a class of its own ([the patch](patches/4580-sizes-that-are-no-int.patch)) | `int(count)`, `==`, pickles | 17 of 24 ways to record a count |
+
+We built the first and the last, and reasoned through the others. The last was on main for a short time. Arithmetic gave another unknown size, formatting showed it, and any other use raised.
+To let logs through, it had to guess what its caller wanted: from lists of module names, from the caller's bytecode for a string's `%`, and from whether a bound was a power of 1,000. It also replaced `json.JSONEncoder.default` for the whole process.
+[4300](4300-the-sealed-stand-in.md) had sealed the stand-in to be rid of such guesses.
+
+Our wrong guess was that programs only format their count. The second reader gave a model's count to 24 ordinary uses, each followed by a step with `clip_grad_norm_`:
+
+| result | uses |
 |---|---|
-| a subclass of `int`, as it was | `0.1 * size`, since a float takes any `int` without asking |
-| a subclass of `float` | all of `math`, which reads the value without asking |
-| an `int` too large for a float | nothing, but `100.0 * trainable / total` overflows, and JSON shows its digits |
-| a NaN underneath | nothing, but `%f` and JSON show NaN |
-| a plain number, with clipping refused after any count | nothing, but a log line beside `clip_grad_norm_` raises |
-| a class of its own | nothing, and Python asks it at each conversion. Chosen. |
+| raised (11) | `yaml.safe_dump`, pydantic both lax and strict, msgpack, sqlite, `torch.tensor`, the `float` of `np.mean`, `float(n)`, `math.log10`, `n < 5_000_000`, `sorted` |
+| wrong with no error (4) | `isinstance(n, int)` was false, NumPy and pandas made columns of objects, and `json.dumps(default=str)` wrote a string |
+| raised at the clipping (2) | `int(n)`, `struct.pack` |
+| worked (7) | f-strings, `%`, plain JSON, pickle, CSV, rich's file sizes, a product for FLOPs |
 
-We reasoned through the others, and built only the last. Arithmetic gives another unknown size, and formatting shows it. A tensor operation, `float()` and an ordering whose answer is not sure raise.
-4410 had rejected this for two reasons. A share such as `100 * trainable / total` is simply another unknown size. And `json` has no protocol for a class, so we wrap the public `JSONEncoder.default`.
-A string's `%` converts its operand just as `math.sqrt` does, so the caller's instruction tells them apart. PyTorch, TorchRec, Lightning and Hugging Face get plain numbers for their own buffers and summaries.
-A shape is a tuple of ours, since `torch.Size` and NumPy would make plain numbers of its members. The results of `isfinite` and its kin are sealed, and can be counted only if they are false of the rows that were not looked up.
+With the subclass of `int`, all 24 work for a sum, and all but YAML for a single size.
 
-**What no check can follow.** Python demands a real `int` of `int()` and `len()`, and logs call those too, so they cannot raise. Clipping and scaling raise afterwards, but a dense rate or a loss's weight that comes from `int(count)` does not.
-A total may be compared with a power of 1,000 or 1,024, since that is how a log line picks its unit, and nothing tells that `if` from one that picks a setting. `==`, a pickle, a framework's summary and the plain tensors of `zeros_like` and `state_dict()` give the shown count too.
-Refusing these would refuse log lines. In each, the program has asked for the count that its log shows, which has one row for each module.
+**What needs no guess.** The results of `isfinite` and its kin are sealed, and can be counted only if they are false of the rows that were not looked up.
+And a count between a pass and its step already stopped `mul_` and `div_`. It now also stops `clamp_`, and `clip_grad_norm_` on one parameter by itself, which is how a limit for each layer is written.
+`clip_grad_norm_` on a model's parameters is exempt, since Hugging Face's Trainer counts for its FLOPs just there. We first stopped `clip_grad_value_` too, and the random TorchRec loops failed: its clipping optimizer asks `numel() > 0` before it clips.
+Extending the rule to any earlier count would refuse the common program that logs its size at the start and divides its gradients after accumulating.
+`shape` cannot count as a read either, since every test of a gradient's shape asks for it.
 
 ## Clipping in a declared step
 

@@ -95,7 +95,7 @@ def test_a_view_of_a_gradient_is_not_read_after_a_change(counter: Embedding) -> 
 
 FORMULAS: dict[str, Callable[[Any], Any]] = {
     "numel": lambda it: it.numel(),
-    "a root": lambda it: math.sqrt(int(it.numel())),
+    "a root": lambda it: math.sqrt(it.numel()),
     "a fraction": lambda it: it.numel() * 0.5,
 }
 
@@ -107,6 +107,8 @@ def test_a_factor_from_the_size_before_the_pass_is_refused(
 ) -> None:
     optimizer, factor = SGD(counter.parameters(), 1.0), FORMULAS[formula](counter.stand_in)
     (5 * counter(IDS)).backward()
+    if formula == "numel" and use is nn.utils.clip_grad_norm_:
+        factor = float(factor)
     for refused in lambda: use(counter.stand_in, factor), optimizer.step:
         with pytest.raises(RuntimeError, match="no number of rows"):
             refused()
@@ -115,13 +117,7 @@ def test_a_factor_from_the_size_before_the_pass_is_refused(
 
 @pytest.mark.parametrize(
     "formula",
-    [
-        lambda it: math.sqrt(it.numel()),
-        lambda it: float(it.numel()),
-        lambda it: it.shape[0] ** 0.5,
-        lambda it: 1 / it.size(0),
-        lambda it: it.grad.norm() / it.grad.numel(),
-    ],
+    [lambda it: it.shape[0] ** 0.5, lambda it: 1 / it.size(0), lambda it: it.grad.norm() / it.grad.numel()],
 )
 def test_no_mean_or_root_is_taken_with_a_size_that_is_unknown(counter: Embedding, formula: Any) -> None:
     optimizer = SGD(counter.parameters(), 1.0)

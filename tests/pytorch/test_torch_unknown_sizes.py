@@ -1,9 +1,11 @@
-"""A stand-in's size can be counted and shown. Nothing that trains is computed from it in silence."""
+"""A stand-in's size can be counted and recorded, and a limit by hand that follows a count raises."""
 
 import json
 import logging
 import math
+import sqlite3
 from collections.abc import Callable
+from contextlib import closing
 from typing import Any
 
 import numpy as np
@@ -18,7 +20,7 @@ from torch import nn
 from torch.optim import SGD
 
 from embedps.torch import Embedding
-from test_torch_right_or_refused import LR, compare, step
+from test_torch_right_or_refused import LR, compare
 from torch_loops import IDS, row
 from torch_loops import counter as counter
 
@@ -31,70 +33,82 @@ def total(model: Any) -> Any:
     return sum(it.numel() for it in model.parameters())
 
 
-LIMITS: dict[str, Callable[[Any], float]] = {
-    "control": lambda model: 0.01 * 400,
+# Python evaluates these without asking the size.
+FROM_COUNTS: dict[str, Callable[[Any], float]] = {
     "a share": lambda model: 0.01 * weight(model).numel(),
     "a sum": lambda model: 0.2 * total(model) ** 0.5,
     "a share of a sum": lambda model: 0.01 * total(model),
     "a root of a sum": lambda model: 0.2 * math.sqrt(total(model)),
     "a root by numpy": lambda model: 0.2 * np.sqrt(total(model)),
     "a root by torch": lambda model: 0.2 * torch.tensor(total(model)).sqrt(),
-    "the rows": lambda model: 0.04 * weight(model).shape[0],
     "the length": lambda model: 0.04 * len(weight(model)),
-    "the shape's product": lambda model: 0.01 * np.prod(weight(model).size()),
-    "the shape's count": lambda model: 0.01 * weight(model).shape.numel(),
     "an int": lambda model: 0.01 * int(total(model)),
     "rounded": lambda model: 1 + round(0.01 * total(model)),
     "at least": lambda model: max(1.0, 0.01 * total(model)),
     "a choice": lambda model: 4.0 if weight(model).numel() > 100 else 1.0,
+}
+FROM_TESTS: dict[str, Callable[[Any], float]] = {
     "finite values": lambda model: 0.01 * weight(model).grad.isfinite().sum(),
     "values that are numbers": lambda model: 0.01 * (~weight(model).grad.isnan()).sum(),
     "the values of a test": lambda model: 0.01 * weight(model).grad.isnan().numel(),
 }
+LIMITS = {"control": lambda model: 0.01 * 400, **FROM_COUNTS, **FROM_TESTS}
+CLIPS = nn.utils.clip_grad_norm_, nn.utils.clip_grad_value_
+BY_HAND: dict[str, Callable[[Any, Any], Any]] = {
+    "a clamp": lambda parameters, limit: [it.grad.clamp_(-limit, limit) for it in parameters],
+    "each by norm": lambda parameters, limit: [nn.utils.clip_grad_norm_(it, limit) for it in parameters],
+    "a factor": lambda parameters, limit: [it.grad.div_(limit) for it in parameters],
+}
+
+
+def clipped_step(model: Any, limit_of: Any, clip: Any, is_limit_early: bool) -> None:
+    optimizer = SGD(model.parameters(), LR)
+    # Only a few rows have a gradient.
+    (10 * model(torch.arange(3))).backward()
+    limit = limit_of(model)
+    if is_limit_early:
+        (10 * model(torch.arange(3))).backward()
+    clip(model.parameters(), limit)
+    optimizer.step()
 
 
 @pytest.mark.parametrize("way", LIMITS)
-@pytest.mark.parametrize("clip", [nn.utils.clip_grad_norm_, nn.utils.clip_grad_value_])
-def test_a_limit_from_the_size_is_right_or_refused(
+@pytest.mark.parametrize("clip", BY_HAND)
+def test_a_limit_by_hand_after_a_count_is_right_or_refused(
+    client: embedps.Client, name: str, way: str, clip: str
+) -> None:
+    compare(client, name, way, lambda model: clipped_step(model, LIMITS[way], BY_HAND[clip], False))
+
+
+@pytest.mark.parametrize("way", ["control", *FROM_TESTS])
+@pytest.mark.parametrize("clip", CLIPS)
+def test_a_limit_from_the_finite_values_is_right_or_refused(
     client: embedps.Client, name: str, way: str, clip: Any
 ) -> None:
-    def loop(model: Any) -> None:
-        optimizer = SGD(model.parameters(), LR)
-        # Only a few rows have a gradient, and a pass comes between the limit and its use.
-        (10 * model(torch.arange(3))).backward()
-        limit = LIMITS[way](model)
-        (10 * model(torch.arange(3))).backward()
-        clip(model.parameters(), limit)
-        optimizer.step()
-
-    compare(client, name, way, loop)
+    compare(client, name, way, lambda model: clipped_step(model, LIMITS[way], clip, True))
 
 
-@pytest.mark.parametrize("root", [lambda it: it**0.5, math.sqrt])
-def test_a_rate_from_the_size_is_right_or_refused(client: embedps.Client, name: str, root: Any) -> None:
-    def loop(model: Any) -> Any:
-        optimizer = SGD(
-            [{"params": [weight(model)]}, {"params": [model.bias], "lr": 1 / root(total(model))}], LR
-        )
-        model().backward()
-        optimizer.step()
-        return model.bias.data
+@pytest.mark.parametrize(
+    ("clip", "is_count_early"), [*((it, False) for it in CLIPS), *((it, True) for it in BY_HAND.values())]
+)
+def test_a_log_of_the_count_does_not_hinder_clipping(
+    client: embedps.Client, name: str, clip: Any, is_count_early: bool
+) -> None:
+    def limit_after_log(model: Any) -> float:
+        logging.getLogger(__name__).info("%.1fM parameters", total(model) / 1e6)
+        return 4.0
 
-    compare(client, name, "a rate", loop)
-
-
-@pytest.mark.parametrize("formula", [lambda loss, size: loss / size, lambda loss, size: 0.01 * size * loss])
-def test_a_loss_from_the_size_is_right_or_refused(client: embedps.Client, name: str, formula: Any) -> None:
-    compare(client, name, "a loss", lambda model: step(Scaled(model, formula)))
+    compare(client, name, "control", lambda model: clipped_step(model, limit_after_log, clip, is_count_early))
 
 
-class Scaled(nn.Module):
-    def __init__(self, model: nn.Module, formula: Any) -> None:
-        super().__init__()
-        self.model, self.formula = model, formula
-
-    def forward(self) -> Any:
-        return self.formula(self.model(), total(self.model))
+def test_a_count_is_an_int_that_any_library_takes(counter: Embedding) -> None:
+    default = json.JSONEncoder.default
+    for count, shown in (total(nn.ModuleList([counter, nn.Linear(1, 1)])), 3), (counter.stand_in.numel(), 1):
+        assert isinstance(count, int) and count < 5_000_000 and json.dumps(count, default=str) == str(shown)
+        assert torch.tensor(count).dtype == torch.int64 and np.array([count]).dtype == np.int64
+        with closing(sqlite3.connect(":memory:")) as database:
+            assert database.execute("select ?", (count,)).fetchone() == (shown,)
+    assert type(counter.stand_in.shape) is torch.Size and json.JSONEncoder.default is default
 
 
 def in_words(count: Any) -> str:
@@ -121,8 +135,8 @@ def test_a_program_that_logs_its_size_trains_and_clips(
     assert caplog.messages == ["2001, 2001, 2.0K"]
     optimizer = SGD(model.parameters(), 1.0)
     (8 * counter(IDS)).backward()
-    assert counter.stand_in.numel() > 0 and counter.stand_in.grad.shape == counter.stand_in.shape
     counter.stand_in.grad /= 2
+    assert counter.stand_in.numel() > 0 and counter.stand_in.grad.shape == counter.stand_in.shape
     nn.utils.clip_grad_norm_(model.parameters(), 1.0)
     optimizer.step()
     assert row(counter) == pytest.approx(-1)

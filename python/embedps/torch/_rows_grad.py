@@ -18,16 +18,18 @@ from embedps.torch._held import Held
 from embedps.torch._sealed import (
     ALIASES,
     LIKES,
+    NO_SIZE,
     SHAPES,
     WAY_OUT,
     Sealed,
+    UnknownSize,
     find,
     is_fact,
     name_of,
+    read_shape,
     refuse_use,
     release_memory,
 )
-from embedps.torch._sizes import NO_SIZE, UnknownSize, read_shape
 
 _NORMS = {"norm", "linalg_norm", "linalg_vector_norm"}
 _TESTS = {"isfinite", "isnan", "isinf"}
@@ -276,19 +278,23 @@ def _change_rows(held: Held, name: str, *operands: Any, **bounds: Any) -> None:
         _clamp(held, bounds.get("min"), bounds.get("max"))
 
 
-def _refuse_size(held: Held, number: Any) -> None:
-    if held.is_size_used or isinstance(number, UnknownSize):
+def _refuse_after_size(held: Held) -> None:
+    """A count before the pass may be a log's. Frameworks also count just before they have PyTorch clip."""
+    is_suspect = held.is_size_used or (held.is_size_read and held.gradients)
+    if is_suspect and not (_norms.is_clipping_all() or _norms.caller("clip_grad_value_")):
         held.refuse(f"were changed by a number that may come from the size of their stand_in, but {NO_SIZE}")
 
 
 def _scale(held: Held, factor: float | Tensor, divides: bool) -> None:
-    _refuse_size(held, factor)
+    if isinstance(factor, UnknownSize):
+        factor.note_use()
+    _refuse_after_size(held)
     held.scale(factor, divides)
 
 
 def _clamp(held: Held, least: Any, most: Any) -> None:
-    _refuse_size(held, find(UnknownSize, (least, most)))
     least, most = (None if it is None else float(it) for it in (least, most))
+    _refuse_after_size(held)
     if _norms.is_a_share(held) or len(held.sharers()) > 1:
         held.refuse(
             "were clipped by value, but other workers or modules have a share of them; use clip_grad_norm_, "

@@ -26,10 +26,10 @@ from embedps.torch._sealed import (
     find,
     is_fact,
     name_of,
+    read_shape,
     refuse_use,
     release_memory,
 )
-from embedps.torch._sizes import read_shape
 
 CANNOT_RECORD = (
     "a traced, exported or captured graph would bake this batch's rows in; call the embedps module outside "

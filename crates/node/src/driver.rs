@@ -34,6 +34,9 @@ const BATCH_INPUTS: usize = 256;
 const BATCH_NOTES: usize = 1024;
 /// A batch takes no more bulk after this long, so that the node is polled on time.
 const BATCH_TIME: Duration = Duration::from_millis(1);
+/// A tick visits every replica. So those three bounds grow by as much again for each so many replicas. Otherwise ticks that take
+/// as long as their period would leave the inputs no time, and the node would fall ever further behind its peers and its disk.
+const REPLICAS_PER_BATCH: usize = 128;
 /// How often a stop that takes long says what it waits for.
 const STOP_NOTICE_PERIOD: Duration = Duration::from_secs(5);
 /// How long a node that has stopped waits for its sockets, and again for its disk.
@@ -139,11 +142,13 @@ impl Driver {
     }
 
     fn take_batch(&mut self, inputs: &mut Inputs) -> Result<(), Error> {
+        let scale = 1 + self.node.replica_count() / REPLICAS_PER_BATCH;
+        let (max_inputs, max_notes) = (BATCH_INPUTS * scale, BATCH_NOTES * scale);
         let (mut urgent_notes, mut bulk_notes) = (0, 0);
-        for input in std::iter::from_fn(|| inputs.urgent.try_recv().ok()).take(BATCH_INPUTS) {
+        for input in std::iter::from_fn(|| inputs.urgent.try_recv().ok()).take(max_inputs) {
             urgent_notes += if let Urgent::Frame(frame, _) = &input { frame.notes.len() } else { 0 };
             self.handle_urgent(input)?;
-            if urgent_notes >= BATCH_NOTES {
+            if urgent_notes >= max_notes {
                 break;
             }
         }
@@ -151,14 +156,14 @@ impl Driver {
         while let Ok((shard, ticket)) = inputs.applied.try_recv() {
             self.node.handle_rows(began, shard, ticket, RowResult::Applied);
         }
-        let enough = began + BATCH_TIME;
-        for _ in 0..BATCH_INPUTS {
+        let enough = began + BATCH_TIME * scale as u32;
+        for _ in 0..max_inputs {
             let frame = inputs.bulk.try_recv().map(|bulk| {
                 bulk_notes += bulk.0.notes.len();
                 self.handle_frame(bulk);
             });
             let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
-            if (frame.is_err() && request.is_err()) || bulk_notes >= BATCH_NOTES || now() >= enough {
+            if (frame.is_err() && request.is_err()) || bulk_notes >= max_notes || now() >= enough {
                 break;
             }
         }

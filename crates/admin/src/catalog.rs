@@ -16,7 +16,7 @@ use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 
 /// Time enough for several elections.
 pub(crate) const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
-const DRAIN_POLL: Duration = Duration::from_millis(500);
+pub(crate) const DRAIN_POLL: Duration = Duration::from_millis(500);
 
 impl Admin {
     /// Has every replica on the nodes rebuilt elsewhere, and waits for that however long it takes.

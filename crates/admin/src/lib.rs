@@ -28,6 +28,7 @@ mod plan;
 mod plan_text;
 mod problems;
 mod purge;
+mod reboot;
 mod recover;
 mod refill;
 mod regrowth;

@@ -64,6 +64,20 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
     let outcome = if args.undo {
         admin.undo_drain(&nodes).await?;
         "takes its share again"
+    } else if args.reboot {
+        admin.drain(&nodes, tell).await?;
+        let drained_at = tokio::time::Instant::now();
+        nodes.iter().try_for_each(|node| show(format_args!("{node} is empty, and can be rebooted.\n")))?;
+        if let Some(command) = args.with {
+            let run = move || std::process::Command::new("sh").arg("-c").arg(command).status();
+            let status = tokio::task::spawn_blocking(run).await??;
+            // A reboot often ends the very connection that has asked for it.
+            if !status.success() {
+                tell(&format!("the command has failed ({status}); if no reboot follows, reboot by hand"));
+            }
+        }
+        admin.take_back_after_restart(&nodes, drained_at, tell).await?;
+        "has restarted, and takes its share again"
     } else {
         admin.drain(&nodes, tell).await?;
         "is empty, and can be shut down"

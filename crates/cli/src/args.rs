@@ -54,7 +54,7 @@ pub(crate) enum Command {
     Verify(Verify),
     /// List the tables, or alter, clone, rename or drop one
     Tables(crate::tables::Tables),
-    /// Move every replica off some nodes, so that they can be shut down for good
+    /// Move every replica off some nodes, so that they can be shut down for good, or rebooted
     ///
     /// It waits until the nodes are empty. The moves go on if the command is interrupted.
     Drain(Drain),
@@ -277,6 +277,12 @@ pub(crate) struct Drain {
     /// Let the nodes take their share again
     #[arg(long)]
     pub(crate) undo: bool,
+    /// Once the nodes are empty, wait until they have restarted, and then let them take their share again
+    #[arg(long, conflicts_with = "undo")]
+    pub(crate) reboot: bool,
+    /// A shell command that reboots them, such as 'ssh HOST sudo reboot'. It runs as soon as they are empty
+    #[arg(long, value_name = "COMMAND", requires = "reboot")]
+    pub(crate) with: Option<String>,
 }
 
 #[derive(Args)]

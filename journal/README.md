@@ -343,4 +343,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4460: Parked rows end the way back, a drop waits for silent shards, and a copy's mark stays with the copy](4460-three-late-fixes.md)
 - [4580: The last silent differences from PyTorch](4580-the-last-silent-differences.md)
 - [4600: The driver's load, DNS, keepalives and a container's limits](4600-the-machine-around-a-node.md)
+- [4601: Ticks crowded out the inputs of a node with many replicas](4601-ticks-crowded-out-the-inputs.md)
+- [4602: A tree between the nodes and the catalog](4602-a-tree-to-the-catalog.md)
+- [4603: One command drains a node for its reboot](4603-a-drain-for-a-reboot.md)
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)

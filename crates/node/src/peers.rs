@@ -11,8 +11,8 @@
 //!
 //! Both ends of every connection send pulses, and hang up when nothing arrives. So one that is stuck either way is replaced.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{Discriminant, discriminant};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -35,8 +35,12 @@ use crate::inbox::Inbox;
 use crate::memory::Sender;
 use crate::stripes::{self, Calls};
 
-/// A connection that has carried no frame for this long, or at most twice as long, is closed.
-const IDLE_AFTER: Duration = Duration::from_secs(60);
+/// A connection that has carried no frame for this long is closed.
+const IDLE_AFTER: Duration = Duration::from_secs(90);
+/// And all connections to a node that has been sent nothing on any lane, or their pulses would cost the seeds and the
+/// catalog's leader more than all else. It is over two of the longest periods of announcements.
+const UNUSED_NODE_AFTER: Duration = Duration::from_secs(12);
+const SWEEP_PERIOD: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// Well under an election's timeout, so a node that comes back hears its leaders before it stands.
 const MAX_BACKOFF: Duration = Duration::from_millis(160);
@@ -202,8 +206,7 @@ struct Call {
     outbox: Outbox,
     /// The process that the name led to, while the connection lasts.
     reached: Arc<AtomicU64>,
-    /// Since the last sweep.
-    was_used: bool,
+    used_at: Time,
 }
 
 pub(crate) struct Peers {
@@ -215,20 +218,20 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(exchange: Arc<Exchange>, express: Express) -> Self {
-        Self { exchange, express, calls: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+        Self { exchange, express, calls: BTreeMap::new(), next_sweep: now() + SWEEP_PERIOD }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
-        let key = (to, lane);
+        let (key, now) = ((to, lane), now());
         let accepted = self.exchange.accepted().get(&key).cloned();
         let call = self.calls.entry(key).or_insert_with_key(|(to, _)| {
             let (outbox, reached) = (self.exchange.outbox(lane), Arc::new(AtomicU64::new(NOBODY)));
             let calling =
                 keep_calling(self.exchange.clone(), to.clone(), lane, outbox.clone(), reached.clone());
             self.express.spawn(Purpose::Peer(lane), calling);
-            Call { outbox, reached, was_used: true }
+            Call { outbox, reached, used_at: now }
         });
-        call.was_used = true;
+        call.used_at = now;
         // It must not overtake what still waits for this node's own connection.
         let shared = accepted.filter(|(process, _)| {
             *process != NOBODY
@@ -236,18 +239,24 @@ impl Peers {
                 && call.outbox.queued_bytes() <= PULSE_BYTES
         });
         let _ = shared.as_ref().map_or(&call.outbox, |(_, outbox)| outbox).send(frame);
-        if now() >= self.next_sweep {
-            self.sweep();
+        if now >= self.next_sweep {
+            self.sweep(now);
         }
     }
 
-    fn sweep(&mut self) {
-        self.next_sweep = now() + IDLE_AFTER;
-        self.calls.retain(|_, call| {
-            if !call.was_used {
+    fn sweep(&mut self, now: Time) {
+        // After a pause of this process, nothing has had the chance to be used.
+        if now - std::mem::replace(&mut self.next_sweep, now + SWEEP_PERIOD) > UNUSED_NODE_AFTER / 2 {
+            return;
+        }
+        let lately_used = self.calls.iter().filter(|(_, call)| now - call.used_at < UNUSED_NODE_AFTER);
+        let in_use: BTreeSet<_> = lately_used.map(|((node, _), _)| node.clone()).collect();
+        self.calls.retain(|(node, _), call| {
+            let is_kept = in_use.contains(node) && now - call.used_at < IDLE_AFTER;
+            if !is_kept {
                 call.outbox.close();
             }
-            std::mem::take(&mut call.was_used)
+            is_kept
         });
     }
 

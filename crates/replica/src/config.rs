@@ -34,6 +34,10 @@ pub struct Limits {
     pub reigns: usize,
     /// The period of a node's announcements to the catalog, in a small cluster.
     pub announce: Duration,
+    /// In a larger cluster, announcements go through a tree. It must be the same on all nodes.
+    pub max_flat_nodes: usize,
+    /// The children of a node in that tree, each of which costs it about six packets a second. Likewise.
+    pub tree_fan_in: usize,
     /// How long a replica holds a pull that it cannot answer yet, before it declines.
     pub pull_wait: Duration,
     /// How long a write may wait for the disk before the node reports trouble, and declines pushes.
@@ -201,6 +205,8 @@ impl Default for Limits {
             election_ticks: 16,
             reigns: 1 << 20,
             announce: Duration::from_millis(500),
+            max_flat_nodes: 32,
+            tree_fan_in: 6,
             pull_wait: Duration::from_millis(50),
             disk_patience: Duration::from_secs(2),
             barrier_timeout: Duration::from_secs(2),

@@ -69,7 +69,7 @@ pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
 pub use referee::Moment;
 pub use run::{
-    Failure, Success, run, run_alterations, run_cuts, run_evictions, run_lasting, run_removals,
+    Failure, Success, run, run_alterations, run_cuts, run_evictions, run_in_tree, run_lasting, run_removals,
     run_rollbacks, run_splits, run_turnover, run_upgrades, run_writers,
 };
 pub use splits::SPLIT_HITS;

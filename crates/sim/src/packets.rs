@@ -17,8 +17,8 @@ const ACK_DELAY: Duration = ms(40);
 #[derive(Default)]
 pub(crate) struct Packets {
     ways: BTreeMap<(Host, Host, Lane), Way>,
-    /// In and out.
-    counts: BTreeMap<Host, u64>,
+    /// Of each host with each other, in and out.
+    counts: BTreeMap<Host, BTreeMap<Host, u64>>,
 }
 
 /// One direction of a connection.
@@ -44,13 +44,18 @@ impl Packets {
         (way.written, way.room_bytes) = (now, room_bytes + segments * SEGMENT_BYTES - bytes);
         let unacknowledged = segments + usize::from(way.unacknowledged.is_some());
         way.unacknowledged = (unacknowledged % 2 == 1).then_some(now);
-        for host in [from, to] {
-            *self.counts.entry(host).or_default() += (segments + late_acks + unacknowledged / 2) as u64;
+        for (host, other) in [(from, to), (to, from)] {
+            *self.counts.entry(host).or_default().entry(other).or_default() +=
+                (segments + late_acks + unacknowledged / 2) as u64;
         }
     }
 
     pub(crate) fn of(&self, host: Host) -> u64 {
-        self.counts.get(&host).copied().unwrap_or(0)
+        self.counts.get(&host).map_or(0, |counts| counts.values().sum())
+    }
+
+    pub(crate) fn between(&self, host: Host, other: Host) -> u64 {
+        self.counts.get(&host).and_then(|counts| counts.get(&other)).copied().unwrap_or(0)
     }
 }
 

@@ -119,6 +119,13 @@ pub fn run_removals(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_removals(seed))
 }
 
+/// As [`run`], with six more nodes, which talk to the catalog through a tree as those of a large cluster do.
+pub fn run_in_tree(seed: u64) -> Result<Success, Failure> {
+    run_with(seed, |plan| {
+        (plan.nodes, plan.limits.max_flat_nodes, plan.limits.tree_fan_in) = (plan.nodes + 6, 0, 2)
+    })
+}
+
 /// As [`run`], with majorities that go back to old disks.
 pub fn run_rollbacks(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_rollbacks(seed, false))

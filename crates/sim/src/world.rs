@@ -179,6 +179,11 @@ impl World {
         self.packets.of(Host::Node(node))
     }
 
+    /// Those of them that it has exchanged with one other node.
+    pub fn packets_between(&self, node: usize, other: usize) -> u64 {
+        self.packets.between(Host::Node(node), Host::Node(other))
+    }
+
     /// Of the simulator and of every process so far.
     pub fn coverage(&self) -> Coverage {
         let mut coverage = self.coverage.clone();

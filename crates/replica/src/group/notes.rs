@@ -281,7 +281,7 @@ impl Replica {
     ) {
         let Some(peer) = self.peers.get(to) else { return };
         for via in vias {
-            let note = forwarding::wrap(&cx.address, &peer.node, self.note_for(cx, to, body.clone()));
+            let note = forwarding::wrap(cx, &peer.node, self.note_for(cx, to, body.clone()));
             cx.send(via, note);
         }
     }

@@ -49,6 +49,7 @@ impl Node {
         let Some(map) = self.cx.map.clone() else { return };
         self.reply(sender, Note::Welcome { leads: self.steward.is_some() });
         if let Some(steward) = &mut self.steward {
+            self.gathering.note_way(&self.cx, &map, sender);
             steward.hear(&self.cx.env, &mut self.cx.out, &map, sender.node, said);
         }
     }
@@ -56,7 +57,7 @@ impl Node {
     /// An answer goes back the way that its question came.
     fn reply(&mut self, sender: &Sender, note: Note) {
         match sender.via {
-            Some(via) => self.cx.send(via, forwarding::wrap(&self.cx.address, sender.node, note)),
+            Some(via) => self.cx.send(via, forwarding::wrap(&self.cx, sender.node, note)),
             None => self.cx.send(sender.node, note),
         }
     }

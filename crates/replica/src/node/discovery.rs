@@ -11,6 +11,7 @@ use embedps_table::TableId;
 use super::Node;
 use super::lobby::Lobby;
 use super::seeds::Seeds;
+use super::tree::has_tree;
 use crate::context::Context;
 use crate::disk::Pledge;
 use crate::group::Sender;
@@ -22,20 +23,33 @@ const STARTUP_ANNOUNCEMENTS: u32 = 20;
 /// Every so many announcements go to the seeds as well, which are then looked up again. If they have all come back
 /// empty, they know of nobody but each other.
 const SEED_ANNOUNCEMENTS: u64 = 8;
+/// See [`Node::call_on_seeds`]. One may be down.
+const SEED_CALLERS: usize = 2;
 /// The first announcements of a node without a cluster come this many times as often, and are this many.
 const EAGER_ANNOUNCEMENTS: u32 = 4;
 /// A node that has filled one of so many parts of its room says so early. A small one can fill up in a few periods,
 /// and the catalog would let a drain begin that does not fit.
 const ANNOUNCED_PARTS: u32 = 32;
 
+/// Whether the node has announced itself in this tick.
+#[derive(PartialEq)]
+pub(super) enum Announced {
+    No,
+    Directly,
+    /// To this leader of the catalog.
+    ByTree(Address),
+}
+
 pub(super) struct Discovery {
     pub(super) seeds: Seeds,
     pub(super) lobby: Lobby,
     last_announcement: Option<Time>,
+    /// See [`Node::call_on_seeds`].
+    next_call_on_seeds: Time,
     announced_bytes: u64,
     announcements: u64,
     catalog_leader: Option<(Address, Time)>,
-    /// This node's tick at the start of its last round trip to the catalog's leader over their own link.
+    /// This node's tick at the start of its last round trip to the catalog's leader over their own link, or at the end of one by the tree.
     answered_tick: u64,
     /// See [`Announcement::working_for`].
     working_since: Option<Time>,
@@ -58,6 +72,7 @@ impl Discovery {
             seeds: Seeds::new(config.address.clone(), config.join.clone()),
             lobby: Lobby::new(cx, config.zone.clone(), process, has_checkpoints, pledge),
             last_announcement: None,
+            next_call_on_seeds: cx.now,
             announced_bytes: 0,
             announcements: 0,
             catalog_leader: None,
@@ -107,18 +122,18 @@ impl Discovery {
             let ways = Vec::from_iter(voters.filter(|it| *it != to && **it != me));
             for (nth, via) in ways.iter().enumerate() {
                 if self.catalog_leader.is_some() || nth == self.announcements as usize % ways.len() {
-                    cx.send(via, forwarding::wrap(&me, to, note()));
+                    cx.send(via, forwarding::wrap(cx, to, note()));
                 }
             }
         }
     }
 
-    pub(super) fn welcomed(&mut self, sender: &Sender, leads: bool, cx: &Context) {
+    pub(super) fn welcomed(&mut self, sender: &Sender, leads: bool, is_by_tree: bool, cx: &Context) {
         let (by, now) = (sender.node, cx.now);
         if leads {
             let asked_tick =
                 sender.echo.map_or(0, |round| cx.ticks.saturating_sub(cx.links.ticks_since(round)));
-            self.answered_tick = self.answered_tick.max(asked_tick);
+            self.answered_tick = if is_by_tree { cx.ticks } else { self.answered_tick.max(asked_tick) };
             self.catalog_leader = Some((by.clone(), now));
             self.working_since.get_or_insert(now);
         } else {
@@ -156,6 +171,10 @@ impl Node {
     pub fn handle_seed(&mut self, now: Time, seed: &Address, nodes: Vec<Identity>, are_most: bool) {
         self.set_time(now);
         let is_starting_up = self.is_starting_up();
+        if self.gathering.place(&self.cx).is_some() {
+            let empty = nodes.iter().filter(|node| node.cluster.is_none());
+            empty.for_each(|node| self.announce_to_seed(&node.name));
+        }
         let (cx, Discovery { seeds, lobby, .. }) = (&mut self.cx, &mut self.discovery);
         let ours = cx.map.as_ref().map(|map| map.cluster);
         for Identity { name, cluster } in seeds.met(seed, nodes, are_most) {
@@ -186,8 +205,7 @@ impl Node {
     }
 
     /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.
-    /// Returns whether it was time to.
-    pub(super) fn announce(&mut self) -> bool {
+    pub(super) fn announce(&mut self) -> Announced {
         let memory_bytes = self.memory_bytes();
         let (cx, discovery) = (&mut self.cx, &mut self.discovery);
         let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
@@ -196,7 +214,7 @@ impl Node {
         let has_grown = grown_bytes > cx.limits.row_bytes / u64::from(ANNOUNCED_PARTS)
             && has_waited(cx.limits.announce / ANNOUNCED_PARTS);
         if !has_grown && !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
-            return false;
+            return Announced::No;
         }
         let mut groups = Vec::new();
         for (shard, replica) in &self.replicas {
@@ -208,32 +226,43 @@ impl Node {
         let has_news = !groups.is_empty() || self.replicas.values().any(|it| it.settled_child(cx).is_some());
         let period = cx.announce_period(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
         if !is_eager && !has_grown && !has_news && !has_waited(period) {
-            return false;
+            return Announced::No;
         }
         let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
         let rows = self.replicas.iter_mut().map(|(shard, replica)| (*shard, replica.take_client_rows()));
         let per_s = |(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32);
         let loads = rows.filter(|(_, rows)| *rows > 0).map(per_s).collect();
-        discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > period * 2);
+        discovery
+            .catalog_leader
+            .take_if(|(_, heard)| cx.now - *heard > period * 2 && !self.gathering.awaits_answer());
         if discovery.catalog_leader.is_none() || cx.disk_trouble() {
             discovery.working_since = None;
         }
 
         discovery.announcements += 1;
         discovery.announced_bytes = memory_bytes;
-        let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
+        let leader = discovery.catalog_leader.as_ref().map(|(leader, _)| leader);
+        // The nodes in a tree take turns, and leave the rest to the catalog's members.
+        let rank = self.gathering.place(cx).map(|place| place.rank as u64).filter(|_| leader.is_some());
+        let seeds_are_due = match rank.zip(cx.map.as_ref()) {
+            Some((rank, map)) => (discovery.announcements + rank).is_multiple_of(map.nodes.len() as u64),
+            None => discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS),
+        };
         cx.out
             .outputs
             .extend(discovery.seeds.to_meet(seeds_are_due, cx.map.is_none()).cloned().map(Output::Meet));
         let Some(map) = &cx.map.clone() else {
             discovery.lobby.announce(cx, &discovery.seeds);
-            return true;
+            return Announced::Directly;
         };
 
-        let mut recipients: BTreeSet<_> = discovery.catalog_nodes(map).cloned().collect();
-        let leader = discovery.catalog_leader.as_ref();
+        let by_tree = self.gathering.choose_way(cx, leader, has_grown || has_news);
+        let mut recipients: BTreeSet<_> =
+            discovery.catalog_nodes(map).filter(|_| by_tree.is_none()).cloned().collect();
         // A seed that the map has forgotten may return empty. It should hear of its cluster before `init` finds it.
-        let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
+        let is_due = |seed: &&Address| {
+            (seeds_are_due && rank.is_none()) || leader.is_none() || !map.nodes.contains_key(seed)
+        };
         let seeds: BTreeSet<_> = discovery.seeds.names(Some(map.cluster)).cloned().collect();
         recipients.extend(seeds.iter().filter(is_due).cloned());
         let grace = cx.grace(map);
@@ -242,8 +271,41 @@ impl Node {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));
         }
-        self.discovery.send_round_cut(&mut self.cx, map, || Note::Announce(Box::new(said.clone())));
-        true
+        let note = Note::Announce(Box::new(said));
+        if let Some(leader) = by_tree {
+            self.gathering.send_up(&self.cx, &leader, note);
+            return Announced::ByTree(leader);
+        }
+        self.discovery.send_round_cut(&mut self.cx, map, || note.clone());
+        Announced::Directly
+    }
+
+    /// A seed that returns empty listens for its cluster only for a moment, and then lets `init` use it. With a tree, some
+    /// followers of the catalog make sure that it hears one announcement in that time.
+    pub(super) fn call_on_seeds(&mut self) {
+        let (cx, discovery) = (&self.cx, &mut self.discovery);
+        let Some(map) =
+            cx.map.clone().filter(|map| has_tree(cx, map) && cx.now >= discovery.next_call_on_seeds)
+        else {
+            return;
+        };
+        discovery.next_call_on_seeds = cx.now + cx.limits.arrival_time * 3 / 4;
+        let leader = discovery.catalog_leader.as_ref().map(|(leader, _)| leader);
+        let voters = &map.catalog.members.voters;
+        let followers = voters.iter().filter(|it| Some(&it.node) != leader || voters.len() == 1);
+        if followers.take(SEED_CALLERS).any(|it| it.node == cx.address) {
+            let seeds = Vec::from_iter(
+                discovery.seeds.names(Some(map.cluster)).filter(|it| Some(*it) != leader).cloned(),
+            );
+            seeds.iter().for_each(|seed| self.announce_to_seed(seed));
+        }
+    }
+
+    fn announce_to_seed(&mut self, seed: &Address) {
+        let Some(grace) = self.cx.map.as_ref().map(|map| self.cx.grace(map)) else { return };
+        let said =
+            Announcement { is_to_seed: true, table_bytes: self.larger_tables(), ..self.condition(grace) };
+        self.cx.send(seed, Note::Announce(Box::new(said)));
     }
 
     /// The catalog's leader may have no rows of its own to judge by.

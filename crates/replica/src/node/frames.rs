@@ -23,6 +23,7 @@ impl Node {
             self.ask_for_newer_map(&frame);
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
             self.cx.census.hear(&self.cx.env, &frame);
+            self.gathering.hear(&frame.from, frame.map_version);
             self.cx.delays.hear(self.cx.now, &self.cx.env.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);
@@ -64,7 +65,10 @@ impl Node {
             Note::Relief(steps) => self.discovery.set_relief(steps),
             Note::DiskSharers(others) => self.disk_capacity.share_with(others),
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
-            Note::Welcome { leads } => self.discovery.welcomed(sender, leads, &self.cx),
+            Note::Welcome { leads } => {
+                let is_by_tree = sender.via.is_some() && self.gathering.hear_answer();
+                self.discovery.welcomed(sender, leads, is_by_tree, &self.cx)
+            }
             Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
             Note::Relay(request) => self.handle_relay(sender.node, request, None),
@@ -91,8 +95,8 @@ impl Node {
             }
             Note::GotFragment { id, offset } => self.cx.links.handle_got_fragment(sender.node, id, offset),
             Note::Lobby(note) => self.handle_lobby(sender.node, note),
-            Note::Forward { from, to, note } if to != self.cx.address => {
-                self.cx.send(&to.clone(), Note::Forward { from, to, note })
+            Note::Forward { ref to, .. } if *to != self.cx.address => {
+                self.gathering.pass_on(&mut self.cx, sender, note)
             }
             Note::Forward { from, note, .. } => {
                 if let Some(note) = forwarding::open(note) {

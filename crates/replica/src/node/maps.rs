@@ -96,7 +96,7 @@ impl Node {
                 }
             }
             if tables_version < Some(newest.tables.version) {
-                concerned.extend(newest.nodes.keys());
+                concerned.extend(newest.nodes.keys().filter(|node| !self.gathering.spreading.reaches(node)));
             }
         }
         self.apply_deltas(deltas);
@@ -266,6 +266,7 @@ impl Node {
         }
         (self.maps.is_unwritten, self.cx.env.is_map_synced) = (true, false);
         self.write_map();
+        self.gathering.spreading.follow_map(&mut self.cx);
         self.follow_splits(&map);
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {

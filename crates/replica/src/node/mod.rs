@@ -5,6 +5,7 @@ mod discovery;
 mod disk_events;
 mod enquirers;
 mod frames;
+mod gathering;
 mod hold_ups;
 mod init;
 mod inspection;
@@ -19,8 +20,10 @@ mod reports;
 mod requests;
 mod roll_call;
 mod seeds;
+mod spreading;
 mod stopping;
 mod strangers;
+mod tree;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +34,7 @@ use embedps_table::TableSet;
 
 use self::discovery::Discovery;
 use self::enquirers::Enquirers;
+use self::gathering::Gathering;
 use self::hold_ups::HoldUps;
 use self::maps::Maps;
 #[cfg(test)]
@@ -83,6 +87,7 @@ pub struct Node {
     remains: Remains,
     discovery: Discovery,
     enquirers: Enquirers,
+    gathering: Gathering,
     hold_ups: HoldUps,
     maps: Maps,
     reports: Reports,
@@ -145,6 +150,7 @@ impl Node {
             salvaged_tables,
             remains: Remains::new(found.traces),
             enquirers: Enquirers::default(),
+            gathering: Gathering::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),

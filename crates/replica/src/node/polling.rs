@@ -132,9 +132,11 @@ impl Node {
         self.tell_of_hold_ups();
         self.review_remains();
         self.tend_cluster();
-        let has_announced = self.announce();
-        let basis = self.map_basis();
-        self.reports.send(&mut self.cx, &self.replicas, &self.discovery, basis, has_announced);
+        let announced = self.announce();
+        self.call_on_seeds();
+        let (basis, ways) = (self.map_basis(), (&self.discovery, &mut self.gathering));
+        self.reports.send(&mut self.cx, &self.replicas, ways, basis, announced);
+        self.gathering.tick(&mut self.cx);
     }
 
     fn tell_of_hold_ups(&mut self) {

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use embedps_protocol::peer::{MapBasis, Note};
 use embedps_protocol::{Claim, ClusterMap, Holder, Loss, ShardId, SignedClaim, Time, Verdict};
 
-use super::discovery::Discovery;
+use super::discovery::{Announced, Discovery};
+use super::gathering::Gathering;
 use crate::context::{Context, Env};
 use crate::group::Replica;
 
@@ -29,15 +30,16 @@ impl Reports {
         &mut self,
         cx: &mut Context,
         replicas: &BTreeMap<ShardId, Replica>,
-        discovery: &Discovery,
+        (discovery, gathering): (&Discovery, &mut Gathering),
         basis: Option<MapBasis>,
-        has_announced: bool,
+        announced: Announced,
     ) {
         let Some((map, basis)) = cx.map.clone().zip(basis) else { return };
         let shards = || replicas.iter().filter(|(shard, _)| **shard != ShardId::CATALOG);
         let pause = cx.announce_period(map.nodes.len()) / URGENT_REPORTS_PER_PERIOD;
         let is_rested = self.last_sent.is_none_or(|last| cx.now - last >= pause);
-        if !(has_announced || is_rested && shards().any(|(_, replica)| replica.awaits_record())) {
+        let is_urgent = is_rested && shards().any(|(_, replica)| replica.awaits_record());
+        if announced == Announced::No && !is_urgent {
             return;
         }
         let concerned = shards().filter(|(_, replica)| replica.is_leader() || replica.awaits_record());
@@ -51,11 +53,19 @@ impl Reports {
         self.shown_map.take_if(|claim| !is_open(&map, claim));
         let own = claims.into_iter().map(|claim| Loss { claim, holder: Holder::Node(cx.address.clone()) });
         let shown = self.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
-        let maps = own.chain(shown).collect();
+        let maps: Vec<_> = own.chain(shown).collect();
+        // Any claim but that for its own map may show a rollback.
+        let is_routine = !is_urgent && maps.len() == 1;
         let note = Note::Report { process: cx.process, shards, maps, basis };
+        self.last_sent = Some(cx.now);
+        if let Announced::ByTree(leader) = &announced {
+            gathering.send_up(cx, leader, note.clone());
+            if is_routine {
+                return;
+            }
+        }
         discovery.catalog_nodes(&map).for_each(|node| cx.send(node, note.clone()));
         discovery.send_round_cut(cx, &map, || note.clone());
-        self.last_sent = Some(cx.now);
     }
 
     pub(super) fn hear_claims(&mut self, env: &Env, map: &ClusterMap, claims: &[SignedClaim]) {

@@ -29,6 +29,10 @@ spec:
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: embedps}
+    # The next line selects the same pods. Since a selector cannot change, it makes Kubernetes refuse this file over the
+    # one of release 0.4.0 or earlier, whose `replicas` would otherwise fall to 1. Do not delete the StatefulSet then.
+    # Run `kubectl apply set-last-applied -f` on this file first, and only then remove the line from your copy.
+    matchExpressions: [{key: app, operator: Exists}]
   template:
     metadata:
       labels: {app: embedps}

@@ -76,6 +76,17 @@ def test_applying_the_manifest_again_removes_no_node() -> None:
     assert guarded.items() <= objects["StatefulSet"]["metadata"]["labels"].items()
 
 
+def test_the_manifest_cannot_be_applied_over_one_that_named_the_number_of_pods() -> None:
+    """That would scale to one pod. Kubernetes refuses any update that changes the selector."""
+    objects = {found["kind"]: found["spec"] for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
+    selector, labels = (
+        objects["StatefulSet"]["selector"],
+        objects["StatefulSet"]["template"]["metadata"]["labels"],
+    )
+    assert selector != {"matchLabels": {"app": "embedps"}}, "release 0.4.0 has this selector"
+    assert all(it["operator"] == "Exists" and it["key"] in labels for it in selector["matchExpressions"])
+
+
 @pytest.mark.isolated
 def test_a_container_keeps_its_mark_as_the_compose_file_has_it(
     start_cluster: StartCluster, start_load: StartLoad, marks: Path

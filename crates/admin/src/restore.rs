@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::identity;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use embedps_protocol::{
@@ -67,6 +68,7 @@ pub struct Staged<'a> {
     routes: Arc<WorkerMap>,
     /// Before anything was loaded.
     histories: Histories,
+    is_sealed: AtomicBool,
     patience: Duration,
 }
 
@@ -86,7 +88,8 @@ impl Admin {
         let routes = routes(&map)?;
         let histories = self.histories(routes.clone(), patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
-        let mut staged = Staged { admin: self, key, purpose, map, routes, histories, patience };
+        let mut staged =
+            Staged { admin: self, key, purpose, map, routes, histories, is_sealed: false.into(), patience };
         while staged.tables().next().is_none() {
             let joined = staged.map.tables.tables.iter().filter(|table| Some(&*table.name) == shared);
             if let Some(key) = joined.filter_map(|table| table.staged).next() {
@@ -249,9 +252,9 @@ impl Staged<'_> {
         Ok(asks.await?.into_iter().flat_map(|(_, unlisted)| unlisted).collect())
     }
 
-    /// Has every shard log that it has all its rows of the tables, without which it would refuse them once they are in place. Call
-    /// [`Self::check_histories`] afterwards, since a shard that was recovered before this is marked all the same.
-    pub async fn mark_loaded(&self) -> Result<(), Error> {
+    /// Has every shard log that it has all its rows of the tables, without which it would refuse them once they are in place.
+    /// [`Self::finish`] sees to that. Whoever calls it earlier knows of a failure that nothing has been put in place.
+    pub async fn seal(&self) -> Result<(), Error> {
         let (key, tables_version) = (self.key, self.map.tables.version);
         // If the upgrade is finalized meanwhile, each shard marks the tables that it has by then.
         if self.map.level < Level::THIRD {
@@ -265,6 +268,9 @@ impl Staged<'_> {
         if self.admin.latest_map_within(self.map.clone(), self.patience).await?.level >= Level::THIRD {
             ask_every_shard(&self.routes, mark).await?;
         }
+        // A shard that was recovered before this is marked all the same.
+        self.check_histories().await?;
+        self.is_sealed.store(true, Ordering::Relaxed);
         Ok(())
     }
 
@@ -300,6 +306,9 @@ impl Staged<'_> {
         &mut self,
         check: impl Fn(&TableSet) -> Result<(), String>,
     ) -> Result<Option<Vec<Table>>, Error> {
+        if !*self.is_sealed.get_mut() {
+            self.seal().await?;
+        }
         // From here on, giving up leaves the caller in doubt, which a cluster that is well must never do.
         self.patience = self.patience.max(MIN_PATIENCE);
         let (key, mut sent) = (self.key, None);

@@ -108,13 +108,9 @@ impl Admin {
             && let Ok(mut staged) = self.stage(map, Purpose::Clone, tables, None, patience).await
         {
             let bytes = staged.tables().map(|table| staged.newly_reserved_bytes(table, 0, true)).sum();
-            let ready = async {
-                staged.check_disks_for_capacities(bytes, true).await?;
-                staged.mark_loaded().await
-            };
-            match ready.await {
-                Ok(()) => drop(staged.finish(|_| Ok(())).await),
-                Err(_) => staged.abandon().await,
+            let has_room = staged.check_disks_for_capacities(bytes, true).await.is_ok();
+            if !has_room || staged.finish(|_| Ok(())).await.is_err() {
+                staged.abandon().await;
             }
         }
     }

@@ -263,8 +263,7 @@ impl Staging<'_> {
         let after_drop = self.has_dropped.get();
         check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), 0, after_drop)
             .await?;
-        staged.mark_loaded().await?;
-        staged.check_histories().await?;
+        staged.seal().await?;
         embedps_net::failpoints::reach("load: only the last step is left");
         Ok(warnings)
     }

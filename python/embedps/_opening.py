@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from dataclasses import fields
 from typing import Any
 
-from embedps import _exit_code, _native
+from embedps import _native
 from embedps._connection import Connection
 from embedps._definitions import Definition, check_name, given_parts
 from embedps._table import Table, renew_all
@@ -48,12 +48,8 @@ def _checked(connection: Connection, native: _native.Table, given: dict[str, Any
     table = Table(connection, native)
     if "dim" in given:
         table._left_out = frozenset({"optimizer", "init", "state"} - given.keys())
-    if given and (unproven := native.compare(table._definition().with_parts(given))):
-        _exit_code.warn(
-            f"table {table.name!r} keeps its own {', '.join(unproven)}. It was altered by release 0.4.0 or "
-            "earlier, which did not record in which settings; if you mean the values that you gave, call "
-            "table.alter()"
-        )
+    if given:
+        native.compare(table._definition().with_parts(given))
     return table
 
 

@@ -223,7 +223,7 @@ def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
 @pytest.mark.isolated
 @pytest.mark.parametrize("sample", ["level-1", "level-2"], indirect=True)
 def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
-    start_cluster: StartCluster, sample: Path, capfd: pytest.CaptureFixture[str]
+    start_cluster: StartCluster, sample: Path
 ) -> None:
     """Until then an alter records only that the optimizer has changed, and not in which setting."""
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
@@ -236,8 +236,15 @@ def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
         assert set("abcd") & set(client.tables()) == {"a", "d"}
         eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         table.alter(lifetime=embedps.Lifetime(expire_after=999, admit_after=2))
-        capfd.readouterr()
-        assert client.open_tables({"a": first})["a"].optimizer.max_gradient == 1
-        assert "keeps its own max_gradient." in capfd.readouterr().err
+        with pytest.raises(embedps.TableConflict, match="max_gradient"):
+            client.open_tables({"a": first})
+        first["optimizer"] = embedps.SGD(0.5, max_gradient=1)
+        assert client.open_tables({"a": first})["a"].lifetime.admit_after == 2
+        table.alter(optimizer=embedps.SGD(0.25, max_gradient=1))
+        assert client.open_tables({"a": first})["a"].lr == 0.25
+        with pytest.raises(embedps.TableConflict, match="weight_decay"):
+            client.open_tables(
+                {"a": first | {"optimizer": embedps.SGD(0.5, max_gradient=1, weight_decay=0.5)}}
+            )
         with pytest.raises(embedps.TableConflict, match="expire_after"):
             client.open_tables({"a": first | {"lifetime": embedps.Lifetime(expire_after=5)}})

@@ -53,14 +53,12 @@ impl Table {
         self.0.origin.0
     }
 
-    /// Raises unless the table has this definition, or may have had it. Returns the settings of which the latter is not known.
-    fn compare(&self, definition: Definition) -> PyResult<Vec<&'static str>> {
-        let asked = definition.spec()?;
-        embedps_client::check_definition(&self.0, &asked).map_err(crate::errors::exception)?;
-        Ok(self.0.spec.unproven_differences(&asked).names().collect())
+    /// Raises unless the table has this definition, its altered settings aside.
+    fn compare(&self, definition: Definition) -> PyResult<()> {
+        embedps_client::check_definition(&self.0, &definition.spec()?).map_err(crate::errors::exception)
     }
 
-    /// The settings that have been altered, or may have been.
+    /// The settings that are known to have been altered.
     #[getter]
     fn altered(&self) -> Vec<&'static str> {
         self.0.spec.altered_settings().names().collect()

@@ -2,7 +2,8 @@
 //!
 //! None of those bears on how a row is laid out, or on what a request that is under way means. A definition remembers which
 //! settings have ever been altered, and is compared in all others. So workers that restart with an earlier one go on, and a job
-//! that asks for something new is refused. Before level 3 it remembered only the aspect, all of whose settings then count as altered.
+//! that asks for something new is refused. Before level 3 it remembered only the aspect. Such an alteration excuses no worker's
+//! definition, since nothing tells an earlier value from a new wish. It does excuse a snapshot's, which asks for nothing.
 
 use std::mem::discriminant;
 
@@ -56,25 +57,37 @@ impl Alteration {
             ));
         }
         new.validate()?;
-        Ok(new.marked(spec.altered_settings().union(SettingSet::between(spec, &new))))
+        Ok(new.marked(spec.marks().union(SettingSet::between(spec, &new))))
     }
 }
 
 impl TableSpec {
-    /// Those that have been altered, or may have been.
+    /// Those that are known to have been altered.
     pub fn altered_settings(&self) -> SettingSet {
-        SettingSet::of(self.altered).without(self.unaltered)
+        self.marks().without(SettingSet::UNRECORDED)
     }
 
-    /// The same, but with just these as its altered settings.
-    fn marked(self, settings: SettingSet) -> Self {
-        let altered = settings.aspects();
-        Self { altered, unaltered: SettingSet::of(altered).without(settings), ..self }
+    /// Those settings, and what [stands for](SettingSet::UNRECORDED) the unrecorded ones.
+    fn marks(&self) -> SettingSet {
+        let listed = SettingSet::of(self.altered).without(self.unaltered);
+        let coarse = listed.intersection(SettingSet::UNRECORDED).without(self.unaltered.widened());
+        listed.without(coarse.widened()).union(coarse)
+    }
+
+    /// Those that may have been altered.
+    fn suspects(&self) -> SettingSet {
+        self.marks().union(self.marks().intersection(SettingSet::UNRECORDED).widened())
+    }
+
+    /// The same, but with just these marks. An aspect of which nothing is recorded stays as level 2 has it.
+    fn marked(self, marks: SettingSet) -> Self {
+        let unaltered = marks.without(SettingSet::UNRECORDED).widened().without(marks);
+        Self { altered: marks.aspects(), unaltered, ..self }
     }
 
     /// The same, but what is altered in `other` counts as altered here too.
     pub fn with_marks_of(self, other: &Self) -> Self {
-        self.marked(self.altered_settings().union(other.altered_settings()))
+        self.marked(self.marks().union(other.marks()))
     }
 
     /// Leaves only what level 2 remembers of alterations.
@@ -82,15 +95,9 @@ impl TableSpec {
         self.unaltered = SettingSet::NONE;
     }
 
-    /// The settings in which `asked` differs, and which pass for altered only because nothing is known of their aspect's.
-    pub fn unproven_differences(&self, asked: &Self) -> SettingSet {
-        let proven = self.unaltered.aspects().union(Aspects { wire: true, ..Aspects::NONE });
-        SettingSet::between(self, asked).without(SettingSet::of(proven))
-    }
-
-    /// Whether the two differ only where one of them has been altered.
+    /// Whether the two differ only where one of them may have been altered.
     pub fn is_like(&self, other: &Self) -> bool {
-        self.aligned_with(other) == *other
+        self.excusing(self.suspects().union(other.suspects()), other) == *other
     }
 
     /// The same, but with the [form of state](Self::state) that `old` has, if only that keeps them from being alike.
@@ -100,9 +107,12 @@ impl TableSpec {
         Some(Self { state: old.state, ..*self }).filter(|fitted| fitted.is_like(old)).unwrap_or(*self)
     }
 
-    /// The same, but like `other` wherever an alteration can account for a difference.
+    /// The same, but like `other` wherever a recorded alteration accounts for a difference.
     pub fn aligned_with(&self, other: &Self) -> Self {
-        let mut excused = self.altered_settings().union(other.altered_settings());
+        self.excusing(self.altered_settings().union(other.altered_settings()), other)
+    }
+
+    fn excusing(&self, mut excused: SettingSet, other: &Self) -> Self {
         if discriminant(&self.optimizer) != discriminant(&other.optimizer) {
             excused = excused.without(SettingSet::of(Aspects { optimizer: true, ..Aspects::NONE }));
         }
@@ -152,8 +162,19 @@ mod tests {
         coarse.coarsen_marks();
         for other in [FIRST.with_lr(0.5), expiring, capacity(9, Eviction::Lfu)] {
             assert!(!spec.is_like(&other) && !other.is_like(&spec), "{other:?} passes");
-            assert!(coarse.is_like(&other) && !coarse.unproven_differences(&other).is_empty());
+            assert!(coarse.is_like(&other) && other.aligned_with(&coarse) != coarse, "{other:?} is ignored");
         }
+    }
+
+    #[test]
+    fn an_unrecorded_alteration_excuses_a_snapshot_and_a_later_one_also_a_worker() {
+        let mut coarse = altered(TableSpec { max_gradient: Some(5.0), ..FIRST }).unwrap();
+        coarse.coarsen_marks();
+        assert_eq!(FIRST.with_marks_of(&coarse).unaltered, SettingSet::NONE, "level 2 gets new bytes");
+        let later = Alteration { aspects: ALL, model: coarse.with_lr(0.5) }.apply(&coarse).unwrap();
+        assert!(later.altered_settings().names().eq(["lr"]) && FIRST.is_like(&later));
+        assert_eq!(coarse.aligned_with(&later), later);
+        assert_ne!(FIRST.aligned_with(&later), later);
     }
 
     #[test]

@@ -27,12 +27,15 @@ enum Setting {
     MaxRows,
     Evict,
     Wire,
+    /// These two stand for the settings that were altered before level 3, when only their aspect was recorded.
+    UnrecordedOfOptimizer,
+    UnrecordedOfLifetime,
 }
 
 const OPTIMIZER: Aspects = Aspects { optimizer: true, ..Aspects::NONE };
 
 /// With the name that Python gives it.
-const ALL: [(Setting, &str, Aspects); 18] = [
+const ALL: [(Setting, &str, Aspects); 20] = [
     (Setting::Lr, "lr", OPTIMIZER),
     (Setting::Eps, "eps", OPTIMIZER),
     (Setting::Decay, "decay", OPTIMIZER),
@@ -51,6 +54,8 @@ const ALL: [(Setting, &str, Aspects); 18] = [
     (Setting::MaxRows, "max_rows", Aspects::LIFETIME),
     (Setting::Evict, "evict", Aspects::LIFETIME),
     (Setting::Wire, "wire", Aspects { wire: true, ..Aspects::NONE }),
+    (Setting::UnrecordedOfOptimizer, "", OPTIMIZER),
+    (Setting::UnrecordedOfLifetime, "", Aspects::LIFETIME),
 ];
 
 /// Some of a definition's settings, as one bit for each.
@@ -61,6 +66,9 @@ pub struct SettingSet(u32);
 impl SettingSet {
     /// The empty set.
     pub const NONE: Self = Self(0);
+    /// Those that stand for unrecorded alterations.
+    pub(crate) const UNRECORDED: Self =
+        Self(1 << Setting::UnrecordedOfOptimizer as u32 | 1 << Setting::UnrecordedOfLifetime as u32);
 
     /// All that belong to these aspects.
     pub(crate) fn of(aspects: Aspects) -> Self {
@@ -96,6 +104,15 @@ impl SettingSet {
 
     pub(crate) fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
+    }
+
+    pub(crate) fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// All that belong to the aspects of which it has a setting.
+    pub(crate) fn widened(self) -> Self {
+        Self::of(self.aspects())
     }
 
     /// The aspects of which it has a setting.

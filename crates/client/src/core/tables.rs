@@ -68,11 +68,11 @@ fn invalid(name: &str, why: embedps_table::InvalidSpec) -> Error {
 
 /// Fails unless the table has this definition, its altered settings aside.
 pub fn check_definition(table: &Table, asked: &TableSpec) -> Result<(), Error> {
-    if asked.is_like(&table.spec) {
+    let asked = asked.aligned_with(&table.spec);
+    if asked == table.spec {
         return Ok(());
     }
-    let (name, asked) = (table.name.clone(), asked.aligned_with(&table.spec).into());
-    Err(Error::TableConflict { name, existing: table.spec.into(), asked })
+    Err(Error::TableConflict { name: table.name.clone(), existing: table.spec.into(), asked: asked.into() })
 }
 
 /// The table that has this name in a map from the catalog's leader.

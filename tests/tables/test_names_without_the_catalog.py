@@ -18,7 +18,10 @@ def test_a_shard_that_returns_cut_off_opens_no_dropped_table(start_cluster: Star
         filled(operator, "t", 50)
         for node in apart:
             node.kill()
-        operator.drop_table("t", timeout=PATIENCE_S)
+        # Workers that have the table open could go on with it there.
+        with pytest.raises(embedps.ShardUnavailable, match="the catalog has made the change"):
+            operator.drop_table("t", timeout=10)
+        assert not operator.tables(PATIENCE_S)
     network.cut(apart)
     network.hide(node for node in cluster.nodes if node not in apart)
     for node in apart:

@@ -374,9 +374,9 @@ impl Core {
         }
     }
 
-    /// Whether the shard is known to serve nobody. One that is only silent may serve others.
-    pub(crate) fn is_down(&self, shard: ShardId, is_stopped: impl Fn(&Address) -> bool) -> bool {
-        self.cx.is_down(shard, is_stopped)
+    /// Whether only `embedps recover` can make the shard serve again.
+    pub(crate) fn is_lost(&self, shard: ShardId) -> bool {
+        self.cx.is_lost(shard)
     }
 
     /// Whether the node has been probed or asked who leads, and has said nothing since.

@@ -359,16 +359,15 @@ impl Context {
         Outage { shard, reason: reasons.join("; ") }
     }
 
-    /// Whether most of its nodes have lately said that they hold no replica, or have failed and are known to be stopped.
-    pub(super) fn is_down(&self, shard: ShardId, is_stopped: impl Fn(&Address) -> bool) -> bool {
+    /// Whether most of its nodes have lately said that they hold no replica.
+    pub(super) fn is_lost(&self, shard: ShardId) -> bool {
         let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
         let is_gone = |node: &&Address| {
-            let has_none = declines.iter().any(|(from, at, why)| {
+            declines.iter().any(|(from, at, why)| {
                 from == *node
                     && self.now - *at <= 2 * self.limits.outage
                     && matches!(why, Decline::NotHere | Decline::Uninitialized)
-            });
-            has_none || (self.nodes.failure(node).is_some() && is_stopped(node))
+            })
         };
         let nodes = self.replicas(shard);
         2 * nodes.iter().filter(is_gone).count() > nodes.len()

@@ -3,7 +3,6 @@
 //! A replica serves or refuses a pull only once it has applied the version of the tables that the pull names.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use embedps_protocol::{Refusal, ShardId, WorkerMap};
@@ -19,7 +18,8 @@ use crate::{Error, PullPlan, Skip};
 const ASKING_TIME: Duration = Duration::from_millis(500);
 
 impl Client {
-    /// For a table that is gone, it skips the shards that are known to be down. One that is only silent may serve others.
+    /// For a table that is gone, it skips the shards that only `embedps recover` can bring back. One that is silent may serve
+    /// others, and one that is stopped may return cut off from the catalog.
     pub(super) async fn await_shards(&self, table: &Table, timeout: Duration) -> Result<(), Error> {
         let (left, mut asked) = (countdown(timeout), Vec::new());
         loop {
@@ -41,7 +41,7 @@ impl Client {
                     biased;
                     result = pull => result,
                     // Recovering it may first need the table to be dropped.
-                    Ok(()) = self.await_down(map.shard_of(*id), began), if map.tables.has_dropped(table.id) => continue,
+                    Ok(()) = self.await_loss(map.shard_of(*id), began), if map.tables.has_dropped(table.id) => continue,
                 };
                 match result {
                     Ok(mut pulled) => outages.extend(pulled.take_outages()),
@@ -58,10 +58,9 @@ impl Client {
         }
     }
 
-    async fn await_down(&self, shard: ShardId, asked_at: Instant) -> Result<(), Error> {
+    async fn await_loss(&self, shard: ShardId, asked_at: Instant) -> Result<(), Error> {
         let check = |state: &mut State, _, _| {
-            let is_stopped = |node: &_| matches!(state.link_failure(node), Some(embedps_net::Error::Io(why)) if why.kind() == ErrorKind::ConnectionRefused);
-            (asked_at.elapsed() >= ASKING_TIME && state.core.is_down(shard, is_stopped)).then_some(Ok(()))
+            (asked_at.elapsed() >= ASKING_TIME && state.core.is_lost(shard)).then_some(Ok(()))
         };
         self.driver().wait_until(Duration::MAX, check).await
     }

@@ -148,3 +148,21 @@ def test_followers_of_two_prefixes_take_their_own_tables(pair: Pair, follow: Fol
                 trainer.table(prefix + name, 2).load(np.ones((3, 2)))
                 assert_level(follower, source, destination, prefix + name)
     assert names(destination) == {"rank.t", "rank.u", "ads.t", "ads.u"}
+
+
+def test_a_copy_that_is_restored_in_place_is_still_replaced_and_dropped(
+    pair: Pair, follow: Follow, tmp_path: Path
+) -> None:
+    source, destination = pair
+    count_up(source)
+    assert_level(follower := follow(source, destination), source, destination)
+    follower.kill()
+    with source.connect() as trainer, destination.connect() as server:
+        server.snapshot(tmp_path / "backup").result(PATIENCE_S)
+        server.restore(tmp_path / "backup", tables=["t"])
+        assert_level(follow(source, destination, *train_token(destination, tmp_path)), source, destination)
+        trainer.table("wide", 64)
+        trainer.rename_table("wide", "t", swap=True)
+        eventually(lambda: server.table("t").dim == 64, "the wider copy")
+        trainer.drop_table("t")
+    eventually(lambda: "t" not in names(destination), "the copy to go")

@@ -24,7 +24,8 @@ impl Ends {
     }
 
     pub(crate) async fn create_draft(&self, client: &Client, original: &Table) -> Result<Table, Error> {
-        let name = draft_name(&original.name, embedps_net::random() as u32);
+        let level = self.destination_admin.latest_map().await?.level;
+        let name = draft_name(&original.name, embedps_net::random() as u32, level);
         Ok(client.create_table(&name, self.spec_of_copy(original), PATIENCE).await?)
     }
 

@@ -2,21 +2,26 @@
 //!
 //! A follower fills a *draft*, and gives it the table's name only once it is whole. The draft's name then stays reserved for the
 //! copy, which shows who made it. A train token may rename, swap and drop such tables, for as long as they cannot be trained.
+//!
+//! Before level 3, any table that takes a copy's place inherits its reserved names. So a draft of that time leaves no mark.
 
 use std::ops::ControlFlow::{Break, Continue};
 
 use embedps_table::{Optimizer, Table, TableEdit, TableId, TableSet};
 
 use super::Admission;
-use crate::{Decline, Op, WriterTag};
+use crate::{Decline, Level, Op, WriterTag};
 
 /// That of a copy.
 pub const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
 const DRAFT_PREFIX: &str = "_follow/";
+/// The end of a draft's name that is no mark.
+const EARLY_SUFFIX: &str = "-early";
 
 /// A name for a draft of this table. `unique` tells it from earlier ones, whose names may still be reserved.
-pub fn draft_name(table: &str, unique: u32) -> String {
-    format!("_{}@{unique:08x}", WriterTag::name_of_follower(table))
+pub fn draft_name(table: &str, unique: u32, level: Level) -> String {
+    let suffix = if level < Level::THIRD { EARLY_SUFFIX } else { "" };
+    format!("_{}@{unique:08x}{suffix}", WriterTag::name_of_follower(table))
 }
 
 /// The table for which a draft has this name. A very long name is abridged.
@@ -41,10 +46,12 @@ pub fn is_draft_of(draft: &Table, name: &str) -> bool {
 
 /// Whether a follower has made it under its present name.
 pub fn is_made_by_follower(table: &Table) -> bool {
-    table.former_names.iter().any(|former| is_draft_name(former, &table.name)) && is_frozen(table)
+    let is_mark = |former: &String| is_draft_name(former, &table.name) && !former.ends_with(EARLY_SUFFIX);
+    table.former_names.iter().any(is_mark) && is_frozen(table)
 }
 
-/// Reserved names go with a table's name, but the mark must not. Only a follower's draft inherits it from the copy that it replaces.
+/// Reserved names go with a table's name, but the mark must not. Only a follower's draft inherits it from the copy that it replaces,
+/// and a restore that keeps the copy's [origin](Table::origin), by which the follower knows it too.
 ///
 /// Call it after each change that may put a table in another's place. Since level 3.
 pub(crate) fn unmark_strangers(before: &TableSet, after: &mut TableSet) {
@@ -52,7 +59,8 @@ pub(crate) fn unmark_strangers(before: &TableSet, after: &mut TableSet) {
         let is_heir = |old: &Table| {
             old.staged.is_none() && (old.name == table.name || is_draft_name(&old.name, &table.name))
         };
-        if !before.get(table.id).is_some_and(is_heir) {
+        let mut namesakes = before.named(&table.name).into_iter();
+        if !before.get(table.id).is_some_and(is_heir) && !namesakes.any(|old| old.origin == table.origin) {
             table.former_names.retain(|former| !is_draft_name(former, &table.name));
         }
     }
@@ -96,9 +104,9 @@ mod tests {
 
     #[test]
     fn a_train_token_edits_only_untrained_tables_that_a_follower_has_made() {
-        let (draft, spec) = (draft_name("t", 7), TableSpec::new(1, FROZEN, Init::Zeros, 0));
+        let (draft, spec) = (draft_name("t", 7, Level::THIRD), TableSpec::new(1, FROZEN, Init::Zeros, 0));
         let table = |name: &str| Table::new(TableId(1), name.into(), spec);
-        let made = Table { former_names: vec![draft_name("t", 6)], ..table("t") };
+        let made = Table { former_names: vec![draft_name("t", 6, Level::THIRD)], ..table("t") };
         let edits = [
             TableEdit::Rename("t".into()),
             TableEdit::SwapWith(draft.clone()),
@@ -113,7 +121,8 @@ mod tests {
         assert_eq!(allowed(table(&draft)), [0, 2]);
         assert_eq!(allowed(made.clone()), [1, 2]);
         let trained = Table { rate: Rate::chosen(1.0), ..made.clone() };
-        for other in [table("t"), trained, Table { name: "kept".into(), ..made }] {
+        let early = Table { former_names: vec![draft_name("t", 6, Level::SECOND)], ..table("t") };
+        for other in [table("t"), trained, early, Table { name: "kept".into(), ..made }] {
             assert!(allowed(other).is_empty());
         }
     }

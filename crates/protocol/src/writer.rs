@@ -166,6 +166,7 @@ pub enum WriterOp {
 pub struct WriterIds {
     pub highest: u64,
     pub highest_without_positions: u64,
+    pub lowest_with_positions: Option<u64>,
 }
 
 impl WriterIds {
@@ -174,11 +175,26 @@ impl WriterIds {
         self.highest = self.highest.max(page.id);
         if page.writers.iter().all(|writer| writer.positions.is_empty()) {
             self.highest_without_positions = self.highest_without_positions.max(page.id);
+        } else {
+            self.lowest_with_positions = Some(self.lowest_with_positions.unwrap_or(u64::MAX).min(page.id));
         }
     }
 }
 
 impl WriterOp {
+    /// Whether it takes a name without proof that no shard has gone back to before the name was forgotten.
+    ///
+    /// `Take` compares no IDs. And positions under a lower ID than other positions may be a refilled shard's, or the last job's.
+    pub fn needs_catalog(&self) -> bool {
+        match self {
+            Self::Take { .. } => true,
+            Self::TakeId { ids, .. } => ids
+                .lowest_with_positions
+                .is_some_and(|id| (ids.highest_without_positions..ids.highest).contains(&id)),
+            _ => false,
+        }
+    }
+
     /// Whether it may change a holder or a position.
     pub fn is_update(&self) -> bool {
         !matches!(self, Self::Look { .. } | Self::List { .. } | Self::Reserve { .. })

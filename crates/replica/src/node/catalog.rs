@@ -156,6 +156,7 @@ impl Node {
         earlier_maps: &[Claim],
     ) {
         if process == self.cx.process {
+            self.reports.hear_answer(self.cx.now);
             for (shard, recorded) in shards.into_iter().filter(|(shard, _)| *shard != ShardId::CATALOG) {
                 self.with(shard, |replica, cx| {
                     replica.handle_descent(earlier_maps, map);

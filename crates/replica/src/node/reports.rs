@@ -17,9 +17,13 @@ use crate::group::Replica;
 /// While a replica waits for the answer, a node reports this many times as often as it announces itself.
 const URGENT_REPORTS_PER_PERIOD: u32 = 5;
 
+/// The catalog's answer to a report counts for so many periods of announcements, in which no disks go back and boot.
+const CONFIRMED_PERIODS: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct Reports {
     last_sent: Option<Time>,
+    last_answered: Option<Time>,
     /// From a client, for a map that this node's own has not come from.
     shown_map: Option<Claim>,
 }
@@ -66,6 +70,16 @@ impl Reports {
         }
         discovery.catalog_nodes(&map).for_each(|node| cx.send(node, note.clone()));
         discovery.send_round_cut(cx, &map, || note.clone());
+    }
+
+    pub(super) fn hear_answer(&mut self, now: Time) {
+        self.last_answered = Some(now);
+    }
+
+    /// Whether the catalog has lately shown that it holds this node's map. One that has gone back to before it never does.
+    pub(super) fn is_map_confirmed(&self, cx: &Context, map: &ClusterMap) -> bool {
+        let lifetime = cx.announce_period(map.nodes.len()) * CONFIRMED_PERIODS;
+        self.last_answered.is_some_and(|at| cx.now - at <= lifetime)
     }
 
     pub(super) fn hear_claims(&mut self, env: &Env, map: &ClusterMap, claims: &[SignedClaim]) {

@@ -249,6 +249,11 @@ impl Node {
             }
             Op::Writers { shard, mut op } => {
                 let Some(replica) = self.replicas.get(&shard) else { return Some(Err(Decline::NotHere)) };
+                // A shard that went back with the catalog would skip the next job's batches. Any node with a later map stops that job.
+                if op.needs_catalog() && replica.is_leader() && !self.reports.is_map_confirmed(&self.cx, map)
+                {
+                    return Some(Err(Decline::Behind));
+                }
                 // A writer that has yet to hear of a restore names the tables that it has replaced.
                 if let WriterOp::Reserve { tables, .. } = &mut op {
                     tables.retain(|id| !replica.machine().state().tables.has_dropped(*id));

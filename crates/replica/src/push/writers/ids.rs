@@ -145,6 +145,23 @@ mod tests {
     }
 
     #[test]
+    fn only_the_catalog_tells_restored_positions_from_those_of_the_last_job() {
+        let needs_catalog = |shards: [&mut Writers; 2]| {
+            let mut ids = WriterIds::default();
+            shards.into_iter().for_each(|it| ids.add(&apply(it, WriterOp::Look { name: "w".into() })));
+            WriterOp::TakeId { name: "w".into(), holder: 7, seen: 1, ids }.needs_catalog()
+        };
+        let [old, sound] = [&mut shard(), &mut shard()];
+        [&mut *old, sound].into_iter().for_each(|it| raise(it, 5));
+        assert!(!needs_catalog([old, sound]));
+        forget(sound, "w");
+        assert!(!needs_catalog([old, sound]), "the IDs alone stop the writer");
+        raise(sound, 1);
+        assert!(needs_catalog([old, sound]));
+        assert!(WriterOp::Take { name: "w".into(), holder: 7, seen: 1 }.needs_catalog());
+    }
+
+    #[test]
     fn restored_positions_give_way_to_a_shard_that_has_forgotten_them() {
         let [old, sound] = [&mut shard(), &mut shard()];
         [&mut *old, sound].into_iter().for_each(|it| raise(it, 5));

@@ -2,6 +2,7 @@
 //!
 //! All replicas of a node share one log. So a halt proves that a majority of some disks are old, and every shard with a majority on
 //! those has gone back as far. It serves all the same if nobody remembers its later pushes, as when the catalog is among the victims.
+//! `embedps recover` restarts it too. Only a new history fences its writers, and lets a worker that remembers a lost push go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -32,6 +32,8 @@ pub(crate) const AGAIN: &str = "run `embedps recover` again";
 enum Wave {
     /// Shards that may be serving out of sight, with tables that nobody in sight knows. A new catalog would drop those.
     Unseen,
+    /// Shards on [old disks](crate::OldDisks). A run that had ended the halt first, and then died, would leave no sign of them.
+    OnOldDisks,
     Catalog,
     Rest,
     /// They come last, since loading them may take long.
@@ -44,6 +46,7 @@ impl Wave {
         match restart.shard {
             ShardId::CATALOG => Self::Catalog,
             _ if restart.source == Source::Snapshot => Self::Refilled,
+            _ if restart.is_on_old_disks && !(has_catalog && needs_catalog) => Self::OnOldDisks,
             _ if has_catalog && is_unseen(restart) && !needs_catalog => Self::Unseen,
             _ => Self::Rest,
         }
@@ -86,7 +89,7 @@ impl<I: Io> Orders<'_, I> {
         self.tell_all(&Vec::from_iter(unseen.chain(&plan.abandoned).cloned()), OrderStep::Ask, self.map)
             .await?;
         let mut done = Vec::new();
-        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest, Wave::Refilled] {
+        for wave in [Wave::Unseen, Wave::OnOldDisks, Wave::Catalog, Wave::Rest, Wave::Refilled] {
             let restarts: Vec<_> = restarts.iter().filter(|it| wave_of(it) == wave).cloned().collect();
             let mut rewound = Rewound::default();
             if let (Wave::Refilled, Some(_), Some(backup)) = (wave, restarts.first(), self.backup) {

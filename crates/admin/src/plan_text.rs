@@ -154,6 +154,10 @@ impl Restart {
                 "start anew from the replica on {node}.\n    \
                  LOSES: acknowledged pushes that it lacks, even if they are in another history on another node."
             ),
+            Source::Replica(_) if self.is_on_old_disks => format!(
+                "is on old disks too, and starts anew from the replica on {node}, which fences its writers.\n    \
+                 MAY LOSE: acknowledged pushes that the replicas which answer lack."
+            ),
             Source::Replica(_) if self.alive && self.intact.is_some() => format!(
                 "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
                  LOSES NOTHING that its replicas hold: they stop first, and one that is further by then is used instead."
@@ -223,7 +227,7 @@ impl fmt::Display for RecoveryPlan {
             writeln!(f, "Nothing {verb} be recovered.")?;
         } else {
             let forced =
-                if self.restarts.iter().any(|restart| restart.forced) { ", or are forced" } else { "" };
+                if self.restarts.iter().any(Restart::is_forced_by_operator) { ", or are forced" } else { "" };
             writeln!(f, "These cannot go on by themselves{forced}:")?;
             let mut alike = BTreeMap::<String, Vec<ShardId>>::new();
             for restart in &self.restarts {
@@ -234,10 +238,13 @@ impl fmt::Display for RecoveryPlan {
                 .iter()
                 .flat_map(|it| self.split_text(it))
                 .try_for_each(|text| writeln!(f, "{text}"))?;
-            if let Some(tables) =
-                lacked_tables(self.restarts.iter().filter(|it| it.source != Source::Snapshot))
-            {
+            if let Some(tables) = lacked_tables(
+                self.restarts.iter().filter(|it| it.source != Source::Snapshot && !it.is_on_old_disks),
+            ) {
                 writeln!(f, "ALSO LOSES: the restored or cloned rows of {tables}, however old.")?;
+            }
+            if let Some(tables) = lacked_tables(self.restarts.iter().filter(|it| it.is_on_old_disks)) {
+                writeln!(f, "LEFT REFUSED, until it is restored or cloned again: {tables}.")?;
             }
             write!(f, "{}", self.lines)?;
             let mut counted = self.restarts.iter().filter(|it| {

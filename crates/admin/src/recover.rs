@@ -173,7 +173,8 @@ impl<'a, I: Io> Recovery<'a, I> {
         plan: &RecoveryPlan,
         options: &RecoveryOptions,
     ) -> Result<(Survey, Vec<Restart>), Error> {
-        let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
+        let forced = plan.restarts.iter().filter(|it| it.is_forced_by_operator());
+        let force = Force::Groups(forced.map(|it| it.shard).collect());
         let (leaps, options) = (options.force == Force::All, RecoveryOptions { force, ..options.clone() });
         let mut survey = Survey::take(self.io, Op::InspectAncestry).await?;
         let (mut present, map) =
@@ -207,7 +208,10 @@ impl<'a, I: Io> Recovery<'a, I> {
 /// Fails if the plan must not be carried out.
 fn check_plan(plan: &RecoveryPlan, options: &RecoveryOptions, silences: &Silences) -> Result<(), Error> {
     spare_the_living(plan, silences)?;
-    let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| options.force.covers(*id)).collect();
+    // Once the halt has been ended, nothing shows any more that its disks were old.
+    let is_on_old_disks = |id| plan.old_disks.as_ref().is_some_and(|it| it.shards.contains(id));
+    let needed = plan.waiting.iter().filter(|id| options.force.covers(**id) || is_on_old_disks(*id));
+    let loading = Vec::from_iter(needed.copied());
     if !loading.is_empty() {
         return Err(Error::Invalid(format!(
             "nothing was changed: a replica of {} is still loading, and may be the best. Wait until `embedps \
@@ -221,7 +225,8 @@ fn check_plan(plan: &RecoveryPlan, options: &RecoveryOptions, silences: &Silence
 /// The groups check for themselves too, but a node with the wrong secret is turned away just as this command is.
 fn spare_the_living(plan: &RecoveryPlan, silences: &Silences) -> Result<(), Error> {
     let concerned = plan.restarts.iter().chain(&plan.closed).chain(&plan.abandoned);
-    let mut given_up = concerned.filter(|restart| !restart.forced).flat_map(|restart| &restart.given_up);
+    let mut given_up =
+        concerned.filter(|restart| !restart.is_forced_by_operator()).flat_map(|restart| &restart.given_up);
     match given_up.find_map(|node| silences.get_key_value(node).filter(|(_, silence)| silence.turned_away)) {
         None => Ok(()),
         Some((node, silence)) => Err(Error::Invalid(format!(

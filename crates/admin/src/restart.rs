@@ -57,6 +57,8 @@ pub struct Restart {
     pub intact: Option<Vec<Address>>,
     /// Whether the group may not refuse.
     pub forced: bool,
+    /// Whether it is forced only because it is on [old disks](crate::OldDisks). It goes on refusing the tables that it has lost.
+    pub is_on_old_disks: bool,
     /// Whether it led or served when it was last seen.
     pub alive: bool,
     /// The nodes of the voters that know their disks to have lost writes.
@@ -101,6 +103,7 @@ impl Restart {
                 given_up,
                 force,
                 survivors,
+                refuses_lost_loads: self.is_on_old_disks,
             }
             .into(),
         )
@@ -133,8 +136,8 @@ impl Restart {
         let has_new_halt = (self.halted && !accepted.halted) || self.claimed != accepted.claimed;
         let has_only_gone_on =
             matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
-                && (self.shard, &self.tables, &self.replaces)
-                    == (accepted.shard, &accepted.tables, &accepted.replaces)
+                && (self.shard, &self.tables, &self.replaces, self.is_on_old_disks)
+                    == (accepted.shard, &accepted.tables, &accepted.replaces, accepted.is_on_old_disks)
                 && (self.undoes.is_none() || self.undoes == accepted.undoes)
                 && (accepted.alive || !self.alive)
                 && (!has_new_halt || (leaps && !self.claimed.is_empty()))
@@ -144,7 +147,17 @@ impl Restart {
         self == accepted || (self.forced && has_only_gone_on)
     }
 
-    /// Whether only the operator's force makes the group depend on one node, until it has regrown.
+    /// Whether it starts from a replica that has all of the shard's range.
+    pub(crate) fn has_a_replica(&self) -> bool {
+        matches!(self.source, Source::Replica(_)) && !self.remains[0].is_partial
+    }
+
+    /// Whether the operator has named it with `--force`.
+    pub(crate) fn is_forced_by_operator(&self) -> bool {
+        self.forced && !self.is_on_old_disks
+    }
+
+    /// Whether only force makes the group depend on one node, until it has regrown.
     pub(crate) fn weakens(&self) -> bool {
         let whole = self.remains.iter().filter(|it| matches!(it.source, Source::Replica(_)));
         self.forced && whole.count() >= STURDY_VOTERS
@@ -238,6 +251,7 @@ pub(crate) fn restart(
         missing,
         intact: intact.map(|nodes| nodes.into_iter().cloned().collect()),
         forced: false,
+        is_on_old_disks: false,
         alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         halted: group.halted().next().is_some(),

@@ -53,6 +53,7 @@ fn order(dice: &mut Dice, node: &Node, now: Time) -> Option<Order> {
         given_up: Vec::new(),
         force: !dice.one_in(4),
         survivors: Vec::new(),
+        refuses_lost_loads: false,
     })
 }
 

@@ -44,6 +44,9 @@ pub struct Order {
     /// The last entries of the whole replicas and checkpoints that other nodes have. For [`Source::Snapshot`] also this
     /// node's, which the snapshot may then take the place of.
     pub survivors: Vec<Position>,
+    /// Whether the shard goes on refusing the tables whose loads it lacks. Otherwise the operator has accepted initial values.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub refuses_lost_loads: bool,
 }
 
 /// The children of splits that replicas or checkpoints know of, and no map does.

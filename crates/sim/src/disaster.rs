@@ -8,7 +8,7 @@ use crate::dice::ms;
 use crate::fault_model::Standing;
 use crate::{Weather, World};
 
-/// After a crash of the command, or a change that it has not planned for, the operator runs it again.
+/// After a crash of the command, or a halt that it has not planned for, the operator runs it again.
 const MAX_RUNS: usize = 4;
 /// About as many as a run sends.
 pub(crate) const MAX_REQUESTS_TO_CRASH: usize = 100;
@@ -190,7 +190,11 @@ impl World {
             let map = world.map().expect("a node has answered");
             world.expect_late_halt_of_catalog();
             let doomed: Vec<_> = world.referee.doomed.keys().copied().collect();
-            let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
+            // A shard beside one that has halted may only seem to have gone back. Restarting it must then lose nothing.
+            let is_extra =
+                |it: &Restart| it.is_on_old_disks && world.has_rolled_back && !doomed.contains(&it.shard);
+            let needed = plan.restarts.iter().filter(|it| !is_extra(it));
+            let mut named = Vec::from_iter(needed.map(|restart| restart.shard));
             // Only the plan can tell whether a child that the map does not show as an owner has become one.
             named.retain(|it| doomed.contains(it) || *it == ShardId::CATALOG || map.ranges.of(*it).is_some());
             named.sort();
@@ -214,15 +218,27 @@ impl World {
         let may_crash = self.referee.is_rolled_back || !self.referee.may_halt;
         let mut crashes_after =
             (may_crash && self.dice.chance(0.3)).then(|| self.dice.below(MAX_REQUESTS_TO_CRASH));
+        let (lost, may_halt) = (Vec::from_iter(self.referee.doomed.keys().copied()), self.referee.may_halt);
+        let planned = Vec::from_iter(plan.restarts.iter().map(|restart| restart.shard));
         for _ in 0..MAX_RUNS {
             for restart in &plan.restarts {
+                assert!(
+                    may_halt || planned.contains(&restart.shard),
+                    "a later run names another group: {plan}"
+                );
                 info!(shard = %restart.shard, "RECOVERS on n{}", self.numbers[&restart.node]);
                 self.referee.doomed.remove(&restart.shard);
                 self.expect_restart(restart);
-                may_lose.then(|| self.excuse_losses(restart));
+                if may_lose && (!restart.is_on_old_disks || lost.contains(&restart.shard)) {
+                    self.excuse_losses(restart);
+                }
                 self.count("disaster: group recovered");
             }
-            let outcome = self.run_recover((&plan, &options), crashes_after.take(), false);
+            let outcome = self.run_recover((&plan, &options), crashes_after.take(), false, |_, _| ());
+            // Only a claim that is shown meanwhile can spoil a run.
+            if let Some(Err(error)) = &outcome {
+                assert!(may_halt, "recover fails: {error}");
+            }
             let dead = std::mem::take(&mut plan.dead);
             if let Some(Ok(())) = outcome {
                 return dead.into_iter().for_each(|node| self.give_up(node));

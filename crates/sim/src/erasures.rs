@@ -25,6 +25,8 @@ pub(crate) struct Erasures {
     is_purging: bool,
     /// Whether anything has happened after which the members may lack a replica's pushes, or be unable to tell.
     pub(crate) expects_alarms: bool,
+    /// The groups that have been given an order of `recover`.
+    pub(crate) recovered: BTreeSet<ShardId>,
 }
 
 /// A checkpoint, a log, or both.
@@ -142,7 +144,7 @@ impl World {
         }
     }
 
-    /// From now on a node may keep files, and raise the alarm. A `recover` or a rollback implies this.
+    /// From now on a node may keep files, and raise the alarm. A rollback implies this.
     pub fn expect_alarms(&mut self) {
         self.referee.erasures.expects_alarms = true;
     }
@@ -155,9 +157,17 @@ impl World {
         self.referee.erasures.is_purging = false;
     }
 
+    /// A `recover` can leave files of its own group, and of the children whose splits it undoes. `None` is an unknown group.
+    fn may_raise_alarm(&self, shard: Option<ShardId>) -> bool {
+        let erasures = &self.referee.erasures;
+        let is_child = |it: ShardId| it != ShardId::CATALOG && it.0 >= self.plan.settings.shards;
+        erasures.expects_alarms
+            || erasures.recovered.iter().any(|group| shard.is_none_or(|it| it == *group || is_child(it)))
+    }
+
     /// Whether the node reports files of the shard, as it may only after a loss.
     pub(crate) fn is_alarmed_by(&self, node: usize, shard: ShardId) -> bool {
-        self.referee.erasures.expects_alarms
+        self.may_raise_alarm(Some(shard))
             && self.report(node).is_some_and(|it| it.set_aside.iter().any(|it| it.shard == Some(shard)))
     }
 
@@ -171,9 +181,8 @@ impl World {
                 return Err(format!("files are left behind: shard {shard} on n{node}"));
             }
             let alarms = self.report(node).into_iter().flat_map(|it| it.set_aside);
-            if let Some(alarm) = alarms
-                .filter(|_| !self.referee.erasures.expects_alarms)
-                .find(|it| it.doubt != Doubt::DamagedLog)
+            if let Some(alarm) =
+                alarms.filter(|it| !self.may_raise_alarm(it.shard)).find(|it| it.doubt != Doubt::DamagedLog)
             {
                 return Err(format!("a false alarm: {alarm:?} on n{node}"));
             }

@@ -131,6 +131,11 @@ impl World {
             && self.leader(ShardId::CATALOG).is_none()
             && self.expect_refusal_if_stuck_among(&[ShardId::CATALOG])
         {
+            let mut replicas = self.running().into_iter().filter_map(|it| self.replica(it, ShardId::CATALOG));
+            assert!(
+                replicas.any(|it| it.phase == Phase::Recovering),
+                "the catalog is stuck, but awaits no census"
+            );
             self.recover_without_loss();
         }
     }

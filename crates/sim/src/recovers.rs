@@ -62,11 +62,13 @@ impl World {
     /// Carries out the plan, unless the command crashes when it has sent so many requests.
     ///
     /// Unless it `waits` for the groups, it is ended once their histories have begun, so that the next faults meet them at their weakest.
+    /// `on_begin` is called before each order that begins a history.
     pub(crate) fn run_recover(
         &mut self,
         (plan, options): (&RecoveryPlan, &RecoveryOptions),
         crashes_after: Option<usize>,
         waits: bool,
+        mut on_begin: impl FnMut(&mut Self, ShardId),
     ) -> Option<Result<(), Error>> {
         plan.restarts.iter().for_each(|restart| self.expect_restart(restart));
         let run = async |io: &_| {
@@ -77,6 +79,11 @@ impl World {
         let is_interrupted = (!waits).then_some(&have_all_begun);
         let circumstances = Circumstances { crashes_after, is_interrupted, hidden: &[] };
         let mut watch = |world: &mut Self, op: &Op, reply: Option<&Reply>| {
+            if let (Op::Recover(order), None) = (op, reply)
+                && order.step == OrderStep::Begin
+            {
+                on_begin(world, order.shard);
+            }
             begun.extend(world.watch_order(&plan.restarts, op, reply));
             have_all_begun.set(begun.len() == plan.restarts.len());
         };

@@ -363,7 +363,10 @@ impl Referee {
         let (shard, push) = match request.op {
             Op::Pull { shard, .. } => (shard, None),
             Op::Push { shard, tag, .. } => (shard, Some(tag)),
-            Op::Recover(_) => return self.erasures.expects_alarms = true,
+            Op::Recover(ref order) => {
+                self.erasures.recovered.insert(order.shard);
+                return;
+            }
             _ => return,
         };
         self.asked.entry((node, from, request.id)).or_insert(Asked { shard, at: now, push });

@@ -381,7 +381,9 @@ impl Replica {
         for map in cx.map.iter().chain([takeover.ordered_map()]) {
             self.machine.stop_forgotten_writers(map);
         }
-        self.machine.accept_loads(&cx.env, takeover.ordered_map());
+        if takeover.accepts_lost_loads() {
+            self.machine.accept_loads(&cx.env, takeover.ordered_map());
+        }
         self.found(cx, id, members, position, map);
     }
 

@@ -26,6 +26,10 @@ impl Takeover {
         matches!(self.order.source, Source::DamagedRelic(_))
     }
 
+    pub(crate) fn accepts_lost_loads(&self) -> bool {
+        !self.order.refuses_lost_loads
+    }
+
     /// A higher version alone is no reason to prefer one: it may be a deposed leader's, or come after a rollback.
     fn newest<'a>(
         &'a self,

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use embedps_admin::{Force, RecoveryOptions, Restart};
-use embedps_protocol::{Durability, ShardId, Source};
+use embedps_protocol::{Durability, HashRange, ShardId, Source};
 use tracing::info;
 
 use crate::dice::{Dice, ms, us};
@@ -199,16 +199,29 @@ impl Disasters {
             );
             let is_interrupted = recovers == 1 && self.dice.chance(0.3);
             let crashes_after = is_interrupted.then(|| self.dice.below(MAX_REQUESTS_TO_CRASH));
-            plan.restarts.iter().for_each(|restart| self.accept(restart));
-            self.world.run_recover((&plan, &answered), crashes_after, true);
+            plan.restarts.iter().for_each(|restart| self.expect(restart));
+            let (mut waiting, heirlooms) = (plan.restarts.clone(), &mut self.heirlooms);
+            // Just the loss that the plan has told of is excused, and only once its order is given.
+            let accept = |world: &mut World, group| {
+                // A new catalog may at once send the workers back to a parent.
+                let is_due = |it: &mut Restart| {
+                    it.shard == group || (group == ShardId::CATALOG && it.undoes.is_some())
+                };
+                for restart in waiting.extract_if(.., is_due) {
+                    let Some(range) = range_at_risk(&restart) else { continue };
+                    world.excuse_losses(&restart);
+                    heirlooms
+                        .retain(|lane, _| !(lacks_rows(&restart) && world.lanes_in(range).contains(lane)));
+                }
+            };
+            self.world.run_recover((&plan, &answered), crashes_after, true, accept);
             since = self.world.now;
         }
         self.world.ledger.judge();
         panic!("a range neither serves nor is recovered\n{}", self.world.picture());
     }
 
-    /// Excuses just the loss that the plan has told the operator of.
-    fn accept(&mut self, restart: &Restart) {
+    fn expect(&mut self, restart: &Restart) {
         let world = &mut self.world;
         world.expect_restart(restart);
         let was_pending = world.ranges().parent_of(restart.shard).is_some();
@@ -219,14 +232,8 @@ impl Disasters {
         ] {
             applies.then(|| world.count(name));
         }
-        let Some(range) = restart.range.filter(|_| !(restart.alive && restart.intact.is_some())) else {
-            return;
-        };
-        let lacks_rows = matches!(restart.source, Source::Nothing | Source::DamagedRelic(_))
-            || restart.remains[0].is_partial;
-        assert!(self.has_lost_disks || !lacks_rows, "no checkpoint has a range's rows: {restart:?}");
-        world.excuse_losses(restart);
-        self.heirlooms.retain(|lane, _| !(lacks_rows && world.lanes_in(range).contains(lane)));
+        let is_emptied = range_at_risk(restart).is_some() && lacks_rows(restart);
+        assert!(self.has_lost_disks || !is_emptied, "no checkpoint has a range's rows: {restart:?}");
     }
 
     fn require_heirlooms(&mut self) {
@@ -245,4 +252,13 @@ impl Disasters {
             });
         }
     }
+}
+
+/// `None` if the plan says that it loses nothing.
+fn range_at_risk(restart: &Restart) -> Option<HashRange> {
+    restart.range.filter(|_| restart.is_on_old_disks || !(restart.alive && restart.intact.is_some()))
+}
+
+fn lacks_rows(restart: &Restart) -> bool {
+    matches!(restart.source, Source::Nothing | Source::DamagedRelic(_)) || restart.remains[0].is_partial
 }

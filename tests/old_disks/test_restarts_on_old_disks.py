@@ -1,6 +1,6 @@
-"""`recover` names a shard that has gone back together with the catalog, but restarts only the catalog.
+"""`recover` restarts a shard that has gone back together with the catalog, although it still serves.
 
-The controls add `--force all`, which restarts that shard too.
+The controls add `--force all`.
 """
 
 import pytest
@@ -20,7 +20,6 @@ def recover(cluster: Cluster, case: str) -> None:
     cluster.wait_healthy()
 
 
-@pytest.mark.open_bug("`recover` does not restart a shard that it lists as `ROLLED BACK TOO`")
 @pytest.mark.parametrize("case", ["plain", "control"])
 def test_a_fenced_writer_pushes_nothing_after_recover(start_cluster: StartCluster, case: str) -> None:
     cluster = start_cluster(6, shards=2)
@@ -37,7 +36,6 @@ def test_a_fenced_writer_pushes_nothing_after_recover(start_cluster: StartCluste
         assert tally(counts(reader).pull(IDS, PATIENCE_S)) == {1: len(IDS)}
 
 
-@pytest.mark.open_bug("`recover` does not restart a shard that it lists as `ROLLED BACK TOO`")
 @pytest.mark.parametrize("case", ["plain", "control"])
 def test_a_worker_that_has_lost_a_push_goes_on_after_recover(start_cluster: StartCluster, case: str) -> None:
     cluster = start_cluster(6, shards=2)

@@ -74,6 +74,36 @@ def test_each_folder_has_a_node_that_is_restarted_and_stops_in_good_order(machin
         assert (client.table("t").pull(IDS, PATIENCE_S) == -1).all()
 
 
+@pytest.mark.parametrize("gone", [0, 1, 3], ids=["first", "middle", "control"])
+def test_a_drained_folder_can_be_left_out_of_the_line(machine, gone):
+    (command,) = machine.nodes
+    folders = [command.data, Path(f"{command.data}1"), Path(f"{command.data}2")]
+    addresses = [f"{command.address[:-1]}{nth}" for nth in range(4)]
+    # Three nodes must remain.
+    command.arguments += ["--data", f"{command.data}3", "--join", ",".join(addresses)]
+    folders.append(Path(f"{command.data}3"))
+    command.start()
+    machine.run("init", "--nodes", "4", "--shards", "4")
+    with machine.connect() as client:
+        client.table("t", 1).load(np.ones((len(IDS), 1)), timeout=PATIENCE_S)
+    machine.run("drain", addresses[gone])
+    assert command.stop() == 0
+
+    del folders[gone]
+    command.data = folders[0]
+    command.arguments = ["--join", ",".join(addresses), *(f"--data={it}" for it in folders[1:])]
+    # The harness waits for a node at its address, and the first port may be free now.
+    command.address, first = addresses[2], command.address
+    line = [first if word == command.address else word for word in command.command()]
+    command.command = lambda: line
+    command.start()
+    machine.environment["EMBEDPS_ADDRESS"] = command.address
+    eventually(lambda: machine.status().get("healthy"), "a healthy cluster")
+    with embedps.connect(command.address, PATIENCE_S) as client:
+        assert (client.table("t").pull(IDS, PATIENCE_S) == 1).all()
+    assert " has ended" not in command.log.read_text()
+
+
 def test_a_folder_that_cannot_be_used_stops_only_its_own_node(machine):
     (command,) = machine.nodes
     broken = Path(f"{command.data}2")

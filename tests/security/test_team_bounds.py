@@ -1,6 +1,8 @@
 """The servers keep a team within its bounds, and no team can use up what all share."""
 
+import signal
 import struct
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -11,7 +13,9 @@ import pytest
 
 import embedps
 import raw
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from barriers import sizes_heard
+from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from failpoints import Failpoint
 from intruder import AS_TRAINER, token
 from process_memory import peak_mib
 from snapshots import count
@@ -100,6 +104,36 @@ def test_a_teams_restore_leaves_other_teams_room_to_train(
         elapse(2, "the time between the restore and the other team's push")
         error = failure(table, IDS + 10**7)
         assert error is None, f"the restore has taken the memory that another team's pushes need: {error}"
+
+
+@pytest.mark.parametrize("others_rows", [250_000, 50_000], ids=["too many", "control"])
+def test_the_catalog_checks_that_a_teams_restore_fits(
+    start_cluster: StartCluster, tmp_path: Path, others_rows: int
+) -> None:
+    """Another team's rows come after the command's own last check, as if it had made none."""
+    with start_cluster(1, replicas=1, shards=2).connect() as source:
+        source.table("ads.t", 64).load(np.ones((230_000, 64), np.float32))
+        source.snapshot(tmp_path / "s").result(PATIENCE_S)
+    cluster = start_cluster(1, replicas=1, shards=2, serve_arguments=["--memory-limit", "256MiB"])
+    last_step = Failpoint(cluster, "load: only the last step is left").arm()
+    environment = {**cluster.environment, "EMBEDPS_TOKEN": Holder(cluster, "ads.").token}
+    command = [PROGRAM, "restore", str(tmp_path / "s")]
+    with (
+        Holder(cluster, "feed.").connect() as other,
+        subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as restore,
+    ):
+        try:
+            last_step.wait()
+            table = other.table("feed.t", 64)
+            for ids in np.array_split(np.arange(others_rows), 25):
+                assert failure(table, ids) is None
+            sizes_heard(cluster)
+            restore.send_signal(signal.SIGCONT)
+            said = restore.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            restore.kill()
+        assert "with their rows" in said if others_rows > 50_000 else restore.returncode == 0, said
+        assert failure(table, IDS + 10**7) is None
 
 
 def test_a_table_that_its_quota_refuses_holds_no_room(start_cluster: StartCluster) -> None:

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use embedps_protocol::{
-    Answer, ClusterMap, HashRange, Level, MAX_STALENESS, Op, Refusal, ReplicaReport, RestoreStep, WorkerMap,
-    WriterOp, WriterState, load_limit_bytes,
+    Answer, ClusterMap, HashRange, Level, MAX_STALENESS, Op, Price, Refusal, ReplicaReport, RestoreStep,
+    WorkerMap, WriterOp, WriterState, load_limit_bytes,
 };
 use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -182,13 +182,13 @@ impl Staged<'_> {
             .saturating_sub(self.map.tables.named(&table.name).filter(|_| !after_drop).map_or(0, bytes))
     }
 
-    /// Fails if so many more bytes of rows would fill a node. Once the old tables are dropped, they only have to fit,
-    /// if they are the cluster's own or no other table would suffer. With `after_drop` it goes by how things will then be.
-    /// Returns whether the `optional_bytes` fit as well.
+    /// Fails if what has this price would fill a node. Once the old tables are dropped, it only has to fit, if they are the
+    /// cluster's own or no other table would suffer. With `after_drop` it goes by how things will then be.
+    /// Returns whether the `optional` fits as well.
     pub async fn check_room(
         &self,
-        bytes: u64,
-        optional_bytes: u64,
+        price: &Price,
+        optional: &Price,
         is_own: bool,
         after_drop: bool,
     ) -> Result<bool, Error> {
@@ -200,12 +200,14 @@ impl Staged<'_> {
         let gives_way =
             (self.map.tables.is_replaced_by(self.key) && !after_drop) || self.purpose == Purpose::Clone;
         let limit = if may_fill && !gives_way { load_limit_bytes } else { identity };
-        let each_bytes = |replica: &ReplicaReport, with_optional| {
-            let bytes = if with_optional { bytes.saturating_add(optional_bytes) } else { bytes };
+        let position_bytes = self.position_bytes(&gone).await?;
+        let each_bytes = |replica: &ReplicaReport, with_optional: bool| {
+            let portion = self.map.portion(replica.shard);
+            let optional_bytes = if with_optional { optional.of_replica(portion) } else { 0 };
             let freed = replica.tables.iter().filter(|(id, _)| gone.contains(id));
             (
-                self.map.portion(replica.shard).of(bytes),
-                freed.map(|(_, it)| it.bytes + it.reserved_bytes).sum(),
+                price.of_replica(portion).saturating_add(optional_bytes),
+                freed.map(|(_, it)| it.bytes + it.reserved_bytes).sum::<u64>() + position_bytes,
             )
         };
         self.admin.find_room(&self.map, limit, each_bytes).await.map_err(|shortage| {
@@ -215,6 +217,27 @@ impl Staged<'_> {
                 if after_drop { "restore fewer tables, drop others" } else { self.purpose.make_room() }
             ))
         })
+    }
+
+    /// What the writers' positions in these tables take in each replica. Every shard has them all, so one is asked.
+    async fn position_bytes(&self, tables: &BTreeSet<TableId>) -> Result<u64, Error> {
+        let Some(shard) = self.routes.shard_ids().next().filter(|_| !tables.is_empty()) else { return Ok(0) };
+        let mut caller = Caller::new(self.admin, self.routes.clone(), shard, self.patience);
+        let (mut after, mut count) = (Arc::default(), 0);
+        loop {
+            let page =
+                caller.insist(Op::Writers { shard, op: WriterOp::List { after } }, writer_page).await?;
+            count += page
+                .writers
+                .iter()
+                .flat_map(|it| &it.positions)
+                .filter(|(id, _)| tables.contains(id))
+                .count();
+            match page.writers.last().filter(|_| page.more) {
+                Some(last) => after = last.name.clone(),
+                None => return Ok((count * WriterState::POSITION_BYTES) as u64),
+            }
+        }
     }
 
     /// Gives each shard its writers' positions in the tables, as far as it has room, and tells it where some are

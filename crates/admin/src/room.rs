@@ -1,10 +1,10 @@
-//! Whether the rows of an import or a restore can fit on the nodes.
+//! Whether the rows of an import or a restore can fit on the nodes: each node is asked what it uses, and their [`Price`] is added.
 
 use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, ClusterMap, ReplicaReport, ShardId, WorkerMap, export_limit_bytes};
+use embedps_protocol::{Address, ClusterMap, Price, ReplicaReport, ShardId, WorkerMap, export_limit_bytes};
 use embedps_table::{Table, TableId, TableSpec};
 use tokio::time::sleep;
 
@@ -82,8 +82,9 @@ impl Admin {
         let whole = self.map_behind(map, Duration::ZERO).await.ok()?;
         let needed_bytes = |replica: &ReplicaReport| {
             let held = import.table.map_or(0, |table| replica.rows_of(table.id));
-            let [before, after] = [held, whole.portion(replica.shard).of(rows)]
-                .map(|rows| import.spec.likely_memory_bytes(rows));
+            let portion = whole.portion(replica.shard);
+            let [before, after] =
+                [held, portion.of(rows)].map(|rows| Price::of_table(import.spec, portion, rows));
             (after.saturating_sub(before), 0)
         };
         let limit = if import.is_export { export_limit_bytes } else { identity };
@@ -100,8 +101,7 @@ impl Admin {
         patience: Duration,
     ) {
         let Ok(whole) = self.map_behind(&map, Duration::ZERO).await else { return };
-        let bytes =
-            |it: &ReplicaReport| (spec.count_bytes() + spec.reserved_bytes(whole.portion(it.shard)), 0);
+        let bytes = |it: &ReplicaReport| (Price::of_table(&spec, whole.portion(it.shard), 0), 0);
         let tables = vec![(name.into(), spec, Table::new(TableId(0), name.into(), spec).rate)];
         if self.find_shortage(&whole, identity, bytes).await.is_some()
             && self.find_shortage(&whole, export_limit_bytes, bytes).await.is_none()

@@ -127,19 +127,27 @@ impl Admin {
             )));
         }
         match self.want_shards(if shards == present { 0 } else { shards }, progress).await? {
-            reached if reached < shards => {
+            (reached, Some(why)) if reached < shards => Err(Error::Invalid(format!(
+                "the split has stopped at {reached} shards, since the cluster has grown or lost nodes meanwhile; {why}"
+            ))),
+            (reached, None) if reached < shards => {
                 Err(Error::Invalid(format!("somebody has cancelled the split, at {reached} shards")))
             }
-            reached => Ok(reached),
+            (reached, _) => Ok(reached),
         }
     }
 
     /// Gives up the splits that are not decided yet, waits for that, and returns how many shards there are.
     pub async fn cancel_split(&self, progress: impl FnMut(&str)) -> Result<u32, Error> {
-        self.want_shards(0, progress).await
+        Ok(self.want_shards(0, progress).await?.0)
     }
 
-    async fn want_shards(&self, shards: u32, progress: impl FnMut(&str)) -> Result<u32, Error> {
+    /// Returns how many there are in the end, and why the catalog has stopped the split, if it has.
+    async fn want_shards(
+        &self,
+        shards: u32,
+        progress: impl FnMut(&str),
+    ) -> Result<(u32, Option<String>), Error> {
         let (mut map, mut progress) = (self.any_map().await?, without_repeats(progress));
         let asked =
             self.ask_catalog(map.clone(), Op::SetShards { shards }, Instant::now() + CATALOG_PATIENCE).await;
@@ -160,7 +168,10 @@ impl Admin {
                 None if status.healthy && awaits_checkpoints(&survey.map, &survey.reports) => {
                     "writing the new ones' checkpoints".into()
                 }
-                None => return Ok(status.shards.len() as u32),
+                None => {
+                    let stop = survey.reports.values().find_map(|it| it.split_hold_up.clone());
+                    return Ok((status.shards.len() as u32, stop));
+                }
             };
             let remark =
                 if status.healthy { "" } else { "; the cluster is not healthy, see `embedps status`" };

@@ -191,6 +191,9 @@ pub(crate) struct Serve {
     /// Run only the node of this one among the folders, and stop when standard input closes
     #[arg(long, hide = true)]
     pub(crate) part: Option<usize>,
+    /// How far that node's ports are above the given ones, unless it is as far as its folder is from the first
+    #[arg(long, hide = true)]
+    pub(crate) port_offset: Option<usize>,
     /// Nodes through which to find the cluster, separated by commas; this one may be among them
     #[arg(long, value_name = "HOST:PORT", value_parser = address_list)]
     pub(crate) join: Vec<AddressList>,

@@ -21,7 +21,7 @@ pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
         });
     }
     if let Some(part) = args.part {
-        args = several_nodes::share(&args, part)?;
+        args = several_nodes::share(&args, part, args.port_offset.unwrap_or(part))?;
         logging::sign_as(&args.listen);
     } else if args.data.len() > 1 {
         return block_on(several_nodes::run(line, args));

@@ -1,6 +1,7 @@
 //! `embedps serve` with several data folders: one node for each, in a process of its own.
 //!
 //! So a disk that fails takes only its own node. Each process runs the same command line, with `--part` added.
+//! A node's address is its name, so a folder keeps its port wherever it stands in the line, and whichever others are left out.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -17,12 +18,31 @@ use crate::service::stop_signal;
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 
+/// A folder whose node is further above the first port is taken to be of another line.
+const MAX_PORT_OFFSET: usize = 256;
+
+fn port(address: &Address) -> Option<usize> {
+    address.as_str().rsplit(':').next()?.parse().ok()
+}
+
+/// How far above the `first` address each folder's node is, given the nodes that the folders belong to. The others get the
+/// lowest ports that are free, so an empty disk takes the place of the one that it replaces.
+fn port_offsets(first: &Address, owners: &[Option<Address>]) -> Vec<usize> {
+    let mut taken = BTreeSet::new();
+    let own = Vec::from_iter(owners.iter().map(|owner| {
+        let offset =
+            port(owner.as_ref().filter(|it| it.host() == first.host())?)?.checked_sub(port(first)?)?;
+        (offset < MAX_PORT_OFFSET && taken.insert(offset)).then_some(offset)
+    }));
+    let mut free = (0..).filter(|offset| !taken.contains(offset));
+    own.into_iter().filter_map(|offset| offset.or_else(|| free.next())).collect()
+}
+
 /// The arguments of the node for one folder.
-pub(crate) fn share(all: &Serve, part: usize) -> Outcome<Serve> {
+pub(crate) fn share(all: &Serve, part: usize, port_offset: usize) -> Outcome<Serve> {
     let nodes = all.data.len();
     let moved = |address: &Address| {
-        let port = address.as_str().rsplit(':').next().and_then(|port| port.parse::<usize>().ok());
-        let port = port.and_then(|port| u16::try_from(port + part).ok());
+        let port = port(address).and_then(|port| u16::try_from(port.checked_add(port_offset)?).ok());
         let port =
             port.ok_or(format!("{nodes} nodes need {nodes} ports from {address} on; choose a lower one"))?;
         Ok::<_, String>(Address::from(format!("{}:{port}", address.host()).as_str()))
@@ -53,9 +73,12 @@ pub(crate) async fn run(line: Vec<OsString>, all: Serve) -> Outcome {
     if all.data.iter().collect::<BTreeSet<_>>().len() < all.data.len() {
         return Err("--data names a folder twice; give one on each disk".into());
     }
-    let shares = (0..all.data.len()).map(|part| share(&all, part)).collect::<Outcome<Vec<_>>>()?;
+    let owners = Vec::from_iter(all.data.iter().map(|folder| embedps_node::folder_owner(folder)));
+    let offsets = port_offsets(all.advertise.as_ref().unwrap_or(&all.listen), &owners);
+    let shares =
+        (0..all.data.len()).map(|part| share(&all, part, offsets[part])).collect::<Outcome<Vec<_>>>()?;
     let stop = stop_signal()?;
-    let start = |(part, share): (usize, Serve)| Node::start(&line, part, share.listen);
+    let start = |(part, share): (usize, Serve)| Node::start(&line, part, offsets[part], share.listen);
     let mut nodes = shares.into_iter().enumerate().map(start).collect::<Outcome<Vec<_>>>()?;
     tokio::select! {
         outcome = keep_running(&mut nodes) => return outcome,
@@ -90,9 +113,13 @@ struct Node {
 }
 
 impl Node {
-    fn start(line: &[OsString], part: usize, address: Address) -> Outcome<Self> {
+    fn start(line: &[OsString], part: usize, port_offset: usize, address: Address) -> Outcome<Self> {
         let mut command = Command::new(&line[0]);
         command.args(&line[1..]).args(["--part", &part.to_string()]).stdin(Stdio::piped()).process_group(0);
+        // A program that has been rolled back lacks the option.
+        if port_offset != part {
+            command.args(["--port-offset", &port_offset.to_string()]);
+        }
         Ok(Self { address, process: command.spawn()?, command, ended_at: None })
     }
 
@@ -113,5 +140,28 @@ impl Node {
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_port_and_a_new_one_gets_the_lowest_that_is_free() {
+        let offsets = |owners: &[&str]| {
+            port_offsets(
+                &"a:10".into(),
+                &Vec::from_iter(owners.iter().map(|it| (!it.is_empty()).then(|| (*it).into()))),
+            )
+        };
+        assert_eq!(offsets(&["", "", ""]), [0, 1, 2]);
+        assert_eq!(offsets(&["a:12", "a:11"]), [2, 1]);
+        assert_eq!(offsets(&["a:10", "a:12", "", ""]), [0, 2, 1, 3]);
+        assert_eq!(
+            offsets(&["a:11", "a:11", "b:12", "a:9"]),
+            [1, 0, 2, 3],
+            "those nodes must refuse their folders"
+        );
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use embedps_admin::{Error as AdminError, Owner, Purpose, Staged};
 use embedps_client::{Error, Outcome};
-use embedps_protocol::{Refusal, WriterState};
+use embedps_protocol::{Price, Refusal, WriterState};
 use embedps_table::{Rate, Table, TableId, TableSet, TableSpec};
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -115,33 +115,34 @@ impl Staging<'_> {
     pub(crate) async fn fit(&self, staged: &Staged<'_>, tables: &[Table], may_drop: bool) -> Result<Fit> {
         // Each shard keeps all writers.
         let owners = Owner::all(&self.job.client.map());
-        let writer_bytes =
-            (WriterState::room_bytes_of(&self.positions.deal(owners[0].range, tables)) * owners.len()) as u64;
-        let check = async |row_bytes: fn(&TableSpec) -> u64, more_bytes: u64, optional_bytes, after_drop| {
+        let state_bytes = WriterState::room_bytes_of(&self.positions.deal(owners[0].range, tables)) as u64;
+        let check = async |row_bytes: fn(&TableSpec) -> u64, state_bytes, optional_bytes, after_drop| {
             let bytes = tables.iter().map(|table| (self.rows)(table).saturating_mul(row_bytes(&table.spec)));
-            let bytes =
-                bytes.fold(self.reserved_bytes(staged, tables, after_drop) + more_bytes, u64::saturating_add);
-            check_room(staged, self.is_own, bytes, optional_bytes, after_drop).await
+            let row_bytes = bytes.fold(self.reserved_bytes(staged, tables, after_drop), u64::saturating_add);
+            let price = Price { row_bytes, state_bytes, ..Price::default() };
+            check_room(staged, self.is_own, price, optional_bytes, after_drop).await
         };
         let is_lack = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(AdminError::Invalid(_)));
         let row_bytes =
             tables.iter().map(|table| (self.rows)(table).saturating_mul(table.spec.row_memory_bytes()));
         let row_bytes = row_bytes.fold(0, u64::saturating_add);
         // Beside the old tables, one that only just fits would give way to the next push.
-        let needs_drop = may_drop
-            && match check(|spec| spec.row_memory_bytes() * 5 / 4, writer_bytes, 0, false).await {
+        let mut needs_drop = may_drop
+            && match check(|spec| spec.row_memory_bytes() * 5 / 4, state_bytes, 0, false).await {
                 Err(error) if is_lack(&error) => true,
                 Err(error) => return Err(error),
                 Ok(_) => staged.lacks_disks_for_both(row_bytes).await,
             };
-        // The positions are left out only if they still do not fit after a second wait.
-        let has_room_for_writers =
-            match check(TableSpec::least_row_memory_bytes, writer_bytes, 0, needs_drop).await {
-                Err(error) if writer_bytes > 0 && is_lack(&error) => {
-                    check(TableSpec::least_row_memory_bytes, 0, writer_bytes, needs_drop).await?
+        // The positions are left out only if they still do not fit after a second wait, and never to spare a drop that is allowed.
+        let has_room_for_writers = loop {
+            match check(TableSpec::least_row_memory_bytes, state_bytes, 0, needs_drop).await {
+                Err(error) if is_lack(&error) && may_drop && !needs_drop => needs_drop = true,
+                Err(error) if state_bytes > 0 && is_lack(&error) => {
+                    break check(TableSpec::least_row_memory_bytes, 0, state_bytes, needs_drop).await?;
                 }
-                other => other?,
-            };
+                other => break other?,
+            }
+        };
         let count_bytes = tables.iter().map(|it| it.spec.count_bytes()).sum::<u64>() * owners.len() as u64;
         let full_bytes = row_bytes.saturating_add(self.reserved_bytes(staged, tables, true) + count_bytes);
         // What has passed before a drop must not fail after it, when the old tables' room no longer speaks for it.
@@ -152,7 +153,7 @@ impl Staging<'_> {
             staged.check_disks_for_drop(bytes).await?;
             // How full an index gets is not known before. A load may try its luck, but no rows are dropped for one that may not fit.
             let bytes = bytes.saturating_add(self.reserved_bytes(staged, tables, true));
-            match check_room(staged, self.is_own, bytes, 0, true).await {
+            match check_room(staged, self.is_own, of_rows(bytes), 0, true).await {
                 Err(error) if is_lack(&error) => bail!(
                     "the snapshot's rows may not fit even without the old tables; add nodes or raise --memory-limit, or \
                      drop those tables yourself to try it all the same"
@@ -261,8 +262,8 @@ impl Staging<'_> {
         // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
         sleep(MEASURING_TIME).await;
         let after_drop = self.has_dropped.get();
-        check_room(staged, self.is_own, self.reserved_bytes(staged, tables, after_drop), 0, after_drop)
-            .await?;
+        let reserved = of_rows(self.reserved_bytes(staged, tables, after_drop));
+        check_room(staged, self.is_own, reserved, 0, after_drop).await?;
         staged.seal().await?;
         embedps_net::failpoints::reach("load: only the last step is left");
         Ok(warnings)
@@ -342,15 +343,20 @@ fn given_up(purpose: Purpose) -> String {
     )
 }
 
+fn of_rows(row_bytes: u64) -> Price {
+    Price { row_bytes, ..Price::default() }
+}
+
 /// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.
 async fn check_room(
     staged: &Staged<'_>,
     is_own: bool,
-    bytes: u64,
-    optional_bytes: u64,
+    price: Price,
+    optional_state_bytes: u64,
     after_drop: bool,
 ) -> Result<bool> {
-    let mut room = pin!(staged.check_room(bytes, optional_bytes, is_own, after_drop));
+    let optional = Price { state_bytes: optional_state_bytes, ..Price::default() };
+    let mut room = pin!(staged.check_room(&price, &optional, is_own, after_drop));
     loop {
         match select(room, pin!(sleep(SHARD_WATCH_PERIOD))).await {
             Either::Left((result, _)) => return Ok(result?),

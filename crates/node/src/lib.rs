@@ -47,6 +47,7 @@ use std::time::Duration;
 use embedps_net::Credentials;
 use embedps_protocol::Address;
 use embedps_replica::{Config, Limits, Node, check_levels};
+pub use embedps_store::folder_owner;
 use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;

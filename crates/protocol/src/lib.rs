@@ -23,6 +23,7 @@ mod order;
 mod parking;
 pub mod peer;
 mod position;
+mod price;
 mod quota;
 mod ranges;
 mod report;
@@ -58,6 +59,7 @@ pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use order::{Fill, FillContent, FoundShards, Order, OrderStep, Source, TURN_LEASE};
 pub use parking::{Ruling, Rulings};
 pub use position::{Position, Reign};
+pub use price::{Contents, Price};
 pub use quota::{MAX_TABLES, Reserved};
 pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};
 pub use report::{

@@ -27,7 +27,7 @@ pub fn load_limit_bytes(row_limit_bytes: u64) -> u64 {
     row_limit_bytes.saturating_add(slack_bytes(row_limit_bytes) / 8 * 3)
 }
 
-fn slack_bytes(row_limit_bytes: u64) -> u64 {
+pub(crate) fn slack_bytes(row_limit_bytes: u64) -> u64 {
     let row_bytes = row_limit_bytes.min(u64::MAX / 32);
     memory_limit_for(row_bytes) - row_bytes
 }

@@ -122,6 +122,14 @@ pub(crate) fn disk_id(folder: &Path, address: &Address) -> Option<u64> {
     parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, address)?.ok().map(|it| it.disk_id)
 }
 
+/// The node that the folder belongs to, if it is sound and has one. It changes nothing.
+pub fn folder_owner(folder: &Path) -> Option<Address> {
+    match parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, &Address::from(""))? {
+        Err(OpenError::OtherNode { owner, .. }) => Some(owner),
+        _ => None,
+    }
+}
+
 /// `None` if the text is damaged.
 fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<Identity, OpenError>> {
     let (text, sum) = text.rsplit_once("checksum ")?;

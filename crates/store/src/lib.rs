@@ -42,6 +42,7 @@ pub use crate::error::{FileError, OpenError};
 pub use crate::files::BLOCK_BYTES;
 use crate::files::Disk;
 use crate::folder::Lock;
+pub use crate::folder::folder_owner;
 use crate::mark::Mark;
 use crate::outbox::Outbox;
 use crate::readers::{READERS, Readers};

@@ -22,7 +22,7 @@ const MAX_HEAP_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// A slab that shrinks to this goes back to the heap.
 const MIN_MAPPED_BYTES: usize = MAX_HEAP_BYTES / 4;
 /// A chunk has a power of two of records, and from this to twice this many bytes.
-const MIN_HEAP_CHUNK_BYTES: usize = 32 << 10;
+pub(crate) const MIN_HEAP_CHUNK_BYTES: usize = 32 << 10;
 const MIN_MAPPED_CHUNK_BYTES: usize = 32 << 20;
 /// The first chunks grow by steps. Pushes are given room by their rows, so a small slab must not take far more than those.
 const STEPWISE_CHUNKS: usize = 8;
@@ -36,6 +36,11 @@ static PAGE_BYTES: AtomicUsize = AtomicUsize::new(HUGE_PAGE_BYTES);
 /// Says that this process gets no huge pages, so that no rows are counted as if they took them.
 pub fn count_small_pages() {
     PAGE_BYTES.store(SMALL_PAGE_BYTES, Relaxed);
+}
+
+/// What a slab with so many bytes of records leaves unused of its last page, on average.
+pub(crate) fn likely_rounding_bytes(bytes: u64) -> u64 {
+    if bytes > MAX_HEAP_BYTES as u64 { PAGE_BYTES.load(Relaxed) as u64 / 2 } else { 0 }
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -233,6 +233,19 @@ impl TableSpec {
         rows.saturating_mul(self.record_bytes()).saturating_add(crate::index::likely_bytes(rows))
     }
 
+    /// What that rounding is likely to add, with the pages of this process.
+    pub fn likely_rounding_bytes(&self, rows: u64) -> u64 {
+        crate::slab::likely_rounding_bytes(rows.saturating_mul(self.record_bytes()))
+    }
+
+    /// What the index and the records leave unused, once a shard has given away all but so many of its `former_rows`.
+    pub fn likely_unused_bytes(&self, rows: u64, former_rows: u64) -> u64 {
+        let gone_bytes = former_rows.saturating_sub(rows).saturating_mul(self.record_bytes());
+        let index_bytes = crate::index::likely_sparse_bytes(rows, former_rows)
+            .saturating_sub(crate::index::likely_bytes(rows));
+        index_bytes.saturating_add(gone_bytes.min(crate::slab::MIN_HEAP_CHUNK_BYTES as u64))
+    }
+
     /// What the counts for admission take in each replica.
     pub fn count_bytes(&self) -> u64 {
         self.admission.map_or(0, |rule| 8 * u64::from(rule.candidates))

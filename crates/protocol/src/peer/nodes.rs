@@ -5,7 +5,9 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Claim, ClusterMap, HistoryId, Membership, ReplicaId, ShardId, Verdict, layout};
+use crate::{
+    Address, Claim, ClusterMap, Contents, HistoryId, Membership, ReplicaId, ShardId, Verdict, layout,
+};
 
 /// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +98,9 @@ pub struct Announcement {
     /// Those whose layouts should not change for now, since that keeps restarting a copy, a checkpoint or a split.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub pinned_tables: Vec<TableId>,
+    /// What the price of a new replica follows from. Before level 3 the catalog's leader hears it only from its own node.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub contents: Contents,
 }
 
 /// What a node has of a group.

@@ -128,8 +128,13 @@ impl Requests<'_> {
         }
     }
 
-    fn reserve_for_staged(self, key: u64) -> Checked<()> {
-        if self.map.tables.staged_by(key).all(|table| table.spec.capacity.is_none()) {
+    fn reserve_for_staged(mut self, key: u64) -> Checked<()> {
+        let has_capacity = self.map.tables.staged_by(key).any(|table| table.spec.capacity.is_some());
+        // A team's client is not trusted to have asked the nodes.
+        if self.team != Team::UNCONFINED {
+            self.reserve("put the tables in place", |all, case| all.admit_rows(case, key))?;
+        }
+        if !has_capacity {
             return Continue(());
         }
         // A change that is under way may be a rival's, or this very one.
@@ -231,9 +236,9 @@ impl Requests<'_> {
         })
     }
 
-    pub(crate) fn set_shards(self, shards: u32) -> Checked {
+    pub(crate) fn set_shards(mut self, shards: u32) -> Checked {
         if shards > 0 {
-            let Some((steward, map)) = self.steward.zip(self.settled_map) else {
+            let Some((steward, map)) = self.steward.as_deref().zip(self.settled_map) else {
                 return Break(Err(if self.leads { Decline::Busy } else { Decline::NotLeader }));
             };
             if shards != map.splitting.wanted_shards
@@ -242,6 +247,7 @@ impl Requests<'_> {
                 return Break(objection.map(|why| invalid(format!("cannot split: {why}"))));
             }
         }
+        self.steward.iter_mut().for_each(|steward| steward.hear_split_order());
         edit(Change::Split(SplitChange::Want(shards)))
     }
 

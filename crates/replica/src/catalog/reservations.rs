@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, ClusterMap, Decline, ShardId, Team, Time};
-use embedps_table::{Portion, TableId, TableSpec};
+use embedps_table::{Portion, Table, TableId, TableSpec};
 
 use super::roster::Roster;
 use super::table_room::{
@@ -133,18 +133,53 @@ impl Reservations {
     }
 
     fn reserve(&mut self, case: Case, own: BTreeMap<String, Reservation>, key: Option<u64>) -> Verdict {
-        let Case { env, map, connection, .. } = case;
         let others = || self.pending.iter().filter(|(name, _)| !own.contains_key(*name));
         let bytes = |portion| others().chain(&own).map(|(_, it)| it.added_bytes(portion)).sum();
         let verdict = case.check(bytes, own.values().any(|it| it.spec.capacity.is_some()))?;
 
-        let request = (connection, own.keys().next().cloned().unwrap_or_default());
+        let verdict = self.finally(case, own.keys().next().cloned().unwrap_or_default(), verdict)?;
+        if verdict.is_ok() {
+            self.book(case, own, key);
+        }
+        Ok(verdict)
+    }
+
+    /// Whether the rows that a restore or a clone has loaded leave every node room for others' pushes. While they are staged
+    /// they give way to those, and may lie beyond a node's limit.
+    pub(super) fn admit_rows(&mut self, case: Case, key: u64) -> Verdict {
+        let Case { env, map, roster, .. } = case;
+        let staged = || map.tables.staged_by(key);
+        let bytes = |table: &Table| case.held_bytes(table.id).max(table.spec.reserved_bytes(Portion::ALL));
+        let loaded_bytes: u64 = staged().map(|table| case.held_bytes(table.id)).sum();
+        let freed_bytes: u64 = staged().filter_map(|table| map.tables.named(&table.name)).map(bytes).sum();
+        if loaded_bytes <= freed_bytes {
+            return Ok(Ok(()));
+        } else if roster.awaits_sizes(env, map) {
+            return Err(Decline::Busy);
+        }
+        let up = BTreeMap::from_iter(roster.up(env, map));
+        let overfilled = nodes(map, |portion| portion.of(freed_bytes)).find_map(|(node, limit_bytes, (_, own_bytes))| {
+            let used_bytes = up.get(node)?.used_bytes.saturating_sub(own_bytes);
+            (used_bytes >= limit_bytes).then(|| {
+                format!(
+                    "{node} would use {} MiB with their rows, and has {} MiB for rows; drop a table, add nodes or raise --memory-limit",
+                    used_bytes.div_ceil(1 << 20),
+                    limit_bytes >> 20
+                )
+            })
+        });
+        // No table has an empty name.
+        self.finally(case, String::new(), overfilled.map_or(Ok(()), Err))
+    }
+
+    /// Holds a refusal of the request about this name back, until the announcements are newer than the request.
+    fn finally(&mut self, case: Case, name: String, verdict: Result<(), String>) -> Verdict {
+        let Case { env, map, connection, .. } = case;
+        let request = (connection, name);
         self.waiting.retain(|_, since| env.now - *since < 4 * env.down_after(map.nodes.len()));
         let since = self.waiting.remove(&request).unwrap_or(env.now);
         let is_early = env.now - since < 2 * env.announce_period(map.nodes.len());
-        if verdict.is_ok() {
-            self.book(case, own, key);
-        } else if (env.now < self.shown_at || is_early) && self.waiting.len() < MAX_WAITING {
+        if verdict.is_err() && (env.now < self.shown_at || is_early) && self.waiting.len() < MAX_WAITING {
             self.waiting.insert(request, since);
             return Err(Decline::Busy);
         }

@@ -133,6 +133,7 @@ impl Roster {
                 relief: said.relief,
             };
             facts.up.insert(node.clone(), usage);
+            facts.hear_contents(&said.contents);
             facts.stalled.extend(said.stalled.iter().cloned());
         }
         let is_recent = |at: &Time| env.now - *at <= env.down_after(map.nodes.len());

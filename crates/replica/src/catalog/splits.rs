@@ -1,5 +1,7 @@
 //! The catalog's part in [splits](crate::split): it reserves children until there are as many shards as are wanted, and
 //! records what their parents decide. All of that follows from the map and the announcements, so any leader carries on.
+//!
+//! A split is accepted only if it fits to its end. If the cluster then outgrows that, the split is [stopped](super::split_watch).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -10,9 +12,10 @@ use embedps_protocol::{
 use embedps_table::mix;
 
 use super::Records;
-use super::placement::{Facts, NoHome, Planner, is_overfull};
+use super::placement::{Facts, Misfit, NoHome, Planner, is_overfull};
 use super::roster::Roster;
-use super::table_room::{check_shares_of, empty_shard_bytes};
+use super::split_watch::SplitWatch;
+use super::table_room::check_shares_of;
 use crate::context::{Env, Outbox};
 use crate::split::founding::first_placement;
 
@@ -27,6 +30,14 @@ pub(crate) struct Splits {
     hold_up: Option<String>,
     failures: u32,
     next_try_at: Time,
+    watch: SplitWatch,
+    /// Why the last split was stopped, until another is asked for.
+    stop: Option<String>,
+}
+
+/// How many of so many parts a parent keeps in its next split.
+pub(super) fn kept_parts(count: u128) -> u128 {
+    if count > MAX_PEELED_PARTS { count.div_ceil(2) } else { count - 1 }
 }
 
 /// Each owner's range, and into how many equal parts it is divided, so that the widest of `shards` is as narrow as can be.
@@ -66,8 +77,10 @@ fn next_splits(ranges: &Ranges, shards: u32) -> Vec<(ShardId, HashRange)> {
     );
     due.sort_by_key(|(_, (range, _))| Reverse(range.width()));
     let end = |(shard, (range, count)): (ShardId, (HashRange, u128))| {
-        let kept = if count > MAX_PEELED_PARTS { count.div_ceil(2) } else { count - 1 };
-        (shard, HashRange { first: range.first + (range.width() * kept / count) as u64, ..range })
+        (
+            shard,
+            HashRange { first: range.first + (range.width() * kept_parts(count) / count) as u64, ..range },
+        )
     };
     due.into_iter().map(end).collect()
 }
@@ -99,29 +112,20 @@ pub(super) fn objection(
             "the tables under {prefix} would exceed their quota, since each shard takes memory for them; raise it"
         ));
     }
-    let added_bytes =
-        empty_shard_bytes(map).saturating_mul(u64::from(shards - present) * u64::from(map.settings.replicas));
-    let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
-    let free = active
-        .filter_map(|(node, info)| Some(info.limit_bytes.saturating_sub(facts.up.get(node)?.used_bytes)));
-    if added_bytes > free.fold(0, u64::saturating_add) {
-        return Err(format!(
-            "each shard takes memory for every table and its `candidates`, and the nodes lack the {} MiB that {shards} would \
-             add; {MEMORY_REMEDY}",
-            added_bytes.div_ceil(1 << 20)
-        ));
-    }
-    let homes = planner.clone().place_children(map, facts, next_splits(&map.ranges, shards));
-    let lacks_room =
-        |home: &&(_, _, Result<_, _>)| matches!(home.2, Err(NoHome::Memory { .. } | NoHome::Disk { .. }));
-    match homes.iter().find(lacks_room) {
-        Some((parent, _, Err(why)))
-            if homes.iter().all(|it| it.2.is_err()) && map.ranges.pending().count() == 0 =>
-        {
-            Err(explain(*parent, *why))
-        }
-        _ => Ok(()),
-    }
+    planner.check_split(map, facts, &parts(&map.ranges, shards), true).map_err(|it| describe(shards, it))
+}
+
+fn describe(wanted: u32, Misfit { shards, parent, why, least_bytes }: Misfit) -> String {
+    let reason = explain(parent, why);
+    let repeated = match why {
+        NoHome::Memory { .. } => format!(
+            ". Besides its rows, each replica takes {} KiB for the tables with their `candidates`, the writers and the \
+             sessions, and a fixed cost",
+            least_bytes.div_ceil(1 << 10)
+        ),
+        _ => String::new(),
+    };
+    format!("{wanted} shards do not fit: at about {shards}, {reason}{repeated}")
 }
 
 const MEMORY_REMEDY: &str = "add nodes, delete rows or raise --memory-limit";
@@ -136,6 +140,12 @@ fn explain(parent: ShardId, why: NoHome) -> String {
              times the size of their rows; free some space or add nodes",
             bytes.div_ceil(1 << 20)
         ),
+        NoHome::Writers { limit_bytes } => format!(
+            "one more replica would leave a node's shards too little room for their writers and sessions, which need {} KiB \
+             of its memory for rows for each replica; forget the writers that are no longer used, add nodes or raise \
+             --memory-limit",
+            limit_bytes.div_ceil(1 << 10)
+        ),
         NoHome::Memory { bytes } => format!(
             "no replica set has room for the {} MiB that shard {parent} would hand over; {MEMORY_REMEDY}",
             bytes.div_ceil(1 << 20)
@@ -144,9 +154,30 @@ fn explain(parent: ShardId, why: NoHome) -> String {
 }
 
 impl Splits {
-    /// Why no split is under way, though more shards are wanted.
+    /// Why no split is under way, though more shards are wanted, or were until it was stopped.
     pub(super) fn hold_up(&self) -> Option<String> {
-        self.hold_up.clone()
+        self.hold_up.clone().or_else(|| self.stop.clone())
+    }
+
+    /// While no more shards are wanted.
+    pub(super) fn rest(&mut self) {
+        *self = Self { stop: self.stop.take(), ..Self::default() };
+    }
+
+    /// An operator has asked for a split, or cancelled one.
+    pub(super) fn hear_order(&mut self) {
+        (self.stop, self.watch) = Default::default();
+    }
+
+    /// Begins no further child for lack of room, and stops the split if that lasts.
+    fn lack_room(&mut self, env: &Env, map: &ClusterMap, facts: &Facts, why: String) -> Vec<Change> {
+        self.hold_up = Some(why.clone());
+        if !self.watch.is_hopeless(env, map, facts) {
+            return Vec::new();
+        }
+        tracing::warn!("stopping the split, since {why}");
+        self.stop = Some(why);
+        vec![Change::Split(SplitChange::Want(0))]
     }
 
     /// Records what the groups have decided, and calls off the children that are in trouble. Those are not repaired, since
@@ -215,10 +246,21 @@ impl Splits {
             self.hold_up = Some(format!("shard {shard} has no leader, and every shard needs one"));
             return changes;
         }
+        let forecast = || planner.check_split(map, facts, &parts(&map.ranges, shards), false);
+        if let Err(misfit) = self.watch.verdict(env, map, forecast) {
+            return self.lack_room(env, map, facts, describe(shards, misfit));
+        }
         let (mut splits, mut why_not) =
             (next_splits(&map.ranges, shards), "the shards' numbers are used up".into());
         splits.truncate(Settings::MAX_SHARDS as usize - map.shards.len());
-        for (parent, range, home) in planner.place_children(map, facts, splits) {
+        let births = planner.place_children(map, facts, splits);
+        if let Some(&(parent, _, Err(why))) = births.first()
+            && births.iter().all(|(.., home)| home.as_ref().is_err_and(|why| why.is_lack_of_room()))
+        {
+            return self.lack_room(env, map, facts, explain(parent, why));
+        }
+        self.watch.note_room();
+        for (parent, range, home) in births {
             let Ok(nodes) = home.map_err(|why| why_not = explain(parent, why)) else { continue };
             let child = ShardId((map.shards.len() + changes.len()) as u32);
             let with_process = |node| (roster.said(&node).map_or(0, |said| said.process), node);

@@ -114,6 +114,10 @@ impl Steward {
         self.splits.hold_up()
     }
 
+    pub(super) fn hear_split_order(&mut self) {
+        self.splits.hear_order();
+    }
+
     /// See [`embedps_protocol::NodeReport::heard`].
     pub(crate) fn heard(&self, env: &Env) -> BTreeMap<Address, Duration> {
         let map = env.map.as_ref().filter(|map| !self.roster.awaits_sizes(env, map));
@@ -202,7 +206,7 @@ impl Steward {
         changes.extend(self.judge_restores(env, map, unfit_restore));
         changes.extend(self.splits.settle(env, out, map, &self.roster, &facts));
         if map.splitting.wanted_shards == 0 {
-            self.splits = Splits::default();
+            self.splits.rest();
         } else if self.has_heard_enough(env, map, &facts) {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));

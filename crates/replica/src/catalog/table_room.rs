@@ -125,11 +125,6 @@ pub(super) fn check_shares_of(map: &ClusterMap, spec: &TableSpec, shards: u32) -
     Ok(())
 }
 
-/// What a replica takes whatever its range.
-pub(super) fn empty_shard_bytes(map: &ClusterMap) -> u64 {
-    map.tables.tables.iter().map(|table| EMPTY_TABLE_BYTES / 2 + table.spec.count_bytes()).sum()
-}
-
 /// Says why the table of this name, new or not, may not have this definition.
 pub(super) fn check_definition(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
     let others = map.tables.tables.iter().filter(|table| table.staged.is_some() || table.name != name);

@@ -36,9 +36,7 @@ impl Replica {
 
     /// In office. Returns whether the log is sealed.
     pub(super) fn give(&mut self, cx: &mut Context) -> bool {
-        if let Some(step) =
-            self.leader.as_mut().and_then(|it| it.giving.advance(view!(self, cx), &mut cx.out))
-        {
+        if let Some(step) = self.leader.as_mut().and_then(|it| it.give(view!(self, cx), &mut cx.out)) {
             self.propose(cx, Command::Split(step.into()), Bytes::new());
         }
         self.is_sealed(cx)

@@ -3,7 +3,7 @@
 use embedps_protocol::peer::LogRate;
 use embedps_protocol::{
     Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, Refusal, ReplicaId, ShardId,
-    Team, Time,
+    SplitStep, Team, Time,
 };
 use embedps_table::{Sweep, Table, TableId, TableSet, Usage};
 
@@ -297,9 +297,15 @@ impl Leader {
         }
     }
 
-    /// For a child that opens. Its parent may just have counted a second, and the workers have yet to find it.
+    /// For a child that opens.
     pub(crate) fn begin_aging(&mut self, now: Time) {
-        self.aging = Aging::after_election(now);
+        self.aging = Aging::after_opening(now);
+    }
+
+    /// See [`Giving::advance`].
+    pub(crate) fn give(&mut self, view: &View, out: &mut Outbox) -> Option<SplitStep> {
+        let lifetimes_s = || view.machine.state().tables.visible().filter_map(|it| it.spec.expire_after_s);
+        self.giving.advance(view, out, &|| self.aging.owes_pass(view.env.now, lifetimes_s()))
     }
 
     /// At each tick. See [`Aging`].

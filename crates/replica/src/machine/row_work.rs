@@ -160,7 +160,7 @@ impl RowWork {
         self.change_bytes
     }
 
-    pub(super) fn table_bytes(&self) -> usize {
+    pub(crate) fn table_bytes(&self) -> usize {
         self.table_bytes.unwrap_or(0)
     }
 

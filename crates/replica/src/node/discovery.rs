@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Identity, Level, Membership, Time};
+use embedps_protocol::{Address, ClusterMap, Identity, Level, Membership, Price, Time};
 use embedps_table::TableId;
 
 use super::Node;
@@ -266,7 +266,9 @@ impl Node {
         let seeds: BTreeSet<_> = discovery.seeds.names(Some(map.cluster)).cloned().collect();
         recipients.extend(seeds.iter().filter(is_due).cloned());
         let grace = cx.grace(map);
-        let said = Announcement { groups, loads, table_bytes: self.larger_tables(), ..self.condition(grace) };
+        let table_bytes = self.larger_tables();
+        let contents = self.contents(&table_bytes);
+        let said = Announcement { groups, loads, table_bytes, contents, ..self.condition(grace) };
         for node in &recipients {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));
@@ -344,8 +346,8 @@ impl Node {
         for (shard, replica) in &self.replicas {
             let bytes = replica.machine().counted_bytes();
             if replica.has_all_rows() && !replica.is_replaying() {
-                // A copy ends with a checkpoint, whose head holds the state once more.
-                it.sizes.push((*shard, bytes + replica.machine().state_bytes()));
+                let state_bytes = replica.machine().state_bytes();
+                it.sizes.push((*shard, bytes - state_bytes + Price::of_state(state_bytes)));
             } else {
                 it.used_bytes -= bytes;
             }

@@ -8,6 +8,7 @@ use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, MapUpdate, Refusa
 
 use super::discovery::Discovery;
 use crate::catalog::first_map;
+use crate::catalog::placement::check_empty_replicas;
 use crate::context::Context;
 use crate::disk::Record;
 
@@ -42,6 +43,9 @@ impl Discovery {
         let seeds = nodes.keys().filter(|node| self.seeds.lead_to(node)).cloned().collect();
         let level = cx.limits.levels.newest;
         let map = first_map(cluster, nodes, &seeds, settings, || cx.nonce());
+        if let Err(why) = check_empty_replicas(&map) {
+            return Ok(Answer::Refused(Refusal::Invalid(why)));
+        }
         let seed = cx.limits.routing_seed.unwrap_or(map.seed);
         let map = Arc::new(ClusterMap { level, ..map.with_seed(seed) });
         // The log keeps the floor before the map.

@@ -1,6 +1,7 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
 mod catalog;
+mod contents;
 mod discovery;
 mod disk_events;
 mod enquirers;

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use embedps_protocol::ShardId;
 use embedps_protocol::disk::DiskRoom;
 use embedps_protocol::peer::Note;
+use embedps_protocol::{Price, ShardId};
 use embedps_table::{SpoolBounds, Spools};
 
 use super::Node;
@@ -63,7 +63,10 @@ impl Node {
             .values()
             .map(|it| it.machine().counted_bytes() + it.checkpoints().manifest_bytes())
             .chain(head_bytes)
-            .chain([self.cx.asides.memory_bytes()])
+            .chain([
+                self.cx.asides.memory_bytes(),
+                Price::of_replica_count(self.cx.limits.row_bytes, self.replicas.len()),
+            ])
             .sum::<u64>()
     }
 

@@ -24,6 +24,9 @@ const PART_ROWS: u64 = 4096;
 /// One part goes into the log at each tick, and all must fit in a second.
 const MAX_PARTS: u64 = 32;
 
+/// A split waits for no longer pass. A table is swept twice within its bound, so the slices that a wait skips get another turn.
+const MAX_AWAITED_PASS_S: u32 = 60;
+
 /// What a leader knows of its shard.
 pub(crate) struct Standing<'a> {
     /// As applied.
@@ -60,6 +63,8 @@ pub(crate) struct Aging {
     awaited: BTreeMap<Team, Awaited>,
     /// Whoever has come by then may have waited at the last leader.
     all_back: Time,
+    /// Whether the shard is a child that has opened in this term.
+    has_opened: bool,
 }
 
 impl Aging {
@@ -73,7 +78,21 @@ impl Aging {
             has_ever_taken_push: false,
             awaited: BTreeMap::new(),
             all_back: now + RETRY_PATIENCE,
+            has_opened: false,
         }
+    }
+
+    /// For a child. Its parent may just have counted a second, and the workers have yet to find it.
+    pub(crate) fn after_opening(now: Time) -> Self {
+        Self { has_opened: true, ..Self::after_election(now) }
+    }
+
+    /// Whether a child has yet to sweep the rows with these lifetimes once. It must not hand them on before, since its own child
+    /// would wait for the workers anew, and a large split could keep them for as long as it lasts.
+    pub(crate) fn owes_pass(&self, now: Time, lifetimes_s: impl Iterator<Item = u32>) -> bool {
+        let mut passes_s = lifetimes_s.map(Sweep::pass_s).filter(|pass_s| *pass_s <= MAX_AWAITED_PASS_S);
+        // Seconds run a little slow, and a pass may begin at the end of one.
+        self.has_opened && passes_s.any(|pass_s| now < self.all_back + SECOND * (pass_s + pass_s / 8 + 2))
     }
 
     pub(crate) fn take_granted(&mut self) -> Granted {
@@ -224,6 +243,14 @@ mod tests {
             [11_000, 12_000].map(|ms| lag_beside_pushes_s(busy, ms, &shard)),
             [Some(u32::MAX), Some(0)]
         );
+    }
+
+    #[test]
+    fn a_child_sweeps_its_rows_before_it_hands_them_on() {
+        let owes = |aging: &Aging, ms, lifetime_s| aging.owes_pass(at(ms), [lifetime_s].into_iter());
+        let child = &Aging::after_opening(at(0));
+        assert_eq!([14_999, 15_000].map(|ms| owes(child, ms, 4)), [true, false]);
+        assert!(!owes(child, 0, 86_400) && !owes(&Aging::after_election(at(0)), 0, 4));
     }
 
     #[test]

@@ -49,6 +49,11 @@ pub(crate) fn opening(key: u64, max_sessions: u32, room_bytes: usize) -> Command
     Command::OpenSession { key, max_sessions, max_refusal_bytes: refusal_bytes as u32 }
 }
 
+/// The `room_bytes` with which [`opening`] ends none of so many sessions, though an eighth of them restart.
+pub(crate) fn least_room_bytes(sessions: usize) -> usize {
+    ((sessions + sessions.div_ceil(8)) * SESSION_BYTES * REFUSAL_SHARE).div_ceil(REFUSAL_SHARE - 1)
+}
+
 /// What an entry that carries a tag wants.
 pub(crate) enum Intent<'a> {
     Apply,

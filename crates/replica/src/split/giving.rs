@@ -93,8 +93,13 @@ impl Giving {
         self.attempt.iter_mut().for_each(|attempt| attempt.end_run(out, shard));
     }
 
-    /// Returns the step that must be the next entry of the log, if any.
-    pub(crate) fn advance(&mut self, view: &View, out: &mut Outbox) -> Option<SplitStep> {
+    /// Returns the step that must be the next entry of the log, if any. It does not seal while it `owes_pass` of expiry.
+    pub(crate) fn advance(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        owes_pass: &dyn Fn() -> bool,
+    ) -> Option<SplitStep> {
         if view.machine.applied() < self.proposed_index {
             return None;
         }
@@ -104,7 +109,7 @@ impl Giving {
             self.attempt = pending.map(|(child, range)| Attempt::new(child, range).into());
         }
         let attempt = self.attempt.as_mut()?;
-        let step = attempt.advance(view, out);
+        let step = attempt.advance(view, out, owes_pass);
         attempt.courier.send(view, out, pending?);
         step.inspect(|_| self.proposed_index = view.log().last().index + 1)
     }
@@ -179,7 +184,7 @@ impl Attempt {
         env.election_timeout() * (1 << self.lifted_seals.min(MAX_DOUBLINGS))
     }
 
-    fn advance(&mut self, view: &View, out: &mut Outbox) -> Option<SplitStep> {
+    fn advance(&mut self, view: &View, out: &mut Outbox, owes_pass: &dyn Fn() -> bool) -> Option<SplitStep> {
         let (env, map, child) = (view.env, view.env.map.as_ref()?, self.child);
         let tenancy @ Tenancy::Owns { range, next_child, .. } = view.tenancy()? else { return None };
         if child < next_child {
@@ -210,14 +215,14 @@ impl Attempt {
         }
         // A child knows only the tables' definitions.
         if view.machine.state().shrinkings.is_empty() {
-            self.fill(view, out);
+            self.fill(view, out, owes_pass);
         }
         let seal = self.seal.as_ref().filter(|it| it.is_child_ready)?.position;
         out.cover("split: the parent cedes");
         Some(SplitStep::Cede { child, range: self.range, seal })
     }
 
-    fn fill(&mut self, view: &View, out: &mut Outbox) {
+    fn fill(&mut self, view: &View, out: &mut Outbox, owes_pass: &dyn Fn() -> bool) {
         let (env, until) = (view.env, view.env.now + self.seal_time(view.env));
         let run = self.run.get_or_insert_with(|| {
             out.cover("split: a run begins");
@@ -227,7 +232,7 @@ impl Attempt {
         let may_seal = || {
             let can_cede =
                 view.can_write() && !view.has_too_few_replicas() && view.log().memberships.is_empty();
-            can_cede && view.machine.staged_restore().is_none()
+            can_cede && view.machine.staged_restore().is_none() && !owes_pass()
         };
         if self.seal.is_none()
             && env.now >= self.next_try_at

@@ -58,6 +58,12 @@ pub(crate) fn likely_bytes(rows: u64) -> u64 {
     (segments * (1.0 + split) * SEGMENT_BYTES as f64) as u64
 }
 
+/// About what it takes once all but so many of its `former_rows` have gone. Segments merge only when they are a quarter full.
+pub(crate) fn likely_sparse_bytes(rows: u64, former_rows: u64) -> u64 {
+    let most_bytes = rows.saturating_mul(5 * size_of::<Slot>() as u64).saturating_add(SEGMENT_BYTES as u64);
+    likely_bytes(former_rows).min(most_bytes)
+}
+
 /// What the index knows of a row.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Address, ClusterMap, NodeInfo, ShardId};
+use embedps_protocol::{Address, ClusterMap, Contents, NodeInfo, ShardId};
 
 use super::Weights;
 
@@ -23,6 +23,8 @@ pub(crate) struct Facts {
     pub(crate) weights: Weights,
     /// See [`super::Relief::costs`].
     pub(crate) costs: BTreeMap<Address, u8>,
+    /// The most that any node has found.
+    pub(crate) contents: Contents,
 }
 
 /// What a node says of itself.
@@ -41,6 +43,24 @@ pub(crate) struct Usage {
 }
 
 impl Facts {
+    pub(crate) fn hear_contents(&mut self, said: &Contents) {
+        let Contents { rows, state_bytes, limit_bytes_per_replica } = &mut self.contents;
+        if said.rows.len() > rows.len() {
+            rows.clone_from(&said.rows);
+        }
+        *state_bytes = said.state_bytes.max(*state_bytes);
+        *limit_bytes_per_replica = said.limit_bytes_per_replica.max(*limit_bytes_per_replica);
+    }
+
+    /// How much of a node's limit each of its replicas must have, for its sessions and writers. Where they have less as it is,
+    /// as after a restore or the loss of nodes, it is enough that they get no less.
+    pub(super) fn limit_bytes_per_replica(&self, map: &ClusterMap) -> u64 {
+        let present = self.up.iter().filter_map(|(node, usage)| {
+            map.nodes.get(node)?.limit_bytes.checked_div(usage.sizes.len() as u64)
+        });
+        present.fold(self.contents.limit_bytes_per_replica, u64::min)
+    }
+
     /// Whether a plan for the one would do for the other.
     pub(crate) fn is_like(&self, other: &Self, map: &ClusterMap) -> bool {
         let is_like = |((node, ours), theirs): ((&Address, &Usage), &Usage)| {

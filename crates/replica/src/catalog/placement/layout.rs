@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, Change, ClusterMap, Durability, HashRange, Member, NodeState, Placement, ShardId, Tenure,
+    Address, Change, ClusterMap, Durability, Member, NodeState, Placement, ShardId, Tenure,
 };
 
+use super::pricing::{Extent, Pricing};
 use super::relief::relieved_size;
 use super::room::{self, FULL_SIZE, Room};
 use super::{Facts, Weights, Zones};
-use crate::catalog::table_room::empty_shard_bytes;
 
 pub(super) struct Node<'a> {
     pub(super) address: &'a Address,
@@ -45,8 +45,14 @@ pub(super) struct Node<'a> {
 
 impl Node<'_> {
     pub(super) fn keep_room_for(&mut self, bytes: u64) {
-        self.room.add(bytes);
+        self.room.add_replica(bytes);
         self.coming_bytes = self.coming_bytes.saturating_add(bytes);
+    }
+
+    /// One of its replicas gives up so much.
+    pub(super) fn free(&mut self, bytes: u64) {
+        self.room.peak_bytes = self.room.peak_bytes.saturating_sub(bytes);
+        self.disk_free_bytes = self.disk_free_bytes.saturating_add(bytes);
     }
 
     pub(super) fn has_disk_for(&self, bytes: u64) -> bool {
@@ -101,6 +107,7 @@ pub(super) struct Group {
 /// Groups are numbered like shards, and the catalog is the last.
 pub(super) struct Layout<'a> {
     map: &'a ClusterMap,
+    facts: &'a Facts,
     pub(super) weights: Weights,
     pub(super) nodes: Vec<Node<'a>>,
     pub(super) zones: Zones,
@@ -123,6 +130,7 @@ impl<'a> Layout<'a> {
         let [leaders, replicas] =
             [&facts.weights.leaders, &facts.weights.replicas].map(|it| it.with_ranges(&map.ranges));
         let weights = Weights { leaders, replicas };
+        let limit_bytes_per_replica = facts.limit_bytes_per_replica(map);
         let node = |address: &'a Address, size| {
             let (info, usage) = (map.nodes.get(address), facts.up.get(address));
             let relief = usage.map_or(0, |usage| usage.relief);
@@ -142,6 +150,8 @@ impl<'a> Layout<'a> {
                     limit_bytes: info.map_or(0, |info| info.limit_bytes),
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
                     leaving_bytes: 0,
+                    replicas: usage.map_or(0, |usage| usage.sizes.len()),
+                    limit_bytes_per_replica,
                 },
                 disk_free_bytes: usage.and_then(|usage| usage.disk_free_bytes).unwrap_or(u64::MAX),
                 coming_bytes: 0,
@@ -238,6 +248,7 @@ impl<'a> Layout<'a> {
             zones.spread(&Vec::from_iter(active), targets.iter().map(Vec::len).max().unwrap_or(0));
         let mut layout = Self {
             map,
+            facts,
             weights,
             nodes,
             zones,
@@ -252,21 +263,36 @@ impl<'a> Layout<'a> {
     }
 
     fn keep_room_for_children(&mut self) {
-        for (ShardId(child), parent, range) in self.map.ranges.pending() {
-            let bytes = self.bytes_of_child(parent, range);
+        let mut pricing = None;
+        for (ShardId(child), _, range) in self.map.ranges.pending() {
+            let bytes = pricing.get_or_insert_with(|| self.pricing()).bytes(Extent::of_child(range.width()));
             for node in &self.targets[child as usize] {
                 let node = &mut self.nodes[*node];
-                node.keep_room_for(bytes.saturating_sub(node.held_bytes(child as usize).unwrap_or(0)));
+                // The node has been given the replica above, at its present size.
+                let held_bytes = node.held_bytes(child as usize).unwrap_or(self.groups[child as usize].bytes);
+                node.room.add(bytes.saturating_sub(held_bytes));
+                node.coming_bytes = node.coming_bytes.saturating_add(bytes.saturating_sub(held_bytes));
             }
         }
     }
 
-    /// What the child that gets this range will take. Hashing spreads the rows evenly.
-    pub(super) fn bytes_of_child(&self, parent: ShardId, range: HashRange) -> u64 {
-        let bytes = self.groups[parent.0 as usize].bytes;
-        let row_bytes = bytes.saturating_sub(empty_shard_bytes(self.map));
-        let whole = self.map.ranges.of(parent).unwrap_or(range);
-        bytes - row_bytes + (u128::from(row_bytes) * range.width() / whole.width()) as u64
+    pub(super) fn pricing(&self) -> Pricing {
+        let size = |shard: ShardId| Some((self.map.ranges.of(shard)?, self.groups[shard.0 as usize].bytes));
+        Pricing::new(self.map, &self.facts.contents, self.map.shard_ids().filter_map(size))
+    }
+
+    /// Frees the replicas that are to leave their nodes.
+    pub(super) fn finish_moves(&mut self) {
+        for (number, node) in self.nodes.iter_mut().enumerate() {
+            for &(ShardId(shard), bytes) in node.held {
+                if (shard as usize) < self.map.shards.len() && !self.targets[shard as usize].contains(&number)
+                {
+                    node.room.remove_replica(0);
+                    node.free(bytes);
+                }
+            }
+            node.room.leaving_bytes = 0;
+        }
     }
 
     /// How many a shard should have.
@@ -420,7 +446,7 @@ impl<'a> Layout<'a> {
             match node.held_bytes(group) {
                 Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_add(bytes),
                 None => {
-                    node.room.peak_bytes = node.room.peak_bytes.saturating_sub(bytes);
+                    node.room.remove_replica(bytes);
                     node.coming_bytes = node.coming_bytes.saturating_sub(bytes);
                 }
             }

@@ -9,6 +9,7 @@ mod balance;
 mod catalog_size;
 mod children;
 mod facts;
+mod forecast;
 mod heat;
 mod homes;
 mod initial;
@@ -16,6 +17,7 @@ mod layout;
 mod leaders;
 mod plan;
 mod planner;
+mod pricing;
 mod quarantine;
 mod relief;
 mod room;
@@ -29,12 +31,13 @@ use embedps_protocol::{Address, ClusterMap};
 
 pub(crate) use children::NoHome;
 pub(crate) use facts::{Facts, Usage};
+pub(crate) use forecast::Misfit;
 pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
 pub(crate) use planner::Planner;
 pub(crate) use quarantine::Quarantine;
 pub(crate) use relief::Relief;
-pub(crate) use room::is_overfull;
+pub(crate) use room::{check_empty_replicas, is_overfull};
 use zones::Zones;
 
 /// Whether the node holds no replica, and is to hold none.

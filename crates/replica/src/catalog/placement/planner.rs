@@ -8,7 +8,7 @@ use embedps_protocol::{Address, Change, ClusterMap, HashRange, NodeState, ShardI
 use super::children::{self, Birth};
 use super::layout::Layout;
 use super::search::Search;
-use super::{Facts, Zones, homes, plan, sets};
+use super::{Facts, Misfit, Zones, forecast, homes, plan, sets};
 
 #[derive(Clone, Default)]
 pub(crate) struct Planner {
@@ -39,6 +39,17 @@ impl Planner {
         splits: Vec<(ShardId, HashRange)>,
     ) -> Vec<Birth> {
         children::place(&mut self.layout(map, facts), map, splits)
+    }
+
+    /// See [`forecast::check`].
+    pub(crate) fn check_split(
+        &self,
+        map: &ClusterMap,
+        facts: &Facts,
+        parts: &BTreeMap<ShardId, (HashRange, u128)>,
+        has_margin: bool,
+    ) -> Result<(), Misfit> {
+        forecast::check(self.clone().layout(map, facts), map, parts, has_margin)
     }
 
     /// Whether the last plan left some groups to the next, which may thus find more to do.

@@ -3,8 +3,14 @@
 //! Shares follow the nodes' limits, which hardly ever change. The bytes that are in use only forbid moves, or relieve a
 //! node that is nearly full. So rows that grow, evenly as they do, move nothing.
 
+use std::collections::BTreeMap;
+
+use embedps_protocol::{ClusterMap, Price};
+
 /// No move takes a node beyond this much of its limit, which leaves rows some room to grow.
 pub(super) const MOST_PERCENT: u64 = 90;
+/// A split is accepted if it stays within that, and goes on up to this. So no error of its price stops it.
+pub(super) const SPLIT_PERCENT: u64 = 93;
 /// A repair takes no node beyond this, and a move that only evens out the load must then also even out the memory.
 pub(super) const AMPLE_PERCENT: u64 = 80;
 /// Beyond this, replicas leave the node. It is well above what a move may leave, so that none comes back.
@@ -53,11 +59,35 @@ pub(super) struct Room {
     pub(super) peak_bytes: u64,
     /// The part of that which is to leave.
     pub(super) leaving_bytes: u64,
+    /// How many it holds at that peak.
+    pub(super) replicas: usize,
+    /// See [`super::Facts::limit_bytes_per_replica`].
+    pub(super) limit_bytes_per_replica: u64,
+}
+
+/// Says why the nodes of a new cluster cannot hold its replicas even without a table, if they cannot.
+pub(crate) fn check_empty_replicas(map: &ClusterMap) -> Result<(), String> {
+    let mut rooms = BTreeMap::new();
+    for node in map.placements().flat_map(|(_, placement)| &placement.target) {
+        let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
+        let room = rooms.entry(node).or_insert(Room { limit_bytes, ..Room::default() });
+        if !room.fits(0, FULL_PERCENT) {
+            let count = map.placements().filter(|(_, it)| it.target.contains(node)).count();
+            return Err(format!(
+                "{} shards would give {node} {count} replicas, and its memory holds only {}, even without a row; \
+                 ask for fewer --shards, add nodes or raise --memory-limit",
+                map.shards.len(),
+                room.replicas
+            ));
+        }
+        room.add_replica(0);
+    }
+    Ok(())
 }
 
 /// Whether replicas should leave a node that uses so much.
 pub(crate) fn is_overfull(used_bytes: u64, limit_bytes: u64) -> bool {
-    Room { limit_bytes, peak_bytes: used_bytes, leaving_bytes: 0 }.is_full()
+    Room { limit_bytes, peak_bytes: used_bytes, ..Room::default() }.is_full()
 }
 
 impl Room {
@@ -65,8 +95,29 @@ impl Room {
         self.peak_bytes = self.peak_bytes.saturating_add(bytes);
     }
 
+    pub(super) fn add_replica(&mut self, bytes: u64) {
+        self.add(bytes.saturating_add(self.next_fixed_bytes()));
+        self.replicas += 1;
+    }
+
+    pub(super) fn remove_replica(&mut self, bytes: u64) {
+        self.replicas = self.replicas.saturating_sub(1);
+        self.peak_bytes = self.peak_bytes.saturating_sub(bytes.saturating_add(self.next_fixed_bytes()));
+    }
+
+    fn next_fixed_bytes(&self) -> u64 {
+        let fixed_bytes = |replicas| Price::of_replica_count(self.limit_bytes, replicas);
+        fixed_bytes(self.replicas + 1) - fixed_bytes(self.replicas)
+    }
+
+    /// Whether one more replica, of this size, leaves the node within so much of its limit.
     pub(super) fn fits(&self, bytes: u64, percent: u64) -> bool {
-        self.peak_bytes.saturating_add(bytes) <= self.part(percent)
+        self.peak_bytes.saturating_add(bytes).saturating_add(self.next_fixed_bytes()) <= self.part(percent)
+    }
+
+    /// Whether one more replica leaves all their room for sessions and writers. A repair does not ask.
+    pub(super) fn keeps_writers(&self) -> bool {
+        self.limit_bytes / (self.replicas as u64 + 1) >= self.limit_bytes_per_replica
     }
 
     /// Whether it stays full though all leaves that is to.
@@ -79,7 +130,7 @@ impl Room {
         let ours = u128::from(self.peak_bytes.saturating_add(bytes)) * u128::from(giver.limit_bytes);
         let left_bytes = giver.peak_bytes.saturating_sub(giver.leaving_bytes).saturating_sub(bytes);
         let evens_out = ours <= u128::from(left_bytes) * u128::from(self.limit_bytes);
-        self.fits(bytes, if evens_out { MOST_PERCENT } else { AMPLE_PERCENT })
+        self.keeps_writers() && self.fits(bytes, if evens_out { MOST_PERCENT } else { AMPLE_PERCENT })
     }
 
     fn part(&self, percent: u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::{Refusal, WriterOp, WriterState};
+use embedps_protocol::{Refusal, Team, WriterOp, WriterState};
 use embedps_table::{TableId, TableSet};
 
 use super::{POSITION_BYTES, Writer, Writers};
@@ -24,6 +24,22 @@ impl Writers {
         // A quarter must stay free, and a team gets only a part of the rest.
         let wanted_bytes = (session_bytes / SHARE).min(MAX_BYTES) + 2 * position_bytes;
         wanted_bytes.min(session_bytes).min(MAX_GROWN_BYTES)
+    }
+
+    /// The least `session_bytes` with which these and another like them are let in, even if they are all one team's.
+    /// If no room is enough for that, it is the least that gives them all that they can have.
+    pub(crate) fn least_room_bytes(&self, tables: &TableSet) -> usize {
+        let (writers, tables) = (self.by_name.len(), tables.visible().count());
+        let wanted_bytes = self.bytes + self.bytes.checked_div(writers).unwrap_or(0);
+        let name_bytes =
+            |session_bytes| Team::share(Self::usual_room_bytes(session_bytes, writers, tables) / 4 * 3, 0);
+        let (mut low, mut high) = (0, SHARE * MAX_BYTES);
+        let wanted_bytes = wanted_bytes.min(name_bytes(high));
+        while low < high {
+            let middle = low.midpoint(high);
+            if name_bytes(middle) >= wanted_bytes { high = middle } else { low = middle + 1 }
+        }
+        low
     }
 
     /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.

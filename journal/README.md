@@ -343,6 +343,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4430: Where the five rules meet splits and the upgrade](4430-where-the-rules-meet.md)
 - [4450: A second reading of the changed tests, two decisions and the docs](4450-a-second-reading.md)
 - [4460: Parked rows end the way back, a drop waits for silent shards, and a copy's mark stays with the copy](4460-three-late-fixes.md)
+- [4560: The last losses that were found by reading](4560-the-last-losses.md)
 - [4570: The last known wrong answers of the cluster](4570-the-last-wrong-answers.md)
 - [4571: A manifest that Kubernetes refuses over the old one](4571-a-manifest-that-is-refused.md)
 - [4572: The simulator's checks of `recover` are strict again](4572-stricter-checks-of-recover.md)

@@ -4,6 +4,16 @@ from planted.bug import GROUP, Bug, Edit, story
 
 BUGS = [
     Bug(
+        "checkpoint-is-its-head",
+        "A checkpoint without its log is judged by its head, though its pieces have later pushes.",
+        [Edit("crates/replica/src/erasure/contents.rs", "end.index > head.position.index", "@ && false")],
+        story(
+            "erasures",
+            "a_checkpoint_without_its_log_is_judged_by_its_newest_piece",
+            "a push is given up in silence",
+        ),
+    ),
+    Bug(
         "copy-overwrites-what-it-lacks",
         "A new replica takes the place of files without looking whether it holds their pushes.",
         [

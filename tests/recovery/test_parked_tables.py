@@ -110,6 +110,38 @@ def test_a_shard_that_returns_after_recover_parks_its_table_and_spares_its_rows(
         assert [values(client.table(name), sound) for name in ("t", "lost")] == [{1}, {1}]
 
 
+def test_a_shard_that_returns_after_recover_refuses_a_table_that_it_has_dropped(
+    start_cluster: StartCluster,
+) -> None:
+    """The command never sees the drop, so nobody has accepted initial values."""
+    cluster = start_cluster(6, shards=2)
+    others = cluster.replicas(sound := shard_apart_from_the_catalog(cluster))
+    with cluster.connect() as client:
+        for shard in 0, 1:
+            fill(client.table("t", 1), shard)
+    old_disks = save([node for node in cluster.nodes if node not in others])
+    with cluster.connect() as client:
+        client.drop_table("t", PATIENCE_S)
+    cluster.verify()
+    for node in others:
+        node.kill()
+    reboot_onto(old_disks)
+    eventually(lambda: cluster.status()["catalog"]["healthy"], "the old disks to serve")
+    assert "LEFT CLOSED" in cluster.run("recover", "--yes", "--force", "catalog", check=False).stdout
+    for node in others:
+        node.start()
+    advice = "embedps tables confirm t --empty"
+    eventually(lambda: advice in str(cluster.status()["problems"]), "status to name the table")
+    with cluster.connect() as client:
+        table, ids = client.table("t"), np.arange(100, dtype=np.uint64)
+        assert values(table, 1 - sound) == {1}
+        with pytest.raises(embedps.ShardUnavailable):
+            table.pull(ids[table.shard_of(ids) == sound], 2)
+        cluster.run(*advice.split()[1:])
+        cluster.wait_healthy()
+        assert [values(table, it) for it in (sound, 1 - sound)] == [{0}, {1}]
+
+
 @pytest.mark.parametrize("keeps_drop", [False, True])
 def test_a_table_that_one_line_has_dropped_and_the_other_has_trained(
     start_cluster: StartCluster, keeps_drop: bool

@@ -107,6 +107,12 @@ impl RecoveryPlan {
                 Arc::make_mut(&mut kept).keep_forgotten_writers(other);
             }
         }
+        // The operator's consent is for this run alone. Shards refuse any other table that they have dropped.
+        let emptied = lines.emptied.iter().filter_map(|name| Some(kept.tables.named(name)?.id));
+        let with_gaps = BTreeSet::from_iter(emptied.filter(|_| kept.level >= Level::THIRD));
+        if with_gaps != kept.rulings.with_gaps {
+            Arc::make_mut(&mut kept).rulings.with_gaps = with_gaps;
+        }
         (Self { lines, ..plan }, kept)
     }
 }

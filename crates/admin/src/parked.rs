@@ -66,8 +66,15 @@ impl ParkedTable {
                 Some(groups.get(&shard)?.foremost()?.load_marks.as_ref()?.contains(&table.id))
             };
             let is_loaded = map.shard_ids().any(|shard| is_marked(shard) == Some(true));
-            let lacks =
-                |shard: &ShardId| usage(*shard).is_none() || (is_loaded && is_marked(*shard) == Some(false));
+            let has_lost = |shard: &ShardId| {
+                groups
+                    .get(shard)
+                    .and_then(Group::foremost)
+                    .is_some_and(|it| it.lost_tables.contains(&table.id))
+            };
+            let lacks = |shard: &ShardId| {
+                usage(*shard).is_none() || has_lost(shard) || (is_loaded && is_marked(*shard) == Some(false))
+            };
             Self {
                 id: table.id.0.to_string(),
                 last_name: table.name.clone(),
@@ -164,14 +171,15 @@ impl Admin {
         Ok(parked)
     }
 
-    /// Has every shard apply the table's lifetime, whichever it had before a `recover`.
-    pub async fn confirm(&self, name: &str) -> Result<(), Error> {
+    /// Has every shard apply the table's lifetime, whichever it had before a `recover`. If it `accepts_gaps`, the shards that have lost
+    /// its rows serve it instead, with initial values.
+    pub async fn confirm(&self, name: &str, accepts_gaps: bool) -> Result<(), Error> {
         let map = self.latest_map().await?;
         let id = map.tables.named(name).map(|table| table.id);
         let id = id.ok_or_else(|| {
             Error::Invalid(format!("there is no table {name:?}; `embedps tables` lists them"))
         })?;
-        self.rule(map, &Ruling::Confirm(id)).await
+        self.rule(map, &if accepts_gaps { Ruling::AcceptGaps(id) } else { Ruling::Confirm(id) }).await
     }
 
     /// By its ID or its last name. Also returns the map that it was judged by.
@@ -197,6 +205,7 @@ impl Admin {
             Ruling::Adopt(table) => map.tables.in_place(table.id).is_some_and(|it| it.name == table.name),
             Ruling::Discard(id) => map.rulings.discarded.contains(id),
             Ruling::Confirm(id) => map.rulings.confirmed.contains(id) || map.tables.has_dropped(*id),
+            Ruling::AcceptGaps(id) => map.rulings.with_gaps.contains(id) || map.tables.has_dropped(*id),
         };
         let deadline = Instant::now() + CATALOG_PATIENCE;
         loop {

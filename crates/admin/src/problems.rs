@@ -96,7 +96,7 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
     problems
 }
 
-/// One for each table that shards refuse, since they have it in place without the mark of its restore or clone.
+/// One for each table that shards refuse, since they have dropped it, or lack the mark of its restore or clone.
 fn missing_loads(map: &ClusterMap, groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
     let mut shards = BTreeMap::<_, Vec<_>>::new();
     for group in groups.values() {
@@ -104,15 +104,25 @@ fn missing_loads(map: &ClusterMap, groups: &BTreeMap<ShardId, Group>) -> Vec<Str
         let Some((version, marks)) = replica.tables_version.zip(replica.load_marks.as_ref()) else {
             continue;
         };
-        for table in map.loads_lacked_by(version, Some(marks)).filter(|table| table.version <= version) {
-            shards.entry(&table.name).or_default().push(group.id);
+        let unmarked = map.loads_lacked_by(version, Some(marks)).filter(|table| table.version <= version);
+        let unmarked = Vec::from_iter(unmarked.map(|table| table.id));
+        let lost = BTreeSet::from_iter(unmarked.iter().chain(&replica.lost_tables));
+        for table in lost.into_iter().filter_map(|id| map.tables.in_place(*id)) {
+            shards.entry((&table.name, unmarked.contains(&table.id))).or_default().push(group.id);
         }
     }
-    let describe = |(name, ids): (&String, Vec<ShardId>)| {
+    let describe = |((name, is_loaded), ids): ((&String, bool), Vec<ShardId>)| {
+        let loss = match is_loaded {
+            true => format!(
+                "that a restore or a clone gave table {name:?} are LOST, as after a rollback of disks"
+            ),
+            false => format!(
+                "of table {name:?} are LOST, since a line of the catalog that `recover` gave up has dropped it"
+            ),
+        };
         format!(
-            "{}: the rows that a restore or a clone gave table {name:?} are LOST, as after a rollback of disks, so that \
-             table is refused. Restore or clone it again, or drop it. `embedps recover --force SHARDS --empty` accepts \
-             initial values",
+            "{}: the rows {loss}, so that table is refused. Restore or clone it again, or drop it. \
+             `embedps tables confirm {name} --empty` accepts initial values",
             group_names(&ids)
         )
     };

@@ -54,7 +54,7 @@ pub(crate) fn set_aside(reports: &Reports) -> Vec<SetAsideStatus> {
 fn reason(doubt: Doubt) -> &'static str {
     match doubt {
         Doubt::Unconfirmed => "the members have not confirmed that they hold its pushes",
-        Doubt::Unreadable => "the disk gives errors for it",
+        Doubt::Unreadable => "the disk gives errors for it, or it is damaged",
         Doubt::DamagedLog => "it failed its checks",
         Doubt::AbandonedChild => "its split was given up, and the old shard may lack its rows",
     }

@@ -55,6 +55,9 @@ enum Action {
     Confirm {
         /// The table's name
         name: String,
+        /// Instead, accept initial values on the shards that refuse the table because they have lost its rows
+        #[arg(long)]
+        empty: bool,
     },
     /// Change a table's settings while it is trained; those left out stay
     Alter {
@@ -158,8 +161,14 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             admin.rule(map, &parked.adoption(table, empty)?).await?;
             show(done)
         }
-        Action::Confirm { name } => {
-            owner(connection.cluster)?.confirm(&name).await?;
+        Action::Confirm { name, empty: true } => {
+            owner(connection.cluster)?.confirm(&name, true).await?;
+            show(format_args!(
+                "All shards serve {name:?}, with initial values for any rows that they have lost.\n"
+            ))
+        }
+        Action::Confirm { name, empty: false } => {
+            owner(connection.cluster)?.confirm(&name, false).await?;
             show(format_args!("The lifetime of {name:?} has been confirmed.\n"))
         }
         Action::Drop { name, parked: false } => {

@@ -99,7 +99,11 @@ impl Disk {
                 return Some(DiskEvent::Written { shard, ticket, ok });
             }
             CheckpointOp::ReadHead { ticket } => {
-                let head = self.checkpoints.get(&shard).map(|(head, _)| head.clone()).ok_or(Damaged);
+                let head = self
+                    .checkpoints
+                    .get(&shard)
+                    .map(|(head, pieces)| head.clone().ending_with(pieces.last()))
+                    .ok_or(Damaged);
                 return Some(DiskEvent::Head { shard, ticket, head });
             }
             CheckpointOp::Read { ticket, number } => {

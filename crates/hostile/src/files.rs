@@ -162,6 +162,7 @@ fn head() -> CheckpointHead {
         is_committed: false,
         is_sealed: false,
         committed_updates: 0,
+        end: None,
     }
 }
 

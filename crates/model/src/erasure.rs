@@ -2,6 +2,9 @@
 //!
 //! Members are removed and rebuilt. Disks are lost, the members go back to an earlier state, and `recover` starts from any files.
 //! No step but a fault may take away the last copy of a push, and without a fault no files may stay behind.
+//!
+//! Files may show less than they hold. The members go back only after a lull: a push that no disk yet knows to be committed is the
+//! same as a deposed leader's, so no rule can keep it.
 
 use crate::search::{Model, Steps, explore};
 
@@ -16,10 +19,21 @@ fn holds_last_update(holder: Pushes, files: Pushes) -> bool {
     files == 0 || holder & (1 << files.ilog2()) != 0
 }
 
+/// What has happened to the files in a node's place.
+#[derive(Clone, Copy, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+enum Harm {
+    #[default]
+    None,
+    /// The last push is only in the later pieces of the checkpoint.
+    LostLog,
+    DamagedHead,
+}
+
 #[derive(Clone, Copy, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
 struct Node {
     is_member: bool,
     place: Option<Pushes>,
+    harm: Harm,
     /// A bit for each value of `Pushes`.
     aside: u8,
 }
@@ -71,11 +85,34 @@ struct Erasure {
     sets_aside: bool,
     keeps_open_child: bool,
     keeps_outdated_child: bool,
+    /// Otherwise a log does not know its last push to be committed until the next one comes.
+    saves_commit: bool,
+    /// Otherwise a checkpoint is judged by its head.
+    reads_end: bool,
+    /// Otherwise a checkpoint whose head is damaged counts as none.
+    keeps_headless: bool,
 }
 
 impl Erasure {
-    const RULES: Self =
-        Self { asks_members: true, sets_aside: true, keeps_open_child: true, keeps_outdated_child: true };
+    const RULES: Self = Self {
+        asks_members: true,
+        sets_aside: true,
+        keeps_open_child: true,
+        keeps_outdated_child: true,
+        saves_commit: true,
+        reads_end: true,
+        keeps_headless: true,
+    };
+
+    /// What the node takes the files in its place to hold. `None` if it cannot tell.
+    fn shown(self, node: &Node, files: Pushes) -> Option<Pushes> {
+        let without_last = files & !(1 << files.max(1).ilog2());
+        match node.harm {
+            Harm::None => Some(if self.saves_commit { files } else { without_last }),
+            Harm::LostLog => Some(if self.reads_end { files } else { without_last }),
+            Harm::DamagedHead => (!self.keeps_headless).then_some(0),
+        }
+    }
 
     fn is_proven(self, world: &World, files: Pushes) -> bool {
         match self.asks_members {
@@ -85,10 +122,11 @@ impl Erasure {
     }
 
     fn take_place(self, node: &mut Node, successor: Pushes) {
-        if let Some(old) = node.place.filter(|it| self.sets_aside && !holds_last_update(successor, *it)) {
+        let is_held = |files| self.shown(node, files).is_some_and(|it| holds_last_update(successor, it));
+        if let Some(old) = node.place.filter(|it| self.sets_aside && !is_held(*it)) {
             node.aside |= 1 << old;
         }
-        (node.place, node.is_member) = (Some(successor), true);
+        (node.place, node.is_member, node.harm) = (Some(successor), true, Harm::None);
     }
 }
 
@@ -112,7 +150,7 @@ impl Model for Erasure {
     type State = World;
 
     fn start(&self) -> World {
-        let nodes = [Node { is_member: true, place: Some(0), aside: 0 }; NODES];
+        let nodes = [Node { is_member: true, place: Some(0), ..Node::default() }; NODES];
         World {
             nodes,
             head: 0,
@@ -144,8 +182,11 @@ impl Model for Erasure {
             if node.is_member && live - usize::from(is_live) >= 2 {
                 step(world, steps, "a member is removed", |it| it.nodes[at].is_member = false);
             }
-            if !node.is_member && node.place.is_some_and(|it| self.is_proven(world, it)) {
-                step(world, steps, "a former member erases", |it| it.nodes[at].place = None);
+            let shown = node.place.and_then(|files| self.shown(node, files));
+            if !node.is_member && shown.is_some_and(|it| self.is_proven(world, it)) {
+                step(world, steps, "a former member erases", |it| {
+                    (it.nodes[at].place, it.nodes[at].harm) = (None, Harm::None)
+                });
             }
             for files in node.asides().filter(|it| self.is_proven(world, *it)) {
                 step(world, steps, "what was set aside is erased", |it| it.nodes[at].aside &= !(1 << files));
@@ -182,6 +223,12 @@ impl Model for Erasure {
             fault(world, steps, "a disk is lost", |it| {
                 it.nodes[at] = Node { is_member: node.is_member, ..Node::default() }
             });
+            let is_left = !node.is_member && node.place.is_some() && node.harm == Harm::None;
+            for (name, harm) in [("a log is lost", Harm::LostLog), ("a head is damaged", Harm::DamagedHead)] {
+                if is_left {
+                    fault(world, steps, name, |it| it.nodes[at].harm = harm);
+                }
+            }
             for source in node.asides().chain(node.place).chain([0]) {
                 // The command may be a mistake, so it is held to the rule too.
                 step(world, steps, "recover", |it| {
@@ -236,6 +283,9 @@ fn each_rule_is_needed() {
         Erasure { sets_aside: false, ..Erasure::RULES },
         Erasure { keeps_open_child: false, ..Erasure::RULES },
         Erasure { keeps_outdated_child: false, ..Erasure::RULES },
+        Erasure { saves_commit: false, ..Erasure::RULES },
+        Erasure { reads_end: false, ..Erasure::RULES },
+        Erasure { keeps_headless: false, ..Erasure::RULES },
     ] {
         let failure = explore(&weaker).unwrap_err();
         assert_eq!(failure.what, LOST);

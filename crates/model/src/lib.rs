@@ -5,6 +5,7 @@
 mod demotion;
 mod erasure;
 mod last_voter;
+mod old_release;
 mod own_log;
 mod parking;
 mod probation;

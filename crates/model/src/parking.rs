@@ -8,6 +8,7 @@ use crate::search::{Model, Steps, explore};
 const ERASED: &str = "rows are erased that no kept line has dropped";
 const MIXED: &str = "one table's ID leads to another's rows";
 const EVICTED: &str = "a bound of another line evicts rows unconfirmed";
+const EMPTIED: &str = "a table whose rows the shard has freed is served without the operator's consent";
 
 const IDS: usize = 2;
 const MAX_CHANGES: u8 = 5;
@@ -22,6 +23,8 @@ struct Rules {
     spares: bool,
     /// Whether it drops a table of another line if the kept one has dropped a table with that ID.
     trusts_tombstones: bool,
+    /// Whether it refuses a table with an ID that it has dropped.
+    remembers_drops: bool,
 }
 
 const RULES: Rules = Rules {
@@ -30,6 +33,7 @@ const RULES: Rules = Rules {
     compares_definitions: true,
     spares: true,
     trusts_tombstones: false,
+    remembers_drops: true,
 };
 
 #[derive(Clone, Copy, Hash, PartialEq)]
@@ -48,6 +52,7 @@ struct Map {
     used: [bool; IDS],
     confirmed: [bool; IDS],
     discarded: [bool; IDS],
+    with_gaps: [bool; IDS],
     /// No rule reads it: a bit for the birth of each table that this line has dropped.
     dropped_births: u16,
 }
@@ -66,6 +71,10 @@ struct Shard {
     tables: [Option<(Table, Option<Doubt>)>; IDS],
     /// No rule reads it: whether it has had the table unbounded in a line that was given up.
     owes_confirmation: [bool; IDS],
+    has_dropped: [bool; IDS],
+    refuses: [bool; IDS],
+    /// No rule reads it: a bit for the birth of each table whose rows it has freed, until the operator accepts that.
+    freed_births: u16,
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -133,8 +142,20 @@ impl Rules {
             {
                 next.broken = Some(MIXED);
             }
+            let is_revived = self.remembers_drops && old.has_dropped[id] && old.tables[id].is_none();
+            next.shard.refuses[id] = new.is_some() && (old.refuses[id] || is_revived) && !map.with_gaps[id];
+            if let Some((table, _)) = new.filter(is_served).filter(|_| !next.shard.refuses[id]) {
+                if old.freed_births & 1 << table.birth != 0 && !map.with_gaps[id] {
+                    next.broken = Some(EMPTIED);
+                }
+                next.shard.freed_births &= !(1 << table.birth);
+            }
             let Some((own, _)) = old.tables[id] else { continue };
             let is_kept = new.is_some_and(|(it, _)| it.birth == own.birth);
+            if new.is_none() {
+                next.shard.has_dropped[id] = true;
+                next.shard.freed_births |= 1 << own.birth;
+            }
             if !is_kept && map.dropped_births & 1 << own.birth == 0 && !map.discarded[id] {
                 next.broken = Some(ERASED);
             }
@@ -168,12 +189,16 @@ impl Model for Rules {
             let recovers = catalog.recovers.max(rival.recovers) + 1;
             for kept in [*catalog, rival] {
                 let line = kept.line | 1 << (MAX_CHANGES + recovers);
-                let catalog = Map { line, recovers, confirmed: [false; IDS], ..kept };
+                let catalog =
+                    Map { line, recovers, confirmed: [false; IDS], with_gaps: [false; IDS], ..kept };
                 steps.push(("recover keeps a line", State { catalog, rival: None, ..*state }));
             }
             return;
         }
         for id in 0..IDS {
+            if shard.refuses[id] && catalog.tables[id].is_some() {
+                steps.push(("the operator accepts gaps", state.rule(|map| map.with_gaps[id] = true)));
+            }
             match (shard.tables[id], catalog.tables[id]) {
                 (Some((_, Some(Doubt::Unconfirmed))), Some(_)) => {
                     steps.push(("the operator confirms", state.rule(|map| map.confirmed[id] = true)))
@@ -240,7 +265,7 @@ impl Model for Rules {
     fn is_settled(&self, state: &State) -> bool {
         let is_as_listed =
             |id: usize| state.shard.tables[id] == state.catalog.tables[id].map(|it| (it, None));
-        state.rival.is_none() && (0..IDS).all(is_as_listed)
+        state.rival.is_none() && (0..IDS).all(is_as_listed) && state.shard.refuses == [false; IDS]
     }
 
     fn has_succeeded(&self, _: &State) -> bool {
@@ -265,6 +290,7 @@ fn each_rule_is_needed() {
         (Rules { trusts_tombstones: true, ..RULES }, ERASED),
         (Rules { compares_definitions: false, ..RULES }, MIXED),
         (Rules { spares: false, ..RULES }, EVICTED),
+        (Rules { remembers_drops: false, ..RULES }, EMPTIED),
     ] {
         assert_eq!(explore(&rules).err().map(|it| it.what), Some(failure));
     }

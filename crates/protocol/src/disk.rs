@@ -14,7 +14,7 @@ use crate::{
     ShardId,
 };
 use bytes::Bytes;
-use embedps_table::Piece;
+use embedps_table::{Cursor, Piece};
 use serde::{Deserialize, Serialize};
 
 /// Ties a completion to its request. A node never uses one twice.
@@ -253,11 +253,11 @@ pub enum AsideOp {
 pub struct Aside {
     /// `None` for such a log.
     pub shard: Option<ShardId>,
-    /// If it has a checkpoint, and that is sound.
+    /// If it has a checkpoint, and that is sound. It has its [end](CheckpointHead::end) if the disk allows.
     pub head: Option<CheckpointHead>,
     /// As in [`Found::replicas`].
     pub record: Option<(Meta, Vec<Entry>)>,
-    /// Whether one of those is missing because it cannot be read.
+    /// Whether any of that is missing because it is damaged or cannot be read.
     pub is_unreadable: bool,
     /// The size of its files.
     pub bytes: u64,
@@ -286,6 +286,20 @@ pub struct CheckpointHead {
     /// Unless it `is_committed`: at least so many of its state's updates were. The store keeps it with `is_sealed`.
     #[serde(skip)]
     pub committed_updates: u64,
+    /// The newest entry that any piece holds, if that is known. It is not stored, and a start does not read so far.
+    #[serde(skip)]
+    pub end: Option<Position>,
+}
+
+impl CheckpointHead {
+    /// Sets [`Self::end`] by the last piece that is sound, if any is. A seal begins with that entry. Any other piece has only its
+    /// index, so it counts as of the head's leader: members that have another entry there prove nothing.
+    pub fn ending_with(self, last: Option<&Piece>) -> Self {
+        let seal = last.filter(|it| it.from == Cursor::END);
+        let named = seal.and_then(|it| postcard::take_from_bytes(&it.rows).ok()).map(|(end, _)| end);
+        let index = last.map_or(0, |it| it.stamp).max(self.position.index);
+        Self { end: named.or(Some(Position { index, ..self.position })), ..self }
+    }
 }
 
 /// A request about a shard's checkpoint.
@@ -303,7 +317,7 @@ pub enum CheckpointOp {
     Abandon,
     /// Reads a piece of the finished checkpoint, counted from 0. Then [`DiskEvent::Piece`].
     Read { ticket: Ticket, number: u64 },
-    /// Reads the head of the finished checkpoint. Then [`DiskEvent::Head`].
+    /// Reads the head of the finished checkpoint, and its [end](CheckpointHead::end) if the disk allows. Then [`DiskEvent::Head`].
     ReadHead { ticket: Ticket },
     /// Deletes the draft and the finished checkpoint.
     Delete,
@@ -375,6 +389,8 @@ pub struct Found {
     pub checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The shards whose checkpoints are not among those because the disk gave an error.
     pub unreadable: BTreeSet<ShardId>,
+    /// Those whose heads have wrong bytes.
+    pub headless: BTreeSet<ShardId>,
     /// From the sound parts of the logs that this start or an earlier one has set aside.
     pub traces: Traces,
     /// Those logs, and the replicas that were set aside.

@@ -154,12 +154,14 @@ pub enum Command {
     KeepTables(Vec<TableId>),
     /// All rows that a restore or a clone has for these staged tables come before this entry. Since level 3.
     Loaded(Vec<TableId>),
-    /// The catalog has put these tables in place, and the log has no such entry for them. So the shard refuses them.
+    /// The catalog has put these tables in place, and the log has no such entry for them, or has dropped them. So the shard refuses them.
     LoadsMissing(Vec<TableId>),
     /// As [`Command::AddTables`], unless it is outdated. Since level 3.
     KeyedEdit(Box<crate::KeyedEdit>),
     /// As [`Command::AddTables`], for the creation of all these tables or none. Since level 3.
     CreateTables(Vec<(String, embedps_table::TableSpec)>),
+    /// The operator has accepted initial values for the rows that these tables lack, so the shard serves them. Since level 3.
+    GapsAccepted(Vec<TableId>),
 }
 
 /// One entry of a log.
@@ -182,7 +184,7 @@ impl Command {
             Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
             Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
             Self::Level(_) | Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) | Self::Shrink(..) => false,
-            Self::LaggingSweep { .. } | Self::LoadsMissing(_) => false,
+            Self::LaggingSweep { .. } | Self::LoadsMissing(_) | Self::GapsAccepted(_) => false,
             _ => true,
         }
     }
@@ -210,6 +212,7 @@ impl Command {
             Self::Cut(CutStep::Take { tables, .. })
             | Self::KeepTables(tables)
             | Self::Loaded(tables)
+            | Self::GapsAccepted(tables)
             | Self::LoadsMissing(tables) => list_bytes(tables),
             Self::LaggingSweep { table_lags_s, .. } => list_bytes(table_lags_s),
             Self::Record(reports) => list_bytes(reports),

@@ -24,6 +24,8 @@ pub enum Ruling {
     Discard(TableId),
     /// Has every shard apply the lifetime that the map has for this table.
     Confirm(TableId),
+    /// Has the shards that have lost this table's rows serve it, with initial values.
+    AcceptGaps(TableId),
 }
 
 /// What a map remembers of them, for the shards that are away.
@@ -33,6 +35,8 @@ pub struct Rulings {
     pub confirmed: BTreeSet<TableId>,
     /// Oldest first. A shard that misses one that gives way keeps that table parked.
     pub discarded: VecDeque<TableId>,
+    /// The tables for whose lost rows the operator has accepted initial values, in or since the catalog's last `recover`.
+    pub with_gaps: BTreeSet<TableId>,
 }
 
 impl ClusterMap {
@@ -91,6 +95,10 @@ impl ClusterMap {
                 self.rulings.discarded.retain(|id| *id != table.id);
                 self.vacated.retain(|it| it.id != table.id);
                 self.confirm(table.id);
+                // With its own origin it counts as a table that began empty.
+                if table.origin == table.id {
+                    self.accept_gaps(table.id);
+                }
             }
             Ruling::Discard(id) => {
                 self.vacated.retain(|it| it.id != *id || !it.is_parked());
@@ -99,6 +107,7 @@ impl ClusterMap {
                 discarded.drain(..discarded.len().saturating_sub(MAX_TABLES));
             }
             Ruling::Confirm(id) => self.confirm(*id),
+            Ruling::AcceptGaps(id) => self.accept_gaps(*id),
         }
         self.tables.version = version;
     }
@@ -124,6 +133,11 @@ impl ClusterMap {
                 self.vacated.push(table.clone());
             }
         }
+    }
+
+    fn accept_gaps(&mut self, table: TableId) {
+        self.rulings.with_gaps.insert(table);
+        self.rulings.with_gaps.retain(|id| self.tables.has_in_place(*id));
     }
 
     fn confirm(&mut self, table: TableId) {

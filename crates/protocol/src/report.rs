@@ -153,6 +153,9 @@ pub struct ReplicaReport {
     /// The tables that its state or its log has [marked as loaded](crate::Command::Loaded), once it is at level 3.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub load_marks: Option<BTreeSet<TableId>>,
+    /// The tables that it [refuses](crate::Command::LoadsMissing), since it has lost their rows.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub lost_tables: BTreeSet<TableId>,
     /// The rows that it has ceded and not yet freed. They count in `row_bytes` alone.
     #[serde(skip_serializing_if = "layout::omits", deserialize_with = "layout::added")]
     pub ceded_rows: u64,
@@ -309,7 +312,7 @@ pub struct SetAside {
 pub enum Doubt {
     /// The members lack their last update, have forgotten it, or do not answer.
     Unconfirmed,
-    /// The disk gives errors for them.
+    /// The disk gives errors for them, or a checkpoint's head is damaged.
     Unreadable,
     /// They are a log that failed its checks.
     DamagedLog,

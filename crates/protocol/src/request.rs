@@ -437,7 +437,7 @@ pub enum Decline {
     WrongEpoch(Ownership),
     /// Since level 3.
     #[error(
-        "the shard has lost the rows that a restore or a clone gave the table, and refuses that table; see `embedps status`"
+        "the shard has lost the rows that a restore or a clone gave the table, or has dropped it before a `recover`, and refuses that table; see `embedps status`"
     )]
     LoadMissing,
 }

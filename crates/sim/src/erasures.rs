@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Doubt, Lineage, Op, Position, Reign, ShardId};
+use embedps_protocol::{Answer, Doubt, Lineage, Op, Position, Reign, SetAside, ShardId};
 use embedps_replica::disk::{AsideId, AsideOp, CheckpointOp, LogOp, Record};
 use embedps_replica::{Output, lineage_in};
 
@@ -27,6 +27,8 @@ pub(crate) struct Erasures {
     pub(crate) expects_alarms: bool,
     /// The groups that have been given an order of `recover`.
     pub(crate) recovered: BTreeSet<ShardId>,
+    /// Where a fault has damaged a checkpoint's head. Only the replica's log can then tell what it held, and that may be gone too.
+    pub(crate) headless: BTreeSet<(usize, ShardId)>,
 }
 
 /// A checkpoint, a log, or both.
@@ -167,8 +169,16 @@ impl World {
 
     /// Whether the node reports files of the shard, as it may only after a loss.
     pub(crate) fn is_alarmed_by(&self, node: usize, shard: ShardId) -> bool {
-        self.may_raise_alarm(Some(shard))
-            && self.report(node).is_some_and(|it| it.set_aside.iter().any(|it| it.shard == Some(shard)))
+        let is_raised = |it: &SetAside| it.shard == Some(shard) && self.expects_alarm(node, it);
+        self.report(node).is_some_and(|it| it.set_aside.iter().any(is_raised))
+    }
+
+    fn expects_alarm(&self, node: usize, alarm: &SetAside) -> bool {
+        let erasures = &self.referee.erasures;
+        let is_headless = alarm.shard.is_some_and(|shard| erasures.headless.contains(&(node, shard)));
+        self.may_raise_alarm(alarm.shard)
+            || alarm.doubt == Doubt::DamagedLog
+            || (alarm.doubt == Doubt::Unreadable && is_headless)
     }
 
     /// In a cluster that has settled, each file belongs to a replica, or has raised an alarm.
@@ -176,14 +186,14 @@ impl World {
         for node in self.running() {
             let image = &self.machines[node].disk.image;
             let unowned = image.checkpoints.keys().copied().filter(|it| self.replica(node, *it).is_none());
-            let mut left = unowned.chain(image.aside.values().filter_map(|it| it.shard));
+            let mut left = unowned
+                .chain(image.headless.iter().copied().filter(|it| self.replica(node, *it).is_none()))
+                .chain(image.aside.values().filter_map(|it| it.shard));
             if let Some(shard) = left.find(|it| !self.is_alarmed_by(node, *it)) {
                 return Err(format!("files are left behind: shard {shard} on n{node}"));
             }
-            let alarms = self.report(node).into_iter().flat_map(|it| it.set_aside);
-            if let Some(alarm) =
-                alarms.filter(|it| !self.may_raise_alarm(it.shard)).find(|it| it.doubt != Doubt::DamagedLog)
-            {
+            let mut alarms = self.report(node).into_iter().flat_map(|it| it.set_aside);
+            if let Some(alarm) = alarms.find(|it| !self.expects_alarm(node, it)) {
                 return Err(format!("a false alarm: {alarm:?} on n{node}"));
             }
         }

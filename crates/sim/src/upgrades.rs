@@ -117,7 +117,7 @@ pub(crate) fn level_of(record: &Record) -> Level {
         Record::Entry(_, entry) => match &entry.command {
             Command::Level(level) => *level,
             Command::Writers { op, .. } => Op::Writers { shard: ShardId(0), op: (**op).clone() }.level(),
-            Command::Loaded(_) | Command::LoadsMissing(_) => Level::THIRD,
+            Command::Loaded(_) | Command::LoadsMissing(_) | Command::GapsAccepted(_) => Level::THIRD,
             // Any program can read the entry that raises the map's level, and takes no notice until it is committed.
             Command::Catalog(changes) if !matches!(changes[..], [Change::Level(_)]) => of_changes(changes),
             Command::AddTables(change) => change.level(),

@@ -159,11 +159,17 @@ impl Store {
             identity.upgrade(disk)?;
             identity.announce_floor(disk);
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
+            let headless = std::mem::take(&mut checkpoints.headless);
             let (writer, found) = log::open(disk, identity, mark.clone(), options.log_file_bytes)?;
             // The log itself now says what the mark did.
             mark.note_life(None);
             let (asides, aside) = log::Asides::open(disk, folder, disk_id)?;
-            Ok((checkpoints, writer, asides, Found { checkpoints: heads, unreadable, aside, ..found }))
+            Ok((
+                checkpoints,
+                writer,
+                asides,
+                Found { checkpoints: heads, unreadable, headless, aside, ..found },
+            ))
         };
         let (checkpoints, writer, asides, found) = load().inspect_err(|error| {
             if matches!(error, OpenError::File(error) if error.is_sync()) {

@@ -4,7 +4,7 @@
 //!
 //! The note is stored as the table's only former name, which no shard reads. No real name has a control character. So it needs no
 //! new level, and that matters: a cluster whose catalog has halted cannot finalize an upgrade. Release 0.4.0 would ignore the
-//! note, so a node that has one raises its floor.
+//! note, so a shard that has one keeps that release out.
 
 use std::mem::discriminant;
 
@@ -78,6 +78,11 @@ impl TableSpec {
 }
 
 impl TableSet {
+    /// Whether any of them has such a note.
+    pub fn has_doubts(&self) -> bool {
+        self.tables.iter().any(|table| table.doubt().is_some())
+    }
+
     /// Whether it has a table with this ID, and that is parked.
     pub fn is_parked(&self, id: TableId) -> bool {
         self.get(id).is_some_and(Table::is_parked)

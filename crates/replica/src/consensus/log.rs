@@ -32,6 +32,8 @@ pub(crate) struct Log {
     pub(crate) tables_version: u64,
     /// The tables that any entry has [marked as loaded](Command::Loaded), and that no later one has dropped.
     pub(crate) load_marks: BTreeSet<TableId>,
+    /// Whether any entry has put a table [in doubt](embedps_table::Doubt), even one that was replaced since.
+    pub(crate) has_doubts: bool,
     /// No later entry is an [update](Command::is_update).
     last_update: u64,
     /// Entries up to here are as safe as this replica can make them.
@@ -144,9 +146,10 @@ impl Log {
         }
         if let Command::Tables(changes) | Command::TablesOf(_, changes) = &entry.command {
             self.tables_version = self.tables_version.max(changes.version);
+            self.has_doubts |= changes.defined.iter().any(|table| table.doubt().is_some());
             changes.dropped.iter().for_each(|id| _ = self.load_marks.remove(id));
         }
-        if let Command::Loaded(tables) = &entry.command {
+        if let Command::Loaded(tables) | Command::GapsAccepted(tables) = &entry.command {
             self.load_marks.extend(tables);
         }
         if entry.command.is_update() {

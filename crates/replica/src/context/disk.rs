@@ -119,12 +119,14 @@ impl Disk {
         }
     }
 
+    /// Whether it is time for a [probe](Self::probe).
+    pub(crate) fn is_idle(&self, env: &Env) -> bool {
+        self.unsynced.is_empty() && env.now - self.synced_at >= env.limits.disk_patience
+    }
+
     /// Has an idle disk sync a write without records. Otherwise one that hangs would show only with the next push.
     pub(crate) fn probe(&mut self, env: &Env, out: &mut Outbox) {
-        if !self.has_writes()
-            && self.unsynced.is_empty()
-            && env.now - self.synced_at >= env.limits.disk_patience
-        {
+        if !self.has_writes() && self.is_idle(env) {
             let ticket = out.ticket();
             self.unsynced.push_back((ticket, env.now));
             out.outputs.push(Output::Log(LogOp::Write { ticket, records: Vec::new() }));

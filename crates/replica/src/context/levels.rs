@@ -56,13 +56,6 @@ impl Context {
         floor <= self.levels.active || (floor <= self.levels.floor && self.disk.is_synced(self.floor_write))
     }
 
-    /// Release 0.4.0 does not know the notes on tables in doubt, and would delete their rows. So it must not open this folder.
-    pub(crate) fn guard_doubts(&mut self, tables: &[embedps_table::Table]) {
-        if self.levels.floor < Level::THIRD && tables.iter().any(|table| table.doubt().is_some()) {
-            self.raise_floor(Level::THIRD);
-        }
-    }
-
     /// The level is active in this node's cluster. Returns whether the node is now at it, or beyond.
     pub(crate) fn enter_level(&mut self, active: Level) -> bool {
         if active > self.levels.active && self.raise_floor(active) {

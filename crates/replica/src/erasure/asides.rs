@@ -41,7 +41,7 @@ struct Move {
 
 impl Asides {
     pub(crate) fn add(&mut self, id: AsideId, files: Aside, alarm_at: Time) {
-        let checkpoint = files.head.as_ref().map(Contents::of_checkpoint);
+        let checkpoint = files.head.as_ref().filter(|it| it.end.is_some()).map(Contents::of_checkpoint);
         let relic = files
             .shard
             .zip(files.head.as_ref())

@@ -1,7 +1,8 @@
 //! Which entry others must hold before a log or a checkpoint may go.
 //!
 //! Within one history that is the last update that is known to be committed, since every deposed leader has later ones that nobody
-//! was told of. `recover` may have started from a log that lacks acknowledged pushes. So a later history must hold the very last.
+//! was told of. A replica [saves its commit index](crate::storage::Storage::lags_behind_commit) in a lull, so its files know what it
+//! knew. `recover` may have started from a log that lacks acknowledged pushes. So a later history must hold the very last.
 
 use embedps_protocol::{
     Address, ClusterMap, Command, Durability, Entry, HashRange, History, Membership, Position, ReplicaId,
@@ -34,10 +35,12 @@ struct Known {
 }
 
 impl Contents {
+    /// Its pieces were cut after its head, and any entry up to its end may have been a push.
     pub(crate) fn of_checkpoint(head: &CheckpointHead) -> Self {
-        Self(State::decode(&head.state).map(|state| {
+        Self(State::decode(&head.state).zip(head.end).map(|(state, end)| {
             let reign = state.updated_reign.filter(|it| !state.lineage.has_forgotten(*it));
             let last = match state.last_update_index() {
+                _ if end.index > head.position.index => end,
                 0 => Position::default(),
                 index => state.lineage.at(index).unwrap_or(head.position),
             };

@@ -28,6 +28,8 @@ pub(crate) struct GivenUp {
     records: BTreeMap<ShardId, (Meta, Contents)>,
     /// The shards of which the disk has failed a read.
     unreadable: BTreeSet<ShardId>,
+    /// The shards whose checkpoints have damaged heads. No later read will work.
+    headless: BTreeSet<ShardId>,
     /// The write that has marked a record as retiring. It counts even if the replica has come back since.
     retirements: BTreeMap<ShardId, Ticket>,
     pub(crate) rereads: Rereads,
@@ -38,6 +40,19 @@ pub(crate) struct GivenUp {
 impl GivenUp {
     pub(crate) fn note_failed_read(&mut self, shard: ShardId) {
         self.unreadable.insert(shard);
+    }
+
+    pub(crate) fn note_headless(&mut self, shards: BTreeSet<ShardId>) {
+        self.headless = shards;
+    }
+
+    pub(crate) fn is_headless(&self, shard: ShardId) -> bool {
+        self.headless.contains(&shard)
+    }
+
+    /// Whether the shard may have a file here that does not tell what it holds.
+    pub(crate) fn has_unknown_file(&self, shard: ShardId) -> bool {
+        self.has_failed_read(shard) || self.is_headless(shard)
     }
 
     /// The shards that this node should hold, and whose log or checkpoint may be readable at the next start.
@@ -93,7 +108,7 @@ impl GivenUp {
 
     /// The shards that have a record here, or a file that cannot be read.
     pub(crate) fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.records.keys().chain(&self.unreadable).copied()
+        self.records.keys().chain(&self.unreadable).chain(&self.headless).copied()
     }
 
     pub(crate) fn contents(&self, shard: ShardId) -> Option<&Contents> {
@@ -107,6 +122,7 @@ impl GivenUp {
 
     /// The shard's checkpoint is being erased, so no read of it will ever work.
     pub(crate) fn forget_checkpoint(&mut self, shard: ShardId) {
+        self.headless.remove(&shard);
         self.unreadable.remove(&shard);
         self.damaged.remove(&shard);
         self.rereads.cancel(shard);

@@ -37,6 +37,11 @@ impl Replica {
         has_rows && !self.has_place()
     }
 
+    /// Whether `recover` has made it of the checkpoint that lies in the shard's place.
+    pub(crate) fn starts_from_checkpoint(&self) -> bool {
+        self.storage.is_salvaged()
+    }
+
     pub(crate) fn take_place(&mut self, proof: Proof) {
         self.place = Some(proof);
     }

@@ -29,7 +29,7 @@ impl Replica {
         }
         // The log keeps the floor before the entry.
         if let Command::TablesOf(_, changes) = &entry.command {
-            cx.guard_doubts(&changes.defined);
+            self.guard_doubts(cx, changes.defined.iter().any(|table| table.doubt().is_some()));
         }
         self.storage.append(&cx.env, &mut cx.out, &mut cx.disk, &self.meta, self.engine.log_mut(), entry);
     }
@@ -48,7 +48,7 @@ impl Replica {
 
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin, proof: Proof) {
-        cx.guard_doubts(&self.machine.state().tables.tables);
+        self.guard_doubts(cx, false);
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
         self.storage.erase(
             &mut cx.out,
@@ -101,6 +101,18 @@ impl Replica {
         if self.storage.journal().is_commit_unsaved() && cx.disk.has_writes() {
             let is_kept = self.may_write_meta(cx);
             self.storage.save_commit(&mut cx.out, &mut cx.disk, Some(&self.meta).filter(|_| is_kept));
+        }
+    }
+
+    /// At each tick. It waits for the sync with which an idle disk is probed anyway, and takes that one's place.
+    pub(super) fn save_commit_in_lull(&mut self, cx: &mut Context) {
+        let has_waited = cx.now - self.storage.written_at() >= 2 * cx.limits.disk_patience;
+        if (cx.stopping || has_waited || cx.disk.is_idle(&cx.env))
+            && self.stage.is_ready()
+            && self.storage.lags_behind_commit(&self.meta, self.log())
+            && self.may_write_meta(cx)
+        {
+            self.storage.save_commit(&mut cx.out, &mut cx.disk, Some(&self.meta));
         }
     }
 

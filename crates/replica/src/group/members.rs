@@ -226,7 +226,9 @@ impl Replica {
     /// A majority of the full count holds its last update, and goes on without it.
     pub(crate) fn end_as_dismissed(&mut self, cx: &mut Context) {
         tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
-        self.end(cx, if self.has_place() { Fate::Removed } else { Fate::Abandoned }, Proof::Members);
+        // Until its checkpoint is loaded, that may have more than its log knows of. The node then asks about it.
+        let has_proof_for_all = self.has_place() && !matches!(self.stage, Stage::Loading(_));
+        self.end(cx, if has_proof_for_all { Fate::Removed } else { Fate::Abandoned }, Proof::Members);
     }
 
     /// An order is about to replace these histories. A replica that has halted saves nothing as it is.

@@ -24,6 +24,7 @@ macro_rules! view {
 
 mod catching_up;
 mod consensus;
+mod doubts;
 mod files;
 mod layouts;
 mod leading;
@@ -185,8 +186,7 @@ impl Replica {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        // They may have come with a copy or a split, and in no entry.
-        cx.guard_doubts(&self.machine.state().tables.tables);
+        self.guard_doubts(cx, false);
         if self.fate().is_some() || self.is_retiring() {
             // One that retires may still replay its log, which counts as new rows until they are measured.
             if self.fate().is_none() {
@@ -216,6 +216,7 @@ impl Replica {
         self.fetch_tail(cx);
         self.tick_halted(cx);
         self.tick_parting(cx);
+        self.save_commit_in_lull(cx);
         self.call_for_majority(cx);
         if self.trust.can_prove(view!(self, cx), &self.stage) {
             self.reads.renew_proof(view!(self, cx), &mut cx.links);

@@ -293,6 +293,7 @@ impl Replica {
                 .load_marks
                 .as_ref()
                 .map(|it| &it.loaded | &self.log().load_marks),
+            lost_tables: self.machine.state().missing_loads().cloned().unwrap_or_default(),
             ceded_rows: self.machine.rows().ceded_rows(),
             members: self.meta.members.clone(),
             missing: self.view(cx).missing(&self.meta.members.voters),

@@ -342,7 +342,10 @@ impl Replica {
             Self::new(cx, shard, Self::first_meta(takeover.replica(), Membership::default()), Stage::Whole);
         replica.takeover = Some(takeover);
         match relic {
-            Some(head) => replica.start_loading(cx, head, Log::after(head.position)),
+            Some(head) => {
+                replica.storage.note_salvaged();
+                replica.start_loading(cx, head, Log::after(head.position))
+            }
             None => replica.machine.reset_rows(&cx.env, &mut cx.out, true),
         }
         replica

@@ -167,7 +167,7 @@ impl Leader {
         };
         // These come first, since no later leader would make up for them once the shard has the new version.
         if let Some(map) = change.as_ref().and(map) {
-            commands.extend(self.vetting.refuse_tables(state.unmarked_loads(map, old)));
+            commands.extend(self.vetting.lost_tables.follow(state, map, old));
         }
         if let Some(is_void) =
             change.as_ref().and(map).and_then(|it| it.tombstones.postdated_after(old.version))

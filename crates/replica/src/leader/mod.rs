@@ -9,6 +9,7 @@ mod answers;
 mod bounds;
 mod handover;
 mod impasses;
+mod lost_tables;
 mod room;
 mod shrinking;
 mod spread;

@@ -11,9 +11,10 @@ use embedps_protocol::{
     ClusterMap, Command, Decline, Epoch, Level, PushTag, Refusal, Serial, SessionId, SplitStep, Team,
     Tenancy, Time, WriterTag, codec,
 };
-use embedps_table::{TableId, TableSet, batch};
+use embedps_table::{TableSet, batch};
 
 use super::Requests;
+use super::lost_tables::LostTables;
 use super::room::Fit;
 use crate::Screened;
 use crate::asker::Asker;
@@ -64,8 +65,7 @@ pub(super) struct Vetting {
     next_bequest: Option<Serial>,
     /// When it last turned a push away because its client knew newer tables.
     declined_for_tables: Option<Time>,
-    /// The tables that this leader has last logged as [missing](Command::LoadsMissing), which may have yet to be applied.
-    missing_loads: Option<BTreeSet<TableId>>,
+    pub(super) lost_tables: LostTables,
 }
 
 impl Vetting {
@@ -84,20 +84,6 @@ impl Vetting {
     /// Whether a client has lately seemed to know newer tables.
     pub(super) fn lacks_tables(&self, env: &Env) -> bool {
         self.declined_for_tables.is_some_and(|at| env.now - at < env.limits.push_patience)
-    }
-
-    /// The entry for the tables of a new map that lack their marks, if there are any.
-    pub(super) fn refuse_tables(&mut self, unmarked: Vec<TableId>) -> Option<Command> {
-        self.missing_loads = (!unmarked.is_empty()).then(|| unmarked.iter().copied().collect());
-        self.missing_loads.is_some().then_some(Command::LoadsMissing(unmarked))
-    }
-
-    fn check_loads(&self, view: &View, batch: &[u8]) -> Result<(), Refusal> {
-        let mut missing = self.missing_loads.iter().chain(view.machine.state().missing_loads());
-        if missing.any(|ids| batch::sections(batch).flatten().any(|section| ids.contains(&section.table))) {
-            return Err(Refusal::Invalid(Decline::LoadMissing.to_string()));
-        }
-        Ok(())
     }
 
     /// Whether that is within its team's share, against which it then counts. Declines if earlier entries leave that open.
@@ -219,7 +205,7 @@ impl Vetting {
         self.next_sequences.insert(tag.session, tag.sequence + 1);
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
-        let verdict = verdict.and_then(|()| self.check_loads(view, &batch));
+        let verdict = verdict.and_then(|()| self.lost_tables.check(view, &batch));
         let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
         let verdict = verdict.and_then(|()| screening::check_packing(&batch, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {

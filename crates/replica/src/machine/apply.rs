@@ -158,6 +158,9 @@ impl Machine {
             Command::LoadsMissing(tables) => {
                 self.state.load_marks.iter_mut().for_each(|it| it.note_missing(tables))
             }
+            Command::GapsAccepted(tables) => {
+                self.state.load_marks.iter_mut().for_each(|it| it.accept_gaps(tables))
+            }
             Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
             Command::Tables(changes) => self.apply_tables(step, entry, changes, None),
             Command::TablesOf(claim, changes) => self.apply_tables(step, entry, changes, Some(**claim)),

@@ -21,6 +21,10 @@ impl Node {
             }
             DiskEvent::ReadFailed(_, ticket) if self.cx.transfers.unwanted_reads.contains(&ticket) => {}
             DiskEvent::Piece { ticket, .. } if self.cx.transfers.unwanted_reads.remove(&ticket) => {}
+            DiskEvent::ReadFailed(shard, ticket) if self.awaits_end(shard, ticket) => {}
+            DiskEvent::Head { shard, ticket, head } if self.awaits_end(shard, ticket) => {
+                self.handle_end(shard, head.ok())
+            }
             DiskEvent::ReadFailed(shard, _) => self.cx.given_up.note_failed_read(shard),
             DiskEvent::Head { shard, ticket, head } => {
                 if self.is_readable_again(shard, ticket, head.is_ok()) {

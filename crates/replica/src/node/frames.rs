@@ -1,7 +1,7 @@
 //! Frames from other nodes, each note handed to the part that it is for, and frames to them.
 
 use embedps_protocol::peer::{Body, Frame, Lives, Note};
-use embedps_protocol::{Address, Claim, Membership, Position, ReplicaId, ShardId, Time};
+use embedps_protocol::{Address, Claim, Level, Membership, Position, ReplicaId, ShardId, Time};
 
 use super::Node;
 use crate::context::{Context, Env};
@@ -36,6 +36,15 @@ impl Node {
                 match note {
                     Note::Relay(request) => {
                         self.handle_relay(sender.node, request, screened.next().flatten())
+                    }
+                    Note::Replica { shard, ref body, .. }
+                        if frame.levels.speaks.newest < Level::THIRD
+                            && self
+                                .replicas
+                                .get(&shard)
+                                .is_some_and(|it| it.bars_old_release(&self.cx, body)) =>
+                    {
+                        self.cx.cover("shard with tables in doubt ignores the old release")
                     }
                     note => self.handle_note(&sender, note),
                 }

@@ -117,6 +117,7 @@ impl Node {
             cx.write(Record::Map(map));
         }
         found.checkpoints.retain(|shard, head| strangers::admit(&mut cx, *shard, head));
+        cx.given_up.note_headless(found.headless);
         for shard in found.unreadable {
             cx.given_up.note_failed_read(shard);
             cx.given_up.rereads.schedule(now, shard, Read::Head, Ticket::default());

@@ -8,7 +8,7 @@ use embedps_protocol::{Doubt, Position, ReplicaId, SetAside, ShardId, Time};
 
 use super::Node;
 use crate::context::Context;
-use crate::disk::{Aside, AsideId, Traces};
+use crate::disk::{Aside, AsideId, CheckpointHead, CheckpointOp, Ticket, Traces};
 use crate::erasure::{Contents, Files, Inquiries, Proof, Verdict, erase};
 use crate::group::Replica;
 
@@ -22,14 +22,23 @@ pub(super) struct Remains {
     watches: BTreeMap<ShardId, Watch>,
     /// Of the logs that failed their checks. Members that lack them halt.
     traces: Traces,
+    /// By shard, the last checkpoint whose end it has asked the disk for, and that read until it is answered.
+    end_reads: BTreeMap<ShardId, (Identity, Option<Ticket>)>,
+}
+
+/// The replica that began a checkpoint, and where.
+type Identity = (ReplicaId, Position);
+
+fn identity(head: &CheckpointHead) -> Identity {
+    (head.replica, head.position)
 }
 
 struct Watch {
     /// The name under which they are reported and purged.
     id: AsideId,
     alarm_at: Time,
-    /// Of the checkpoint that this replica began at this position. A head may be too large to decode at each tick.
-    decoded: Option<((ReplicaId, Position), Contents)>,
+    /// A head may be too large to decode at each tick.
+    decoded: Option<(Identity, Contents)>,
 }
 
 /// What lies in a shard's place.
@@ -53,6 +62,11 @@ impl Remains {
     /// A note has come for a replica that is not here.
     pub(super) fn hear(&mut self, cx: &Context, shard: ShardId, to: ReplicaId, body: &Body) {
         self.inquiries.hear(cx, shard, to, body);
+    }
+
+    fn watch(&mut self, cx: &mut Context, shard: ShardId) -> &mut Watch {
+        let new = || Watch { id: AsideId(cx.nonce()), alarm_at: cx.now + PATIENCE, decoded: None };
+        self.watches.entry(shard).or_insert_with(new)
     }
 
     fn judge<'a>(
@@ -80,7 +94,9 @@ impl Node {
             .chain(given_up.shards())
             .filter(|it| !self.replicas.get(it).is_some_and(Replica::has_place));
         let shards = BTreeSet::from_iter(shards);
-        self.remains.watches.retain(|shard, _| shards.contains(shard));
+        let orphans = Vec::from_iter(self.replicas.keys().copied().filter(|it| self.is_orphan(*it)));
+        self.remains.watches.retain(|shard, _| shards.contains(shard) || orphans.contains(shard));
+        orphans.into_iter().for_each(|shard| _ = self.remains.watch(&mut self.cx, shard));
         shards.into_iter().for_each(|shard| self.review_place(shard));
         self.review_retiring();
         self.review_asides();
@@ -97,27 +113,70 @@ impl Node {
         }
     }
 
+    /// Whether the shard is a child from a line of maps that `recover` has given up. No member of the kept line has its pushes.
+    ///
+    /// Its replica stays as it is, since a later `recover` takes it back if its parent turns out to have ceded the range.
+    fn is_orphan(&self, shard: ShardId) -> bool {
+        let is_recovered =
+            self.cx.map.as_ref().is_some_and(|map| map.catalog.members.history.first_index > 0);
+        is_recovered && self.cx.placement(shard).is_none()
+    }
+
+    /// A start reads only the head of a checkpoint. This has the disk find its end, and says whether that is still under way.
+    fn is_reading_end(&mut self, shard: ShardId) -> bool {
+        let Some(head) = self.checkpoints.get(&shard).filter(|it| it.end.is_none()) else { return false };
+        if let Some((_, read)) = self.remains.end_reads.get(&shard).filter(|(of, _)| *of == identity(head)) {
+            return read.is_some();
+        }
+        let ticket = self.cx.out.ticket();
+        self.remains.end_reads.insert(shard, (identity(head), Some(ticket)));
+        self.cx.out.checkpoint(shard, CheckpointOp::ReadHead { ticket });
+        true
+    }
+
+    pub(super) fn awaits_end(&self, shard: ShardId, ticket: Ticket) -> bool {
+        self.remains.end_reads.get(&shard).is_some_and(|(_, read)| *read == Some(ticket))
+    }
+
+    /// After an error the checkpoint counts as unreadable until the next start.
+    pub(super) fn handle_end(&mut self, shard: ShardId, read: Option<CheckpointHead>) {
+        self.remains.end_reads.entry(shard).and_modify(|(_, read)| *read = None);
+        if let Some((head, read)) = self.checkpoints.get_mut(&shard).zip(read)
+            && identity(head) == identity(&read)
+        {
+            head.end = read.end;
+        }
+        self.touch(shard);
+    }
+
+    fn has_unknown_file(&self, shard: ShardId) -> bool {
+        self.checkpoints.get(&shard).map_or(self.cx.given_up.has_unknown_file(shard), |it| it.end.is_none())
+    }
+
     fn left(&mut self, shard: ShardId) -> Left {
-        let (cx, head) = (&mut self.cx, self.checkpoints.get(&shard));
+        let is_unknown = self.has_unknown_file(shard);
+        let (cx, head) = (&mut self.cx, self.checkpoints.get(&shard).filter(|_| !is_unknown));
         let record = cx.given_up.contents(shard).cloned();
-        if head.is_none() && record.is_none() && !cx.given_up.has_failed_read(shard) {
+        if head.is_none() && record.is_none() && !is_unknown {
             return Left::default();
         }
-        let new = || Watch { id: AsideId(cx.nonce()), alarm_at: cx.now + PATIENCE, decoded: None };
-        let decoded = &mut self.remains.watches.entry(shard).or_insert_with(new).decoded;
+        let decoded = &mut self.remains.watch(cx, shard).decoded;
         let checkpoint = match head {
             Some(head) => {
-                let key = (head.replica, head.position);
+                let key = identity(head);
                 decoded.take_if(|(known, _)| *known != key);
                 Some(decoded.get_or_insert_with(|| (key, Contents::of_checkpoint(head))).1.clone())
             }
             None if cx.given_up.speaks_for_checkpoint(shard) => record.clone(),
-            None => cx.given_up.has_failed_read(shard).then(Contents::default),
+            None => is_unknown.then(Contents::default),
         };
         Left { record, checkpoint }
     }
 
     fn review_place(&mut self, shard: ShardId) {
+        if self.is_reading_end(shard) {
+            return;
+        }
         let (left, cx) = (self.left(shard), &self.cx);
         let is_abandoned = cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard));
         let listed = cx.placement(shard).filter(|_| !is_abandoned);
@@ -137,7 +196,7 @@ impl Node {
             return;
         }
         // Without the record, nothing would tell what an unreadable one holds.
-        if !self.checkpoints.contains_key(&shard)
+        if self.checkpoints.get(&shard).is_none_or(|it| it.end.is_none())
             || (!is_wanted && self.remains.may_do_without_checkpoint(&mut self.cx, shard))
         {
             self.cx.cover("checkpoint of a former member is dismissed");
@@ -182,21 +241,27 @@ impl Node {
     /// After each step of the shard's replica. It may be about to overwrite its own log with a copy, or its forerunner's files.
     pub(super) fn make_room(&mut self, shard: ShardId) {
         let Some(replica) = self.replicas.get(&shard) else { return };
-        if let Some(own) = replica.unproven_log(&self.cx) {
+        let (unproven, is_its_source) = (replica.unproven_log(&self.cx), replica.starts_from_checkpoint());
+        if (unproven.is_none() && !replica.awaits_place()) || self.is_reading_end(shard) {
+            return;
+        }
+        if let Some(own) = unproven {
             let checkpoint = self.checkpoints.get(&shard).map(Contents::of_checkpoint);
             return self.set_aside(shard, Left { record: Some(own), checkpoint });
         }
-        if !replica.awaits_place() {
-            return;
-        }
         let left = self.left(shard);
         let view = self.replicas[&shard].view(&self.cx);
-        let lacked = Vec::from_iter(left.iter().filter(|it| !it.is_held_by(&view)));
+        // A replica that `recover` has loaded from the checkpoint has all its pieces, though its lineage ends at the head.
+        let judged = left.record.iter().chain(left.checkpoint.as_ref().filter(|_| !is_its_source));
+        let lacked = Vec::from_iter(judged.filter(|it| !it.is_held_by(&view)));
         if !lacked.iter().all(|it| self.cx.asides.has_kept(shard, it)) {
             return self.set_aside(shard, left);
         }
         let proof = if lacked.is_empty() { Proof::Successor } else { Proof::SetAside };
-        if left.checkpoint.as_ref().is_some_and(|it| lacked.contains(&it)) {
+        // Once the record is gone, nothing tells what a checkpoint without a head holds.
+        if left.checkpoint.as_ref().is_some_and(|it| !is_its_source && lacked.contains(&it))
+            || self.cx.given_up.is_headless(shard)
+        {
             self.erase_checkpoint(shard, proof);
         }
         self.cx.asides.forget_place(shard);
@@ -238,7 +303,10 @@ impl Node {
         let cx = &self.cx;
         let doubt = |shard: Option<ShardId>, is_readable| match shard {
             None => Doubt::DamagedLog,
-            Some(shard) if cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard)) => {
+            Some(shard)
+                if self.is_orphan(shard)
+                    || cx.map.as_ref().is_some_and(|map| map.ranges.is_abandoned(shard)) =>
+            {
                 Doubt::AbandonedChild
             }
             Some(_) if is_readable => Doubt::Unconfirmed,
@@ -246,7 +314,8 @@ impl Node {
         };
         let in_place =
             self.remains.watches.iter().filter(|(_, it)| it.alarm_at <= cx.now).map(|(&shard, it)| {
-                let doubt = doubt(Some(shard), !cx.given_up.has_failed_read(shard));
+                let doubt =
+                    doubt(Some(shard), !cx.given_up.has_failed_read(shard) && !self.has_unknown_file(shard));
                 SetAside { id: it.id, shard: Some(shard), doubt, bytes: None }
             });
         let moved = cx.asides.iter().filter(|(_, it)| it.alarm_at <= cx.now).map(|(id, kept)| {
@@ -264,6 +333,10 @@ impl Node {
             self.cx.cover("files are purged");
             self.cx.asides.erase(&mut self.cx.out, &mut self.cx.disk, id, Proof::Purge);
             let watched = shard.filter(|it| self.remains.watches.get(it).is_some_and(|it| it.id == id));
+            if let Some(shard) = watched.filter(|it| self.is_orphan(*it)) {
+                self.with(shard, Replica::abandon);
+                self.bury(shard);
+            }
             if let Some(shard) = watched.filter(|it| !self.replicas.get(it).is_some_and(Replica::has_place)) {
                 self.erase_checkpoint(shard, Proof::Purge);
                 self.erase_record(shard, Proof::Purge);

@@ -7,7 +7,7 @@ mod tests;
 mod trimming;
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Command, Entry, ReplicaId, ShardId};
+use embedps_protocol::{Command, Entry, ReplicaId, ShardId, Time};
 
 pub(crate) use self::journal::Journal;
 pub(crate) use self::trimming::Needs;
@@ -24,11 +24,26 @@ pub(crate) struct Storage {
     last_read: Read,
     /// The files that `recover` has it load, if they were set aside.
     aside: Option<AsideId>,
+    /// Whether `recover` has started it from the checkpoint in its place, without a log.
+    is_salvaged: bool,
+    /// The commit index that this process has last written.
+    saved_commit: u64,
+    /// When it last wrote an entry.
+    written_at: Time,
 }
 
 impl Storage {
     pub(crate) fn new(shard: ShardId, durable: bool) -> Self {
-        Self { shard, durable, journal: Journal::default(), last_read: Read::default(), aside: None }
+        Self {
+            shard,
+            durable,
+            journal: Journal::default(),
+            last_read: Read::default(),
+            aside: None,
+            is_salvaged: false,
+            saved_commit: 0,
+            written_at: Time::default(),
+        }
     }
 
     /// Whether the log is kept on the disk. In memory mode it is from a stop until the replica is back in its group.
@@ -63,6 +78,18 @@ impl Storage {
         self.aside = Some(id);
     }
 
+    pub(crate) fn note_salvaged(&mut self) {
+        self.is_salvaged = true;
+    }
+
+    pub(crate) fn is_salvaged(&self) -> bool {
+        self.is_salvaged
+    }
+
+    pub(crate) fn written_at(&self) -> Time {
+        self.written_at
+    }
+
     pub(crate) fn aside(&self) -> Option<AsideId> {
         self.aside
     }
@@ -83,6 +110,7 @@ impl Storage {
     ) {
         // In memory mode too, it takes the place of a replica that was given up, once it has all its rows.
         let has_forerunner = given_up.has_record(self.shard);
+        self.is_salvaged &= !is_copy;
         if !is_copy && (has_forerunner || self.durable) {
             given_up.clear_record(out, disk, self.shard, proof);
         } else if !is_copy {
@@ -130,8 +158,19 @@ impl Storage {
 
     /// `meta` is `None` while the replica must leave no record.
     pub(crate) fn save_commit(&mut self, out: &mut Outbox, disk: &mut Disk, meta: Option<&Meta>) {
+        self.saved_commit = meta.map_or(0, |it| it.commit);
         let record = meta.filter(|_| self.durable).map(|meta| Record::Meta(self.shard, meta.clone()));
         self.journal.saved_commit(record.map(|record| disk.write(out, record)));
+    }
+
+    /// Whether the disk has a committed update that it does not know to be, and no write is under way that later ones could follow.
+    ///
+    /// After a restart that update would pass for a deposed leader's. So members that have gone back to just before it would
+    /// overrule it unnoticed, however long the lull had lasted.
+    pub(crate) fn lags_behind_commit(&self, meta: &Meta, log: &Log) -> bool {
+        self.journal.is_open()
+            && !self.journal.awaits_sync()
+            && self.saved_commit < meta.commit.min(log.last_update())
     }
 
     /// Tells the log how far it is synced.
@@ -191,6 +230,7 @@ impl Storage {
         let commit = meta.commit.min(index);
         let is_change = matches!(entry.command, Command::Members { .. });
         let offset = disk.log_offset();
+        self.written_at = env.now;
         let write = disk.write(out, Record::Entry(self.shard, entry));
         self.journal.wrote_entry(write, index, offset, &env.limits);
         if is_change {

@@ -304,7 +304,10 @@ impl Checkpoints {
     }
 
     pub(super) fn begin_cut(&mut self, view: &View) {
-        self.draft.iter_mut().for_each(|draft| draft.altered.clear());
+        if let Some(draft) = &mut self.draft {
+            draft.altered.clear();
+            draft.head.end = Some(view.machine.applied_position(view.log()));
+        }
         self.sealing().into_iter().for_each(|sealing| sealing.begin_cut(view));
     }
 
@@ -378,6 +381,7 @@ mod tests {
             is_committed: true,
             is_sealed: true,
             committed_updates: 0,
+            end: None,
         };
         let mut checkpoints = Checkpoints::new(0, Time::default());
         let reserve = crate::reserve::Reserve::new(1);

@@ -82,6 +82,7 @@ impl Checkpoints {
             is_committed: !matches!(view.meta.origin, Origin::Retiring(_)),
             is_sealed: true,
             committed_updates: view.machine.committed_updates(),
+            end: None,
         };
         out.checkpoint(view.shard(), CheckpointOp::Begin(head.clone()));
         self.begin(view.env.now, head, view.machine.state().tables.version, paced);

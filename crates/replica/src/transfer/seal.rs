@@ -24,7 +24,7 @@ const ROW_BYTES_PER_STEP: u64 = 1 << 10;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seal {
-    /// The entry of the newest stamp.
+    /// The entry of the newest stamp. It must come first, where the store [looks for it](crate::disk::CheckpointHead::ending_with).
     pub(crate) end: Position,
     pub(crate) gains: Gains,
 }

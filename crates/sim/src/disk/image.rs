@@ -1,6 +1,6 @@
 //! What is on a disk: all that a power cut leaves of a node, and all that a snapshot holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -33,6 +33,8 @@ pub struct Image {
     pub(crate) levels: FolderLevels,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
+    /// The shards whose checkpoints are not among those because their heads are damaged.
+    pub(crate) headless: BTreeSet<ShardId>,
     /// Of the logs that were set aside.
     pub(crate) traces: Traces,
     /// The shards whose log and checkpoint a fault has taken from different times.
@@ -45,14 +47,17 @@ pub struct Image {
 pub(crate) struct Kept {
     pub(crate) shard: Option<ShardId>,
     pub(crate) checkpoint: Option<Checkpoint>,
+    pub(crate) is_headless: bool,
     pub(crate) log: Option<ShardLog>,
 }
 
 impl Kept {
     /// `unreadable` is the shard for whose checkpoints the disk gives errors.
     pub(super) fn describe(&self, unreadable: Option<ShardId>) -> Aside {
-        let is_unreadable = self.shard.is_none() || (self.shard == unreadable && self.checkpoint.is_some());
-        let head = self.checkpoint.as_ref().filter(|_| !is_unreadable).map(|it| it.head.clone());
+        let is_unreadable = self.shard.is_none()
+            || self.is_headless
+            || (self.shard == unreadable && self.checkpoint.is_some());
+        let head = self.checkpoint.as_ref().filter(|_| !is_unreadable).map(Checkpoint::head_with_end);
         let record = self.log.as_ref().and_then(|log| Some((log.meta.clone()?, log.outlines())));
         Aside { shard: self.shard, head, record, is_unreadable, bytes: 0 }
     }
@@ -89,6 +94,12 @@ pub(crate) struct Checkpoint {
     pub(crate) pieces: Vec<Result<Piece, Damaged>>,
 }
 
+impl Checkpoint {
+    pub(super) fn head_with_end(&self) -> CheckpointHead {
+        self.head.clone().ending_with(self.pieces.iter().flatten().next_back())
+    }
+}
+
 impl Image {
     pub(crate) fn meta(&self, shard: ShardId) -> Option<&Meta> {
         self.logs.get(&shard)?.meta.as_ref()
@@ -102,6 +113,12 @@ impl Image {
     /// Whether there is a checkpoint of the shard whose head is sound.
     pub fn has_checkpoint_of(&self, shard: ShardId) -> bool {
         self.checkpoints.contains_key(&shard)
+    }
+
+    /// The index at which the shard's checkpoint was begun, and that of its newest piece.
+    pub fn span_of_checkpoint(&self, shard: ShardId) -> Option<(u64, u64)> {
+        let Checkpoint { head, pieces } = self.checkpoints.get(&shard)?;
+        Some((head.position.index, pieces.iter().flatten().next_back()?.stamp))
     }
 
     /// Whether a start would bring this replica back, damage aside.
@@ -133,6 +150,7 @@ impl Image {
             aside: self.aside.clone().into_iter().chain([(AsideId(self.serial), Kept::default())]).collect(),
             levels: self.levels,
             checkpoints: self.checkpoints.clone(),
+            headless: self.headless.clone(),
             traces: self.traces.clone(),
             ..Self::default()
         }
@@ -213,6 +231,7 @@ impl Image {
             uncommitted,
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
             unreadable: Default::default(),
+            headless: self.headless.clone(),
             traces: self.traces.clone(),
             aside: Default::default(),
             log_bytes: self.log_bytes(),

@@ -179,7 +179,7 @@ impl Disk {
     }
 
     fn step_aside(&mut self, op: AsideOp) -> Option<DiskEvent> {
-        let Image { aside, checkpoints, logs, .. } = &mut self.image;
+        let Image { aside, checkpoints, logs, headless, .. } = &mut self.image;
         match op {
             AsideOp::Keep { shard, id, .. } if self.health != DiskHealth::Sound => {
                 Some(DiskEvent::SetAside { shard, id, kept: None })
@@ -187,7 +187,12 @@ impl Disk {
             AsideOp::Keep { shard, id, with_log } => {
                 let (checkpoint, log) =
                     (checkpoints.get(&shard).cloned(), logs.get(&shard).filter(|_| with_log).cloned());
-                let kept = aside.entry(id).or_insert(Kept { shard: Some(shard), checkpoint, log });
+                let kept = aside.entry(id).or_insert(Kept {
+                    shard: Some(shard),
+                    checkpoint,
+                    is_headless: headless.contains(&shard),
+                    log,
+                });
                 Some(DiskEvent::SetAside { shard, id, kept: Some(kept.describe(self.unreadable).into()) })
             }
             AsideOp::ReadPiece { shard, id, ticket, number } => {
@@ -239,6 +244,7 @@ impl Disk {
                 let Some(draft) = self.drafts.remove(&shard) else { no_draft() };
                 let finished = draft.filter(|_| has_room);
                 let ok = finished.is_some();
+                self.image.headless.retain(|it| !ok || *it != shard);
                 self.image.checkpoints.extend(finished.map(|checkpoint| (shard, checkpoint)));
                 return Some(DiskEvent::Written { shard, ticket, ok });
             }
@@ -253,12 +259,13 @@ impl Disk {
             }
             CheckpointOp::ReadHead { ticket } => {
                 let readable = self.image.checkpoints.get(&shard).filter(|_| self.unreadable != Some(shard));
-                let head = readable.map(|it| it.head.clone()).ok_or(Damaged);
+                let head = readable.map(Checkpoint::head_with_end).ok_or(Damaged);
                 return Some(DiskEvent::Head { shard, ticket, head });
             }
             CheckpointOp::Delete | CheckpointOp::SetAside => {
                 self.drafts.remove(&shard);
                 self.image.checkpoints.remove(&shard);
+                self.image.headless.remove(&shard);
             }
         }
         None

@@ -1,10 +1,13 @@
 //! Files go only with proof. Whatever else is in the way is set aside, where `recover` finds it, until the operator purges it.
 
 use embedps_admin::{RecoveryOptions, RecoveryPlan};
-use embedps_protocol::{ShardId, Source};
+use embedps_protocol::{Answer, Op, PushTag, ShardId, Source};
 use embedps_sim::{DiskHealth, Plan, World, ms};
+use embedps_table::batch;
 
-use crate::rollbacks::hide_from_workers;
+use crate::rollbacks::{apart, has_halted, hide_from_workers, reboot_onto, save, twelve_nodes};
+use crate::snapshots::insist;
+use crate::tables::{await_tables, create};
 use crate::{SHARD, cast, tell};
 
 /// Returns once the node has raised the alarm for the shard, and `status` shows it.
@@ -81,13 +84,23 @@ fn recover_from_a_laggard(
     world: &mut World,
     before_the_order: impl Fn(&mut World, usize),
 ) -> ([usize; 3], u64) {
-    let nodes @ [best, laggard, third] = cast(world);
+    let nodes @ [best, laggard, _] = cast(world);
     let behind = world.isolate(&[laggard]);
     world.run_for(ms(1000));
     hide_from_workers(world, &nodes);
     world.run_for(ms(500));
     let pushes = world.replica(best, SHARD).unwrap().updates;
     assert!(world.replica(laggard, SHARD).unwrap().updates < pushes);
+    start_from_the_laggard(world, nodes, behind, before_the_order);
+    (nodes, pushes)
+}
+
+fn start_from_the_laggard(
+    world: &mut World,
+    [best, laggard, third]: [usize; 3],
+    behind: embedps_sim::Cut,
+    before_the_order: impl Fn(&mut World, usize),
+) {
     world.crash(best);
     world.wipe(third);
     world.mend(behind);
@@ -98,7 +111,6 @@ fn recover_from_a_laggard(
     world.give_order(laggard, plan.restarts.iter().find(|it| it.shard == SHARD).unwrap());
     world.run_for(ms(3000));
     world.start(best);
-    (nodes, pushes)
 }
 
 fn await_new_replica(world: &mut World, node: usize) {
@@ -188,4 +200,99 @@ fn a_copy_waits_while_the_disk_has_no_room_to_set_its_forerunner_aside() {
         await_new_replica(world, best);
         assert!(world.coverage().contains_key("replica is set aside"));
     });
+}
+
+/// The laggard holds all that the head names. The pieces have later pushes, and the log that would tell is lost.
+#[test]
+fn a_checkpoint_without_its_log_is_judged_by_its_newest_piece() {
+    let stage = |plan: &mut Plan| (plan.settings.shards, plan.limits.piece_bytes) = (1, 64);
+    tell(stage, |world| {
+        let [leader, best, laggard] = cast(world);
+        world.slow_disk(best, ms(40));
+        for has_draft in [false, true] {
+            assert!(world.run_until(ms(60_000), |world| world.has_draft(best, SHARD) == has_draft));
+        }
+        let (behind, last) = (world.isolate(&[laggard]), world.snapshot(best).span_of_checkpoint(SHARD));
+        world.run_for(ms(500));
+        world.slow_disk(best, ms(0));
+        assert!(world.run_until(ms(60_000), |world| world.snapshot(best).span_of_checkpoint(SHARD) != last));
+        hide_from_workers(world, &[0, 1, 2]);
+        world.damage_log(best);
+        let (head, newest) = world.snapshot(best).span_of_checkpoint(SHARD).unwrap();
+        assert!((head..newest).contains(&world.replica(laggard, SHARD).unwrap().last.index));
+        start_from_the_laggard(world, [best, laggard, leader], behind, |_, _| {});
+        world.begin_epoch(SHARD);
+        await_new_replica(world, best);
+        await_alarm(world, best);
+        recover_the_catalog(world);
+    });
+}
+
+/// It has lost two of its three logs too.
+fn recover_the_catalog(world: &mut World) {
+    world.expect_refusal_of(ShardId::CATALOG);
+    world.recover();
+}
+
+#[test]
+fn a_checkpoint_whose_head_is_damaged_is_set_aside_unless_its_log_speaks_for_it() {
+    tell(rare_checkpoints, |world| {
+        let [_, rebuilt, _] = cast(world);
+        world.damage_head(rebuilt, SHARD);
+        world.start(rebuilt);
+        await_new_replica(world, rebuilt);
+        world.run_for(ms(6000));
+        assert_eq!(world.report(rebuilt).unwrap().set_aside, []);
+
+        let ([best, ..], _) = recover_from_a_laggard(world, |world, best| {
+            world.damage_log(best);
+            world.damage_head(best, SHARD);
+        });
+        world.begin_epoch(SHARD);
+        await_new_replica(world, best);
+        await_alarm(world, best);
+        world.crash(best);
+        world.start(best);
+        world.run_for(ms(6000));
+        await_alarm(world, best);
+        purge(world, best);
+        recover_the_catalog(world);
+    });
+}
+
+/// No later entry has brought the commit index to any disk. All three go back to just before the push, and one disk then returns.
+#[test]
+fn the_last_push_before_a_lull_is_not_taken_for_that_of_a_deposed_leader() {
+    for returning in 0..3 {
+        tell(twelve_nodes, |world| {
+            let (shard, nodes, catalog) = apart(world);
+            hide_from_workers(world, &Vec::from_iter(0..12));
+            let table = create(world, "quiet");
+            await_tables(world, shard);
+            let open = Op::OpenSession { shard, key: 1 };
+            let Answer::Session(session) = insist(world, shard, &open) else { panic!("no session") };
+            let (map, mut rows) = (world.map().unwrap(), batch::header(table.id, 1, 1).to_vec());
+            let id = (0_u64..).find(|id| map.shard_of(*id) == shard).unwrap();
+            rows.extend(id.to_le_bytes().into_iter().chain(1_f32.to_le_bytes()));
+            world.run_for(ms(3000));
+            // The catalog would remember the push.
+            catalog.iter().for_each(|node| world.crash(*node));
+            let before = save(world, &nodes);
+            let (tag, claims) = (PushTag { session, sequence: 0, answered_below: 0 }, Default::default());
+            let push = Op::Push { shard, tag, writer: None, claims, tables_version: 0, batch: rows.into() };
+            assert!(matches!(insist(world, shard, &push), Answer::Saved { .. }));
+            world.run_for(ms(5000));
+            let after = save(world, &[nodes[returning]]);
+
+            world.expect_rollback(false);
+            reboot_onto(world, before);
+            catalog.iter().for_each(|node| world.start(*node));
+            assert!(world.run_until(ms(30_000), |world| world.leader(shard).is_some()));
+            world.run_for(ms(2000));
+            reboot_onto(world, after);
+            let is_noticed = world.run_until(ms(10_000), |world| has_halted(world, shard));
+            assert!(is_noticed, "a push is given up in silence");
+            world.see_rollback_through();
+        });
+    }
 }

@@ -9,7 +9,7 @@ use crate::regrowth::five_replicas;
 use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// One shard, and a catalog on other nodes.
-fn apart(world: &mut World) -> (ShardId, Vec<usize>, Vec<usize>) {
+pub(crate) fn apart(world: &mut World) -> (ShardId, Vec<usize>, Vec<usize>) {
     let catalog = world.voters(ShardId::CATALOG);
     let is_apart = |shard: &ShardId| world.voters(*shard).iter().all(|node| !catalog.contains(node));
     let shard = world
@@ -20,7 +20,7 @@ fn apart(world: &mut World) -> (ShardId, Vec<usize>, Vec<usize>) {
     (shard, world.voters(shard), catalog)
 }
 
-fn twelve_nodes(plan: &mut Plan) {
+pub(crate) fn twelve_nodes(plan: &mut Plan) {
     (plan.nodes, plan.settings.shards) = (12, 4);
 }
 

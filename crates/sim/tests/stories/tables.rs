@@ -14,11 +14,11 @@ const REMEMBERED_REIGNS: usize = 32;
 /// More than that.
 const MANY_REIGNS: usize = 40;
 
-fn five_nodes(plan: &mut Plan) {
+pub(crate) fn five_nodes(plan: &mut Plan) {
     (plan.nodes, plan.settings.shards, plan.settings.grace) = (5, 10, ms(3_600_000));
 }
 
-fn create(world: &mut World, name: &str) -> Table {
+pub(crate) fn create(world: &mut World, name: &str) -> Table {
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
     match insist(world, ShardId::CATALOG, &Op::CreateTable { name: name.into(), spec: Box::new(spec) }) {
         Answer::Table { table, .. } => *table,
@@ -26,7 +26,7 @@ fn create(world: &mut World, name: &str) -> Table {
     }
 }
 
-fn await_tables(world: &mut World, shard: ShardId) {
+pub(crate) fn await_tables(world: &mut World, shard: ShardId) {
     let tables_version = world.map().unwrap().tables.version;
     insist(world, shard, &Op::AwaitTables { shard, tables_version });
 }
@@ -39,18 +39,22 @@ fn has_table(world: &mut World, shard: ShardId, table: &Table) -> bool {
 }
 
 /// Gives it so many rows on every shard.
-fn fill(world: &mut World, table: &Table, count: u32) {
+pub(crate) fn fill(world: &mut World, table: &Table, count: u32) {
     for shard in world.shards() {
-        await_tables(world, shard);
-        let open = Op::OpenSession { shard, key: table.id.0 };
-        let Answer::Session(session) = insist(world, shard, &open) else { panic!("no session") };
-        let (map, mut rows) = (world.map().unwrap(), batch::header(table.id, 1, count).to_vec());
-        let ids = (0_u64..).filter(|id| map.shard_of(*id) == shard).take(count as usize);
-        rows.extend(ids.flat_map(u64::to_le_bytes).chain(1_f32.to_le_bytes().repeat(count as usize)));
-        let (tag, claims) = (PushTag { session, sequence: 0, answered_below: 0 }, Default::default());
-        let push = Op::Push { shard, tag, writer: None, claims, tables_version: 0, batch: rows.into() };
-        assert!(matches!(insist(world, shard, &push), Answer::Saved { .. }));
+        assert!(matches!(push(world, shard, table, count), Answer::Saved { .. }));
     }
+}
+
+pub(crate) fn push(world: &mut World, shard: ShardId, table: &Table, count: u32) -> Answer {
+    await_tables(world, shard);
+    let open = Op::OpenSession { shard, key: table.id.0 ^ u64::from(count) << 48 };
+    let Answer::Session(session) = insist(world, shard, &open) else { panic!("no session") };
+    let (map, mut rows) = (world.map().unwrap(), batch::header(table.id, 1, count).to_vec());
+    let ids = (0_u64..).filter(|id| map.shard_of(*id) == shard).take(count as usize);
+    rows.extend(ids.flat_map(u64::to_le_bytes).chain(1_f32.to_le_bytes().repeat(count as usize)));
+    let (tag, claims) = (PushTag { session, sequence: 0, answered_below: 0 }, Default::default());
+    let push = Op::Push { shard, tag, writer: None, claims, tables_version: 0, batch: rows.into() };
+    insist(world, shard, &push)
 }
 
 /// Each of the catalog's next leaders changes the map.
@@ -64,7 +68,7 @@ fn pass_reigns(world: &mut World, reigns: usize) {
 }
 
 /// The nodes outside the catalog, and the shards that have their majority there.
-fn apart_from_the_catalog(world: &World) -> (Vec<usize>, Vec<ShardId>) {
+pub(crate) fn apart_from_the_catalog(world: &World) -> (Vec<usize>, Vec<ShardId>) {
     let catalog = world.voters(ShardId::CATALOG);
     let others: Vec<_> = (0..5).filter(|node| !catalog.contains(node)).collect();
     let mut shards = world.shards();
@@ -199,7 +203,7 @@ fn adopt(world: &mut World, table: &Table) {
     rule(world, ruling);
 }
 
-fn rule(world: &mut World, ruling: Ruling) {
+pub(crate) fn rule(world: &mut World, ruling: Ruling) {
     let tables_version = world.map().unwrap().tables.version;
     assert_eq!(insist(world, ShardId::CATALOG, &Op::Rule { tables_version, ruling }), Answer::Done);
     world.shards().into_iter().for_each(|shard| await_tables(world, shard));
@@ -219,7 +223,7 @@ fn a_shard_parks_a_table_if_the_operator_keeps_the_other_line() {
 }
 
 /// Returns a table with three rows in a shard, which has parked it.
-fn park(world: &mut World) -> (Table, ShardId) {
+pub(crate) fn park(world: &mut World) -> (Table, ShardId) {
     world.kept_line = Some(world.voters(ShardId::CATALOG)[0]);
     let make = |world: &mut World| {
         let table = create(world, "parked");
@@ -232,7 +236,7 @@ fn park(world: &mut World) -> (Table, ShardId) {
 }
 
 /// Whether the shard serves the table, and how many rows each of its replicas has.
-fn holding(world: &mut World, shard: ShardId, table: &Table) -> (bool, Vec<u64>) {
+pub(crate) fn holding(world: &mut World, shard: ShardId, table: &Table) -> (bool, Vec<u64>) {
     world.run_for(ms(2000));
     let rows = |node: &usize| world.replica(*node, shard).unwrap().rows_of(table.id);
     let rows = world.voters(shard).iter().map(rows).collect();

@@ -81,6 +81,8 @@ pub(crate) struct Checkpoints {
     bookmarks: BTreeMap<ShardId, Place>,
     /// The shards of which the disk has failed a read, until the node has been told.
     pub(crate) unreadable: BTreeSet<ShardId>,
+    /// Those whose heads the start has found damaged.
+    pub(crate) headless: BTreeSet<ShardId>,
 }
 
 impl Checkpoints {
@@ -107,6 +109,7 @@ impl Checkpoints {
             reads,
             bookmarks,
             unreadable,
+            headless: BTreeSet::new(),
         };
         let mut heads = BTreeMap::new();
         for name in names {
@@ -116,7 +119,10 @@ impl Checkpoints {
             } else if let Some(shard) = name.strip_suffix(".checkpoint").and_then(parse_shard) {
                 match this.read_head(shard)? {
                     Some(head) => drop(heads.insert(shard, head)),
-                    None => tracing::error!("{} is damaged, and is ignored", path.display()),
+                    None => {
+                        tracing::error!("{} is damaged, and is ignored", path.display());
+                        this.headless.extend((!this.unreadable.contains(&shard)).then_some(shard));
+                    }
                 }
             }
         }
@@ -172,7 +178,8 @@ impl Checkpoints {
                     self.reads.push_back((shard, ticket, reading));
                 }
                 CheckpointOp::ReadHead { ticket } => {
-                    let head = self.read_head(shard)?.ok_or(Damaged);
+                    let reader = Reader::new(&self.disk, shard, self.path(shard, "checkpoint"));
+                    let head = self.read_head(shard)?.map(|it| reader.add_end(it)).ok_or(Damaged);
                     if self.unreadable.remove(&shard) {
                         outbox.send(DiskEvent::ReadFailed(shard, ticket));
                     }

@@ -29,7 +29,35 @@ impl Reader {
         Ok(self.read(0)?.map(complete_head))
     }
 
-    /// Likewise.
+    /// Adds the checkpoint's end to its head, unless the disk gives an error. That takes a read of each frame's header.
+    pub(crate) fn add_end(&self, head: CheckpointHead) -> CheckpointHead {
+        match self.last_piece() {
+            Ok(last) => head.ending_with(last.as_ref()),
+            Err(error) => {
+                tracing::error!(shard = %self.shard, "{error}");
+                head
+            }
+        }
+    }
+
+    /// No frame can be found behind a damaged header, so nothing can load those either.
+    fn last_piece(&self) -> Result<Option<Piece>> {
+        let buffer = &mut Buffer::default();
+        let mut window = Window::new(self.disk.open(&self.path)?, buffer);
+        let (mut frames, mut place) = (Vec::new(), Place::first(self.shard));
+        while let Some(frame) = Frame::find(&mut window, place, place.frame)? {
+            place = frame.next();
+            frames.push(frame);
+        }
+        for frame in frames.iter().skip(1).rev() {
+            if let Some((piece, rows)) = frame.read(&mut window)? {
+                return Ok(Some(Piece { rows, ..piece }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` if it is damaged or missing.
     pub(crate) fn piece(&mut self, number: u64) -> Result<Option<Piece>> {
         Ok(self.read(number.saturating_add(1))?.map(|(piece, rows)| Piece { rows, ..piece }))
     }

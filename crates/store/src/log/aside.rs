@@ -141,16 +141,17 @@ impl Asides {
     fn describe(&mut self, shard: ShardId, id: AsideId) -> Aside {
         let folder = self.path(shard, id);
         let mut checkpoint = Reader::new(&self.disk, shard, folder.join(CHECKPOINT));
-        let head = logged(checkpoint.head());
+        let head = logged(checkpoint.head()).flatten().map(|it| checkpoint.add_end(it));
+        let is_absent = matches!(folder.join(CHECKPOINT).try_exists(), Ok(false));
         let log = self.read_log(&folder);
-        let is_unreadable = head.is_none() || log.is_none();
+        let is_unreadable = !(is_absent || head.as_ref().is_some_and(|it| it.end.is_some())) || log.is_none();
         let (meta, located) = log.unwrap_or_default();
         let mut entries = Run::default();
         located.iter().for_each(|(entry, at)| entries.put(entry.position.index, *at));
         let record = meta.map(|meta| (meta, located.into_iter().map(|(entry, _)| entry).collect()));
         let bytes = byte_len(&self.disk, &folder);
         self.kept.insert(id, Kept { folder, checkpoint: Some(checkpoint), entries });
-        Aside { shard: Some(shard), head: head.flatten(), record, is_unreadable, bytes }
+        Aside { shard: Some(shard), head, record, is_unreadable, bytes }
     }
 
     /// `None` unless it finds every entry.

@@ -29,7 +29,8 @@ fn keep(running: &Running) -> Option<Box<Aside>> {
 fn assert_is_whole(running: &Running, kept: &Aside, entries: &[Entry]) {
     let outlines =
         Vec::from_iter(entries.iter().map(|it| Entry { payload: Default::default(), ..it.clone() }));
-    assert_eq!((&kept.head, kept.record.as_ref().map(|it| &it.1)), (&Some(head(2)), Some(&outlines)));
+    let head = head(2).ending_with(Some(&piece(2, 3)));
+    assert_eq!((&kept.head, kept.record.as_ref().map(|it| &it.1)), (&Some(head), Some(&outlines)));
     let (shard, id, ticket) = (A, ID, Ticket(0));
     running.store.log(LogOp::Aside(AsideOp::ReadEntries {
         shard,
@@ -94,4 +95,16 @@ fn a_failure_at_any_step_sets_all_aside_or_nothing() {
             return assert!(sound_steps > 5 && found.aside.len() == 1);
         }
     }
+}
+
+#[test]
+fn a_checkpoint_whose_head_is_damaged_counts_as_unreadable() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    fill(&running);
+    let path = machine.data().join("checkpoints/0.checkpoint");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[40] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert!(keep(&running).is_some_and(|it| it.head.is_none() && it.is_unreadable));
 }

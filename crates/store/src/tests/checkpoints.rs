@@ -21,6 +21,7 @@ pub(super) fn head(index: u64) -> CheckpointHead {
         is_committed: !index.is_multiple_of(3),
         is_sealed: index % 4 == 2,
         committed_updates: if index % 4 == 2 { index } else { 0 },
+        end: None,
     }
 }
 
@@ -189,6 +190,7 @@ fn a_harmed_checkpoint_gives_no_wrong_piece() {
         fs::write(&path, &bytes[..if cut { at } else { bytes.len() }]).unwrap();
         let (running, found) = machine.open();
         assert_eq!(found.checkpoints.get(&A), (at >= 4096).then_some(&head(10)));
+        assert_eq!(found.headless.contains(&A), at < 4096);
         let sound_pieces =
             (0..4).filter_map(|n| running.piece(A, n).ok().inspect(|read| assert_eq!(*read, piece(10, n))));
         assert!(sound_pieces.count() < 4 || at < 4096, "byte {at}");
@@ -281,4 +283,28 @@ fn checkpoints_outlive_a_damaged_log() {
     let (running, found) = machine.open();
     assert!(found.replicas.is_empty() && found.checkpoints[&A] == head(10));
     assert_eq!(running.piece(A, 0), Ok(piece(10, 0)));
+}
+
+#[test]
+fn a_checkpoint_ends_with_its_last_sound_piece() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    let end = |running: &Running| {
+        running.store.checkpoint(A, CheckpointOp::ReadHead { ticket: Ticket(0) });
+        let DiskEvent::Head { head, .. } = running.next() else { panic!("it is not answered") };
+        head.unwrap().end
+    };
+    running.draft(A, 10);
+    let sealed = Position { term: 2, index: 13, ..Position::default() };
+    let rows = postcard::to_stdvec(&(sealed, "more")).unwrap().into();
+    let piece = Piece { rows, ..Piece::empty(Cursor::END, Cursor::END, 13) };
+    assert!(running.succeeds(A, CheckpointOp::Add { ticket: Ticket(0), piece }) && running.finish(A));
+    assert_eq!(end(&running), Some(sealed));
+    drop(running);
+
+    let path = machine.data().join("checkpoints/0.checkpoint");
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.iter_mut().rfind(|it| **it != 0).unwrap() ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(end(&machine.open().0), Some(Position { term: 1, ..sealed }));
 }

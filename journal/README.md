@@ -348,6 +348,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4571: A manifest that Kubernetes refuses over the old one](4571-a-manifest-that-is-refused.md)
 - [4572: The simulator's checks of `recover` are strict again](4572-stricter-checks-of-recover.md)
 - [4580: The last silent differences from PyTorch](4580-the-last-silent-differences.md)
+- [4581: A second reading of the last PyTorch refusals](4581-a-second-reading-of-the-pytorch-refusals.md)
 - [4600: The driver's load, DNS, keepalives and a container's limits](4600-the-machine-around-a-node.md)
 - [4601: Ticks crowded out the inputs of a node with many replicas](4601-ticks-crowded-out-the-inputs.md)
 - [4602: A tree between the nodes and the catalog](4602-a-tree-to-the-catalog.md)

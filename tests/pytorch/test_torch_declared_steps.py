@@ -1,9 +1,14 @@
 """A step that `attach` has declared plain cannot clip or skip: it raises before the rows have moved."""
 
 from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing import current_process
 from typing import Any
 
 import pytest
+
+import embedps
+from cluster import PATIENCE_S, StartCluster
 
 pytest.importorskip("torch")
 
@@ -12,8 +17,9 @@ from torch import nn
 
 from embedps.torch import Embedding, attach
 from test_torch_optimizers import Custom, train
+from test_torch_right_or_refused import LR, compare
+from torch_loops import IDS, paused, row, saved, sums
 from torch_loops import counter as counter
-from torch_loops import row
 
 CLIPS: dict[str, Callable[[Any], Any]] = {
     "by norm": lambda p: (nn.utils.clip_grad_norm_([p], 1.0), p.sub_(p.grad)),
@@ -22,6 +28,7 @@ CLIPS: dict[str, Callable[[Any], Any]] = {
     "a clamp after the decay": lambda p: p.sub_(p.grad.data.add(p, alpha=0.1).clamp_(-1, 1)),
     "a norm by hand": lambda p: p.sub_(p.grad / p.grad.pow(2).sum().sqrt().clamp(min=1)),
     "a factor from before the step": lambda p: p.sub_(p.grad.data.mul_(0.2)),
+    "a factor by out": lambda p: p.sub_(torch.mul(p.grad, 0.2, out=p.grad)),
     "many at once": lambda p: torch._foreach_clamp_max_([p.grad], 1.0),
     "a skip": lambda p: p.grad.abs().max() > 1 or p.sub_(p.grad),
 }
@@ -62,3 +69,107 @@ def test_a_declared_algorithm_trains_after_the_loops_clipping(counter: Embedding
     train(optimizer, counter)
     assert row(counter) == pytest.approx(-3)
     assert {type(it) for it in optimizer.state[counter.stand_in].values()} == {torch.Tensor}
+
+
+def test_a_declared_step_that_catches_the_refusal_pushes_nothing(counter: Embedding) -> None:
+    def algorithm(parameter: Any, *_: Any) -> None:
+        with suppress(RuntimeError):
+            nn.utils.clip_grad_norm_([parameter], 1.0)
+        parameter.sub_(parameter.grad)
+
+    with pytest.raises(RuntimeError, match="before the step"):
+        train(attach(Custom(counter.parameters(), algorithm), plain=True), counter, 1)
+    assert row(counter) == 0
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [(torch.optim.Adamax, {}), (torch.optim.AdamW, {"fused": True}), (torch.optim.SGD, {"foreach": True})],
+)
+def test_a_declared_subclass_may_call_pytorchs_step(counter: Embedding, kind: Any, options: Any) -> None:
+    class Decaying(kind):
+        @torch.no_grad()
+        def step(self) -> None:
+            self.param_groups[0]["params"][0].mul_(0.99)
+            super().step()
+
+    train(attach(Decaying(counter.parameters(), 1.0, **options), plain=True), counter)
+    assert row(counter) == -15
+
+
+@pytest.mark.parametrize("has_closure", [False, True])
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_a_declared_descent_trains_as_pytorch_does(
+    client: embedps.Client, name: str, has_closure: bool, is_compiled: bool
+) -> None:
+    class Descent(torch.optim.Optimizer):
+        def step(self, closure: Any = None) -> None:
+            if closure is not None:
+                closure()
+            for it in self.param_groups[0]["params"]:
+                it.data.sub_(it.grad.cpu().multiply(self.param_groups[0]["lr"]).to(it.device))
+
+    def loop(model: Any) -> Any:
+        def closure() -> None:
+            optimizer.zero_grad()
+            model().backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 10.0)
+
+        optimizer = Descent(model.parameters(), {"lr": LR})
+        if isinstance(model.rows, Embedding):
+            attach(optimizer, plain=True)
+        schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+        step = torch.compile(optimizer.step, backend="eager") if is_compiled else optimizer.step
+        for _ in range(3):
+            step(closure if has_closure else closure())
+            schedule.step()
+        return model.bias.data
+
+    compare(client, name, "control", loop)
+
+
+def declared(module: Embedding, steps: list[Any]) -> Any:
+    return attach(Custom(module.parameters(), lambda it, *_: steps.append(it.sub_(it.grad))), plain=True)
+
+
+@pytest.mark.parametrize("parts", [1, 3])
+def test_no_outage_stops_a_wrapper_between_its_declared_steps(
+    start_cluster: StartCluster, parts: int
+) -> None:
+    """No writer numbers the batches, so a push that is repeated would count twice."""
+
+    class Wrapper(torch.optim.Optimizer):
+        def step(self) -> None:
+            for each in inner:
+                each.step()
+
+    cluster, steps = start_cluster(1, shards=1, replicas=1), list[Any]()
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        modules = [Embedding(sums(client, f"t{nth}"), timeout=1) for nth in range(parts)]
+        inner = [declared(it, steps) for it in modules]
+        optimizer = Wrapper([it.stand_in for it in modules], {"lr": 1.0}) if parts > 1 else inner[0]
+        sum(it(IDS) for it in modules).backward()
+        done = 0
+        with paused(cluster), pytest.raises(embedps.ShardUnavailable):
+            while done < 4:
+                optimizer.step()
+                done += 1
+        assert len(steps) == done * parts
+        client.flush(PATIENCE_S)
+        optimizer.step()
+        assert [saved(client, it) for it in modules] == [-done - 1] * parts
+
+
+def test_a_declared_step_whose_push_is_unconfirmed_does_not_push_it_again(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S) as client:
+        optimizer = declared(module := Embedding(sums(client, "t"), timeout=1), [])
+        module(IDS).backward()
+        with monkeypatch.context() as patch, paused(cluster), pytest.raises(embedps.PushUnconfirmed):
+            patch.setattr(current_process(), "daemon", True)
+            optimizer.step()
+        client.flush(PATIENCE_S)
+        optimizer.step()
+        assert saved(client, module) == -1

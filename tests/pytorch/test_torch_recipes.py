@@ -1,7 +1,9 @@
 """Recipes that reach for a module's weights by name or by convention raise, where they would do nothing."""
 
+import _thread
 import copy
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
@@ -9,6 +11,7 @@ from typing import Any
 import pytest
 
 import embedps
+from cluster import PATIENCE_S
 
 pytest.importorskip("torch")
 
@@ -17,7 +20,7 @@ from torch import Tensor, nn
 from torch.optim import SGD
 
 from embedps.torch import Embedding, EmbeddingCollection, keep_rows, load, save
-from torch_loops import IDS, new_scaler, row, step, sums
+from torch_loops import IDS, new_scaler, pushing, row, step, sums
 from torch_loops import counter as counter
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -121,6 +124,9 @@ LEAVES: dict[str, Callable[[nn.Module], list[nn.Module]]] = {
     "children": lambda model: [it for it in model.modules() if not list(it.children())],
     "modules": lambda model: [it for it in model.modules() if len(list(it.modules())) == 1],
     "_modules": lambda model: [it for _, it in model.named_modules() if not it._modules],
+    "only _modules": lambda model: (
+        [leaf for it in model._modules.values() for leaf in LEAVES["only _modules"](it)] or [model]
+    ),
     "recursion": lambda model: (
         [leaf for it in model.children() for leaf in LEAVES["recursion"](it)] or [model]
     ),
@@ -149,6 +155,40 @@ def test_a_loop_over_childless_modules_does_not_clip_a_collection_as_one(
     with pytest.raises(RuntimeError, match="each table by itself"):
         train(leaves)
     assert train([nn.ModuleList([both])]) == pytest.approx([-0.6, -0.8])
+
+
+def test_a_walk_that_only_passes_a_collection_leaves_its_clipping_alone(
+    client: embedps.Client, name: str
+) -> None:
+    both = EmbeddingCollection(tables := {key: sums(client, name + key) for key in "ab"})
+    model = nn.Sequential(both, nn.Linear(1, 1))
+    for layer in *model.modules(), *model.children(), *dict(model.named_modules()).values():
+        if isinstance(layer, nn.Linear):
+            nn.init.zeros_(layer.bias)
+    assert "Linear" in repr(model.train().apply(lambda _: None))
+    optimizer, outputs = SGD(model.parameters(), 1.0), both({"a": IDS, "b": IDS})
+    (3 * outputs["a"] + 4 * outputs["b"]).backward()
+    nn.utils.clip_grad_norm_(both.parameters(), 1.0)
+    optimizer.step()
+    client.flush()
+    assert [it.pull([7]).item() for it in tables.values()] == pytest.approx([-0.6, -0.8])
+
+
+def test_a_replay_is_refused_when_the_pass_ends_on_another_thread(client: embedps.Client, name: str) -> None:
+    """So it does on a GPU. Python has not started that thread."""
+    module, outcome = pushing(sums(client, name)), Future[None]()
+
+    def backward(loss: Tensor) -> None:
+        try:
+            outcome.set_result(loss.backward())
+        except RuntimeError as error:
+            outcome.set_exception(error)
+
+    with keep_rows(), pytest.raises(RuntimeError, match="batches that the rows have had"):
+        module.load_state_dict(module.state_dict())
+        _thread.start_new_thread(backward, (module(IDS),))
+        outcome.result(PATIENCE_S)
+    assert row(module) == 0
 
 
 def test_a_fused_step_leaves_the_gradients_unscaled(counter: Embedding) -> None:

@@ -148,4 +148,5 @@ def test_the_values_that_are_not_finite_can_be_counted(counter: Embedding) -> No
     grad = counter.stand_in.grad
     assert (~grad.isfinite()).sum() == (grad.isnan() | grad.isinf()).float().sum() == 3
     assert not torch.all(torch.isfinite(grad)) and torch.any(grad.isnan()) and not grad.isnan().all()
+    assert grad.isnan().cpu().max() and not grad.isfinite().detach().view(-1).min()
     optimizer.zero_grad()

@@ -85,7 +85,13 @@ def check_resume(models: Models, train: Callable[..., None], checkpoint: Path, r
 
     at_end, resumed = models.rows(), models.ours()
     load({"model": resumed}, rows, models.client)
-    assert not torch.allclose(models.rows(), at_end)
+    assert not torch.allclose(restored := models.rows(), at_end)
+
+    earlier = checkpoint.with_name(checkpoint.name.replace("4", "2"))
+    with keep_rows(), pytest.raises(RuntimeError, match="the same step"):
+        train(resumed, "of another step", earlier)
+    assert torch.equal(models.rows(), restored)
+
     with keep_rows():
         train(resumed, "resumed", checkpoint)
     models.assert_alike(resumed, plain)

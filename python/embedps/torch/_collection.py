@@ -3,8 +3,6 @@
 The tables of one dim and wire lie in one matrix, and one kernel serves all its features of one mode.
 """
 
-import sys
-import traceback
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -24,6 +22,7 @@ from embedps.torch._devices import to_device
 from embedps.torch._features import Keyed, Mapped, Names, read
 from embedps.torch._kernels import expand, pool
 from embedps.torch._layout import Tables
+from embedps.torch._leaves import Children
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule, check_mode, signed_ids
 from embedps.torch._pulling import Lookup
@@ -50,14 +49,6 @@ class _Matrix(NamedTuple):
     modes: dict[str, slice]
 
 
-def _is_programs_walk() -> bool:
-    """PyTorch walks too, as for `parameters()` and `train()`, but hands no module to the program then."""
-    walks = "modules", "named_modules", "children", "named_children"
-    frames = (it for it, _ in traceback.walk_stack(sys._getframe(1)))
-    walker = next(it for it in frames if it.f_code.co_name not in walks)
-    return not walker.f_globals.get("__name__", "").startswith(("torch.", "embedps."))
-
-
 class Collection(RemoteModule):
     def __init__(
         self,
@@ -75,8 +66,7 @@ class Collection(RemoteModule):
             keys[table].append(key)
         self._configs: list[Any] = [TableConfig(table.name, table.dim, own) for table, own in keys.items()]
         self.modes: dict[str, str] = {}
-        # Whether the program has come to it in a walk over a model's modules.
-        self._is_walked = False
+        self._modules = self._children = Children()
         # The matrices, and what they were arranged by.
         self._arranged: tuple[list[_Matrix], Any] = [], None
 
@@ -98,15 +88,17 @@ class Collection(RemoteModule):
         Clipping takes only a generator for a whole model's parameters (`_norms.py`), and so refuses these.
         """
         parameters: Iterator[nn.Parameter] = super().parameters(recurse)
-        return parameters if recurse and not self._is_walked else iter(list(parameters))
+        return parameters if recurse and not self._children.is_asked_for else iter(list(parameters))
 
     def named_children(self) -> Iterator[tuple[str, nn.Module]]:
-        self._is_walked |= _is_programs_walk()
+        self._children.note_question()
         yield from super().named_children()
 
-    def named_modules(self, *args: Any, **options: Any) -> Iterator[tuple[str, nn.Module]]:
-        self._is_walked |= _is_programs_walk()
-        yield from super().named_modules(*args, **options)
+    def named_modules(self, memo: Any = None, *args: Any, **options: Any) -> Iterator[tuple[str, nn.Module]]:
+        # A parent's walk has one.
+        if memo is None:
+            self._children.note_question()
+        yield from super().named_modules(memo, *args, **options)
 
     def extra_repr(self) -> str:
         return "\n".join(f"{key}: {table.name!r}, {table.dim}" for key, table in self.tables.items())

@@ -5,7 +5,10 @@ would miss the rows, and its norm would leave them out of the dense layers' clip
 skip. So anything but listed arithmetic raises, also on its results. The optimizer's state is its own.
 """
 
-from typing import Any
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, NoReturn
 
 import torch
 from torch import Tensor
@@ -16,11 +19,25 @@ from embedps.torch._sealed import ALIASES, LIKES, SHAPES, find, is_fact, name_of
 
 _ARITHMETIC = {"add", "sub", "mul", "div", "truediv", "neg", "pow", "addcmul", "addcdiv", "lerp"}
 _ARITHMETIC |= {"square", "sqrt", "rsqrt", "reciprocal", "abs", "sign", "sgn", "copy", "zero", "clone"}
+_SYNONYMS = {"multiply": "mul", "divide": "div", "true_divide": "div", "subtract": "sub", "negative": "neg"}
 _VIEWS = {"to", "float", "double", "half", "bfloat16", "type_as", "contiguous", "view", "view_as", "reshape"}
 _VIEWS |= {"flatten", "to_dense", "T", "t", "permute", "squeeze", "unsqueeze", "conj", *ALIASES}
+_VIEWS |= {"cpu", "cuda", "type", "transpose", "ravel", "reshape_as"}
 # An extension's kernel takes the memory by these.
 _OF_MEMORY = {"data_ptr", "untyped_storage", "stride"}
-_WITHOUT_VALUES = SHAPES | LIKES | _OF_MEMORY | {"randn_like", "new", "grad", "grad=", "data="}
+_WITHOUT_VALUES = SHAPES | LIKES | _OF_MEMORY | {"randn_like", "new", "new_empty", "grad", "grad=", "data="}
+
+_thread = threading.local()
+
+
+@contextmanager
+def unwatched() -> Iterator[None]:
+    """For a step of `torch.optim` that the algorithm calls. That is plain, whatever operations it uses."""
+    before, _thread.is_unwatched = getattr(_thread, "is_unwatched", False), True
+    try:
+        yield
+    finally:
+        _thread.is_unwatched = before
 
 
 class Watch:
@@ -29,6 +46,7 @@ class Watch:
     def __init__(self, held: Held, gradient: Tensor) -> None:
         self.held, self.memory = held, gradient.data_ptr()
         self._tensors: list[Any] = []
+        self.refusal: RuntimeError | None = None
         self.add(gradient)
 
     def add(self, tensor: Any) -> None:
@@ -36,6 +54,16 @@ class Watch:
         if type(tensor) is Tensor:
             tensor.watch, tensor.__class__ = self, _Watched
             self._tensors.append(tensor)
+
+    def refuse(self, name: str) -> NoReturn:
+        try:
+            self.held.refuse(
+                f"were given to {name} in a step with plain=True, where nothing can clip, measure or scale "
+                f"them. Clip and skip before the step, and turn the optimizer's own off; or {PLAIN_STEP}"
+            )
+        except RuntimeError as error:
+            self.refusal = error
+            raise
 
     def end(self) -> None:
         for tensor in self._tensors:
@@ -51,16 +79,13 @@ class _Watched(Tensor):
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = name_of(func), kwargs or {}
         with plainly():
-            if is_fact(name) or name in _WITHOUT_VALUES:
+            if is_fact(name) or name in _WITHOUT_VALUES or getattr(_thread, "is_unwatched", False):
                 return func(*args, **kwargs)
             watch, (operation, is_in_place) = find(cls, (args, kwargs)).watch, _parse(name)
-            is_scaled = is_in_place and operation in ("mul", "div", "truediv") and _has_gradient(args[0])
+            written = args[0] if is_in_place else kwargs.get("out")
+            is_scaled = operation in ("mul", "div", "truediv") and _has_gradient(written)
             if is_scaled or operation not in _ARITHMETIC | _VIEWS:
-                watch.held.refuse(
-                    f"were given to {name} in a step with plain=True, where nothing can clip, measure or "
-                    f"scale them. Clip and skip before the step, and turn the optimizer's own off; or "
-                    f"{PLAIN_STEP}"
-                )
+                watch.refuse(name)
             result = func(*args, **kwargs)
         if is_in_place or "out" in kwargs:
             return result
@@ -80,7 +105,7 @@ def _parse(name: str) -> tuple[str, bool]:
     """The operation of a method, an operator or a function for many tensors, and whether it is in place."""
     operation = name.removeprefix("_foreach_").strip("_")
     if not name.startswith("__"):
-        return operation, name.endswith("_")
+        return _SYNONYMS.get(operation, operation), name.endswith("_")
     return (operation[1:], operation[0] == "i") if operation[1:] in _ARITHMETIC else (operation, False)
 
 

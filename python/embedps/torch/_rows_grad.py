@@ -162,9 +162,12 @@ def _read_mask(name: str, func: Any, mask: _Mask, rest: list[Any], kwargs: Any) 
         masks = mask, *rest
         others = func(*(torch.tensor(it.is_true_of_others, device="cpu") for it in masks))
         return _Mask(mask.held, func(*(it.flat for it in masks)), bool(others))
+    is_flattening = name in ("view", "reshape") and rest in ([-1], [(-1,)])
+    if is_flattening or (name in ALIASES | {"flatten", "cpu", "bool"} and not rest and not kwargs):
+        return _Mask(mask.held, func(mask.flat, *rest), mask.is_true_of_others)
     if rest or kwargs.keys() - {"dtype"}:
         return NotImplemented
-    if name in ("any", "all") or (name in ("sum", "count_nonzero") and mask.is_countable):
+    if name in ("any", "all", "max", "min") or (name in ("sum", "count_nonzero") and mask.is_countable):
         return func(mask.flat, **kwargs)
     if name in ("float", "int", "long") and mask.is_countable:
         return _Values(mask.held, func(mask.flat))

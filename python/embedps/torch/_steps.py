@@ -20,7 +20,7 @@ from torch import Tensor
 from embedps._connection import Connection
 from embedps.torch import _joins
 from embedps.torch._backward import BackwardPass, is_in_backward
-from embedps.torch._declared import Watch
+from embedps.torch._declared import Watch, unwatched
 from embedps.torch._gradient import Gradient
 from embedps.torch._held import PLAIN_STEP, Held, members_of, set_own_grad
 from embedps.torch._link import Link
@@ -56,6 +56,8 @@ def begin(
                 f"another thread is in a step of the module of {held.names}; build a module on the table for "
                 "each thread"
             )
+    if is_plain and any(held.opener is not None for held in _helds(members)):
+        stack.enter_context(unwatched())
     # The others are in a plain step around this one, which has pushed for them.
     if not (members := [it for it in members if it.link.held.opener is None]):
         return args, options
@@ -130,6 +132,8 @@ class _PlainStep:
         # What a declared step pushes when it ends.
         self._due: tuple[list[Member], list[Gradient]] | None = None
         self._watches: list[Watch] = []
+        # The algorithm may catch the error.
+        self._refusal: RuntimeError | None = None
         # While the stand-ins are open, each one's own gradient with its version.
         self._flags: list[tuple[Member, Tensor, int]] = []
 
@@ -144,13 +148,16 @@ class _PlainStep:
                 if held.gradients and any(it.gradients and it not in helds for it in held.sharers()):
                     held.refuse("are a part of their table's; give all of its modules to one optimizer")
             gradients = [it for each in members for it in _of_step(optimizer, each, each.link.held.due())]
+            is_within = getattr(_thread, "is_within", False)
             if self._is_declared:
                 prepare(gradients)
-                _wait_for_earlier_pushes(members)
+                # A step around this one has waited, and cannot be tried again from here.
+                if not is_within:
+                    _wait_for_earlier_pushes(members)
                 self._due = members, gradients
                 _unfinished.add(optimizer)
             else:
-                _push(optimizer, members, gradients, getattr(_thread, "is_within", False))
+                _push(optimizer, members, gradients, is_within)
         self._has_pushed = True
 
     def set_open(self, is_open: bool) -> None:
@@ -158,7 +165,8 @@ class _PlainStep:
         is_sparse = isinstance(self._optimizer, torch.optim.SparseAdam)
         flags, self._flags = self._flags, []
         while self._watches:
-            self._watches.pop().end()
+            (watch := self._watches.pop()).end()
+            self._refusal = self._refusal or watch.refusal
         for member, flag, version in flags:
             held = member.link.held
             if is_sparse:
@@ -197,6 +205,8 @@ class _PlainStep:
     def end(self, _: Any, error: BaseException | None, __: Any) -> None:
         self.set_open(False)
         if error is None:
+            if self._refusal is not None:
+                raise self._refusal
             if self._due is not None:
                 _push(self._optimizer, *self._due, is_queued=True)
                 _unfinished.discard(self._optimizer)
@@ -258,7 +268,7 @@ def _push(optimizer: Any, members: list[Member], gradients: list[Gradient], is_q
     if gradients and is_in_backward():
         BackwardPass.current().push_at_end(gradients)
     elif is_queued:
-        queue(gradients)
+        queue(gradients, on_accepted)
     else:
         push(gradients, on_accepted)
     for member in members:

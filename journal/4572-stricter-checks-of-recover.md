@@ -16,3 +16,6 @@ The first version did not excuse it there, and two seeds of 100 failed for pushe
 
 **A second reading of `recover_catalog_without_census`.** It applies only if over half of the nodes are destroyed and the catalog has not served for half a minute, and it excuses no lost push. That is right.
 But it would have excused a catalog that was stuck for any other cause. It now also requires a replica of the catalog that does not trust its disk yet.
+
+**A needless question.** The story `a_late_objection_keeps_the_newer_pushes_and_asks_for_another_recover` failed with one of its seeds, also before these changes.
+A replica had been retired while its disk was unreadable. Once it could be read, it applied its whole log without noting how much was known to be committed, so its uncommitted end looked like a fork. It now notes that whenever it goes on retiring.

@@ -282,6 +282,7 @@ impl Replica {
     pub(super) fn continue_retiring(&mut self, cx: &mut Context) {
         // Any entry that is here may have been acknowledged. But a checkpoint of the catalog passes for a committed map.
         if self.shard != ShardId::CATALOG {
+            self.machine.resume_retiring(self.view(cx).proven_position().index);
             self.meta.commit = self.log().last().index;
         }
         self.apply_committed(cx);

@@ -78,6 +78,11 @@ impl Machine {
         (self.committed_updates, self.state.bounds.committed) = (self.state.updates, Some(committed));
     }
 
+    /// Likewise, unless the state has noted that. It has not if the replica has been loaded since, or was unreadable then.
+    pub(crate) fn resume_retiring(&mut self, committed: u64) {
+        self.state.bounds.committed.get_or_insert(committed);
+    }
+
     /// The state has been [filled](super::fill) with all that the shard had at this cut, so it goes on from there.
     /// Its own history is to begin at `first_index`.
     pub(crate) fn continue_from(&mut self, origin: CutOrigin, first_index: u64) -> Result<(), Refusal> {

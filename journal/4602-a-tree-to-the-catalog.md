@@ -17,6 +17,21 @@ Two thirds were pulses on two connections from each node. Every change of a tabl
 A child costs its parent about three packets a second for frames, and nearly three for pulses. So half of a median node's packets pay for six children, and four levels hold 1,554 nodes.
 A node sends up four times in a period at most. The leader still decodes every node's announcement, which is 300 a second among 1,536.
 
+## Results
+
+These are packets a second among 300 idle processes on a quiet machine, from 25 to 40 s after `init`, in three alternating runs. The earlier build still had the connections of its start open then.
+
+| | median node | seeds | catalog's leader | its followers | busiest other node |
+|---|--:|--:|--:|--:|--:|
+| before | 115 to 132 | 1,060 to 1,453 | 970 to 1,018 | 791 to 856 | 119 to 158 |
+| after | 122 to 125 | 123 to 158 | 241 to 244 | 189 to 244 | 167 to 176 |
+
+**The target of one and a half times the median is met by all but the catalog's five members,** which are at up to twice. That is the cost of their links to each other, as the followers show.
+In the simulator, where the median node has 80 without pulses, no node exchanges over 14 with nodes outside its groups among 300, and 18 among 1,536.
+Between 33 and about 250 nodes announcements come more often, and so does a gatherer's frame: among 66 processes the busiest seed was at 1.7 times the median.
+
+Twice, 300 processes did not form a healthy cluster on a machine with over six runnable threads for each core. Their seeds did not answer in time. The earlier build was not tried there.
+
 ## What keeps it as safe
 
 - A note is late by at most three quarters of a period, 3.75 s, and so are a dead node's rebuild and the catalog's record of a shard's progress.

@@ -1,11 +1,7 @@
 # 4340: A request costs a node the same however late it is
 
-**Only the rig is in the product. The mechanism is [a patch](patches/4340-a-late-request-costs-the-same.patch),** because two stories fail with its last version:
-
-- `a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed`: with seed 8 a push waited 72 s, where the old code takes up to 27 s, and the other 23 of the first 24 seeds up to 29 s.
-  In the trace, one worker made a dozen pushes in the first two seconds of the line, before its pace could shorten the window, and those took until second 79.
-  We first guessed at a lost offer, and did not find one. Whether the old code can meet the same luck has not been tried beyond its twelve seeds.
-- `pushes_that_outlast_the_patience_of_any_leader_are_saved_after_a_few_elections` fails with seed 2, and with none of the other first twelve. The old code fails with seeds 5, 7 and 8.
+This first cure was held back at first, because two stories failed with it. [4500](4500-grants-for-a-node.md) has their causes, and what was built next.
+The rules and the figures below are those of the first cure.
 
 ## The problem, and how we knew
 
@@ -38,7 +34,7 @@ and bytes would cost on the fleet. The network has no loss, and files are in mem
 if 170 healthy sets stood beside this one, so that a pull was late only after a second. Here a pull is late after some 30 ms, as it is for real
 workers of one set. That is harder, and it showed a fourth loop.
 
-## What the patch does
+## What the first cure does
 
 - **Credit expires** after a second without an answer. All clients of a node together keep 48 MiB for a shard, so a few dozen keep what they had.
 - **Grants age 16 times more slowly at a saturated node.** They must lapse in the end, since other shards may be what saturates it. A leader that waits

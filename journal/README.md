@@ -75,6 +75,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2190: Small parts beside the floor, and the kept relay](2190-small-parts-beside-the-floor.md)
 - [2192: Two waits that had grown](2192-two-waits-that-had-grown.md)
 - [4340: A request costs a node the same however late it is](4340-a-late-request-costs-the-same.md)
+- [4500: A node grants whole steps, within one window](4500-grants-for-a-node.md)
 - [2193: Overload on full CPUs](2193-overload-on-full-cpus.md)
 - [3645: Surges and a lost zone on 12 and 24 nodes](3645-surges-on-many-nodes.md)
 

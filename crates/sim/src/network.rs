@@ -132,7 +132,8 @@ impl Network {
         bytes: impl FnOnce() -> usize,
     ) -> Duration {
         let way = (from, Some(to).filter(|_| self.narrow.contains_key(&(from, Some(to)))));
-        let Some((bytes_per_s, idle_at)) = self.narrow.get_mut(&way).filter(|_| lane != Lane::Control) else {
+        let is_bulk = lane != Lane::Control || matches!(from, Host::Worker(_));
+        let Some((bytes_per_s, idle_at)) = self.narrow.get_mut(&way).filter(|_| is_bulk) else {
             return now;
         };
         *idle_at = now.max(*idle_at) + Duration::from_secs_f64(bytes() as f64 / *bytes_per_s);

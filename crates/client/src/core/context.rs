@@ -35,6 +35,8 @@ pub(super) struct Context {
     pub entries: Entries,
     pub budget: Budget,
     pub crowd: Crowd,
+    /// Makes clients differ in a choice that each keeps to.
+    pub salt: u64,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -55,6 +57,7 @@ impl Context {
             entries: Entries::new(seed),
             budget: Budget::default(),
             crowd: Crowd::default(),
+            salt: embedps_table::mix(seed),
             last_serial: 0,
             next_wake_all: now,
         }

@@ -16,6 +16,8 @@ const MAX_PERIOD: Duration = Duration::from_secs(8);
 const MEMORY: Duration = Duration::from_secs(30);
 /// A step costs a slow node about so many times what it allows for a probe.
 const PERIODS_PER_TURN: u32 = 5;
+/// A saturated slow node takes about a twentieth of a period to answer anything, and twice that for a probe behind it.
+const IDLE_PATIENCES_PER_PERIOD: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Crowd {
@@ -53,6 +55,14 @@ impl Crowd {
     /// What is left to each client of a standing grant that has expired.
     pub(super) fn idle_credit_bytes(&self, limits: &Limits) -> usize {
         limits.first_credit_bytes.max(limits.idle_credit_bytes / self.clients.max(1) as usize)
+    }
+
+    /// How long a pull is left alone whatever the earlier ones took, if the last was answered so long ago.
+    ///
+    /// Those times expire as credit does. The workers that an overload has held up would otherwise each probe and hedge with every pull.
+    pub(super) fn idle_patience(&self, idle: Duration, limits: &Limits) -> Duration {
+        let has_expired = self.is_large(limits) && idle > limits.credit_lifetime;
+        if has_expired { self.period(limits) / IDLE_PATIENCES_PER_PERIOD } else { Duration::ZERO }
     }
 
     /// How long a request may wait at a relay, or for a leader that is not known, before anything is done about it.

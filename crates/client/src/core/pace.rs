@@ -4,6 +4,8 @@
 //! of two. It only makes each take eight times as long, and the worker's rows as much staler. So once pushes have been late
 //! for some time, or the leader says that they queue, the window keeps only as many as the shard answers within the target.
 //!
+//! A worker that has yet to see the shard keep up queues only a few pushes behind the leader's credit, as TCP starts slowly.
+//!
 //! An outage does not count, since its backlog is answered at once when it ends. A worker rides it out with its whole window.
 
 use std::time::Duration;
@@ -12,6 +14,9 @@ use embedps_protocol::Time;
 
 /// So the next is ready when one is answered.
 const MIN_PARTS: usize = 2;
+/// What an unproven window keeps while it waits for credit, and the answers in time that prove it.
+const FIRST_PARTS: usize = 4;
+const PROVING_ANSWERS: u32 = 16;
 /// A push is late after so many times the target. A worker stands still while its window shrinks, which a lesser gain is not worth.
 const LATE_FACTOR: u32 = 2;
 /// The limit ends with answers that are so many times quicker than the target. In a short window, they must have been so for as long
@@ -20,14 +25,24 @@ const PROMPT_DIVISOR: u32 = 8;
 /// For the same reason, a limit grows at most by this factor with each answer.
 const MAX_GROWTH: f64 = 2.0;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Pace {
-    #[default]
+    /// It has had only so many answers, and none was late.
+    Unproven(u32),
     Free,
     /// Every answer has been late since then.
     Late(Time),
     /// To so many parts. The shard last seemed overloaded at `slow_at`.
-    Limited { parts: usize, slow_at: Time },
+    Limited {
+        parts: usize,
+        slow_at: Time,
+    },
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self::Unproven(0)
+    }
 }
 
 impl Pace {
@@ -51,16 +66,25 @@ impl Pace {
             Self::Limited { slow_at, .. } if is_prompt && depth <= MIN_PARTS && now - slow_at < target => {
                 Self::Limited { parts: MIN_PARTS, slow_at }
             }
+            Self::Unproven(answers) if wait <= target * LATE_FACTOR => match answers + 1 {
+                PROVING_ANSWERS => Self::Free,
+                answers => Self::Unproven(answers),
+            },
             _ if is_prompt => Self::Free,
             Self::Free | Self::Late(_) if wait <= target * LATE_FACTOR => Self::Free,
-            Self::Free => Self::Late(now),
+            Self::Free | Self::Unproven(_) => Self::Late(now),
             Self::Late(since) if now - since < target => return,
             _ => Self::Limited { parts, slow_at: now },
         };
     }
 
-    pub(super) fn holds_back(self, parts: usize) -> bool {
-        matches!(self, Self::Limited { parts: most, .. } if parts >= most)
+    /// Whether a window of so many parts takes no more. It `awaits_credit` if a leader that runs has no room for its next.
+    pub(super) fn holds_back(self, parts: usize, awaits_credit: bool) -> bool {
+        match self {
+            Self::Unproven(_) => awaits_credit && parts >= FIRST_PARTS,
+            Self::Limited { parts: most, .. } => parts >= most,
+            Self::Free | Self::Late(_) => false,
+        }
     }
 }
 
@@ -76,7 +100,7 @@ mod tests {
     fn waits(times_ms: impl Iterator<Item = u64>) -> Vec<(Duration, Pace)> {
         let (mut pace, mut now, mut window) = (Pace::Free, Time::default(), VecDeque::new());
         Vec::from_iter(times_ms.map(|ms| {
-            while window.len() < 16 && !pace.holds_back(window.len()) {
+            while window.len() < 16 && !pace.holds_back(window.len(), true) {
                 window.push_back((now, window.len() + 1));
             }
             let (admitted, depth) = window.pop_front().expect("the shard is left idle");
@@ -97,9 +121,9 @@ mod tests {
     fn a_burst_of_prompt_answers_ends_the_limit_only_if_it_lasts() {
         let (mut pace, began, prompt) = (Pace::Free, Time::default(), Duration::from_millis(5));
         pace.note_queue(began, 10 * TARGET, TARGET);
-        assert!(pace.holds_back(1));
+        assert!(pace.holds_back(1, true));
         pace.note_answer(began + TARGET / 2, prompt, 1, TARGET);
-        assert!(pace.holds_back(MIN_PARTS));
+        assert!(pace.holds_back(MIN_PARTS, true));
         pace.note_answer(began + TARGET, prompt, 1, TARGET);
         assert_eq!(pace, Pace::Free);
     }
@@ -107,6 +131,6 @@ mod tests {
     #[test]
     fn an_outage_leaves_the_window_whole() {
         let waits = waits([5, 30_000].into_iter().chain([5; 40]));
-        assert!(waits.iter().all(|(_, pace)| !pace.holds_back(16)), "{waits:?}");
+        assert!(waits.iter().all(|(_, pace)| !pace.holds_back(16, true)), "{waits:?}");
     }
 }

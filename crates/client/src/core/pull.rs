@@ -52,6 +52,9 @@ pub(super) struct Pulls {
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
     latency: Latency,
+    /// When rows last arrived, and the [least patience](super::crowd::Crowd::idle_patience) that follows from it.
+    last_answer: Time,
+    least_patience: Duration,
     pub(super) slow: SlowCalls,
 }
 
@@ -126,6 +129,7 @@ impl Pulls {
     ) {
         let tables_version =
             if plan.is_probe { plan.tables[0].version } else { cx.map.tables_version(&plan.tables) };
+        self.least_patience = cx.crowd.idle_patience(cx.now - self.last_answer, &cx.limits);
         let (messages, rotation) = (entry_nodes(cx, plan), usize::from(cx.rng.random::<u8>()));
         let call_bytes = messages.iter().map(|message| message.bytes).sum();
         messages.iter().for_each(|message| self.latency.expect(message.bytes, call_bytes));
@@ -195,7 +199,7 @@ impl Pulls {
     }
 
     fn late_after(&self, cx: &Context, message_bytes: usize) -> Duration {
-        self.latency.late_after(message_bytes).max(cx.limits.min_hedge)
+        self.latency.late_after(message_bytes).max(cx.limits.min_hedge).max(self.least_patience)
     }
 
     pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
@@ -254,7 +258,8 @@ impl Pulls {
             return Some(lull_at.min(give_up_at));
         }
         // A probe's answer may have to queue behind rows.
-        let patience = cx.limits.silence.max(2 * self.latency.usual(part.message_bytes));
+        let patience =
+            cx.limits.silence.max(2 * self.latency.usual(part.message_bytes)).max(self.least_patience);
         Some(part.advance(cx, serial, late_after, patience).min(give_up_at))
     }
 
@@ -290,7 +295,7 @@ impl Pulls {
                     }
                     self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
                 }
-                cx.route(shard).unavailable_at = None;
+                (cx.route(shard).unavailable_at, self.last_answer) = (None, cx.now);
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.note_if_last(cx, serial);
                 self.remove(cx, serial);

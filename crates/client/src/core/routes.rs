@@ -3,8 +3,8 @@
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
 //!
-//! A follower that has been asked who leads answers again if it comes to lead. So a request that waits asks each follower once, and
-//! hears of an election at once. Only as far as the [crowd](super::crowd) allows does it also keep asking, in case that news is lost.
+//! A follower that has been asked who leads answers again when that changes. So a request that waits asks once, and hears of an
+//! election at once. Only as far as the [crowd](super::crowd) allows does it also keep asking, in case that news is lost.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ pub(super) struct Route {
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
     next_search: Time,
-    /// The followers that will say so if they come to lead.
+    /// The followers that will name the next leader by themselves.
     heirs: Vec<Heir>,
     pub leader: Option<LeaderHint>,
     /// The last other node to name that leader, and when.
@@ -46,6 +46,8 @@ struct Heir {
     node: Address,
     connection: u32,
     asked_at: Time,
+    /// The term that it has named since, or 0. Once it names another, it has told its news.
+    term: Option<u64>,
 }
 
 /// How a request gets to a leader.
@@ -53,6 +55,14 @@ pub(super) struct Way {
     pub leader: LeaderHint,
     /// The entry node, which is asked to pass it on. That may be the leader too.
     pub relay: Option<Address>,
+}
+
+impl Heir {
+    /// Takes in the leader that it names. Says whether it has yet to tell of the next.
+    fn still_waits(&mut self, leader: Option<&LeaderHint>) -> bool {
+        let first = *self.term.get_or_insert(leader.map_or(0, |it| it.term));
+        leader.is_none_or(|it| it.term == first && it.node != self.node)
+    }
 }
 
 impl Route {
@@ -138,9 +148,7 @@ impl Context {
         } else {
             route.named_by.take_if(|(node, _)| node == from);
         }
-        if response.leader.as_ref().is_some_and(|hint| hint.node == *from) {
-            route.heirs.retain(|heir| heir.node != *from);
-        }
+        route.heirs.retain_mut(|heir| heir.node != *from || heir.still_waits(response.leader.as_ref()));
         let changed = leads.is_some() && !is_same;
         if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
             self.doubt_map();
@@ -237,7 +245,9 @@ impl Context {
         self.limits.silence.max(self.crowd.turn(&self.limits))
     }
 
-    /// Asks each follower to say so if it comes to lead, unless it has been asked within `memory`, or before it fell silent.
+    /// Asks each follower to name the next leader, unless it has been asked within `memory`, or before it fell silent.
+    ///
+    /// A crowd asks only as many as may fail with the leader, and one more. So the followers share the telling.
     pub(super) fn ask_heirs(&mut self, shard: ShardId, memory: Duration) {
         let (mut nodes, mut heirs) = (self.replicas(shard), std::mem::take(&mut self.route(shard).heirs));
         heirs.retain(|it| {
@@ -245,15 +255,31 @@ impl Context {
                 && it.connection == self.nodes.connection(&it.node)
                 && (self.now - it.asked_at < memory || self.nodes.is_doubted(&it.node))
         });
-        let leader = self.route(shard).leader.as_ref().map(|it| it.node.clone());
+        let (leader, enough) = (self.route(shard).leader.as_ref().map(|it| it.node.clone()), nodes.len() / 2);
+        heirs.retain(|it| Some(&it.node) != leader.as_ref());
         nodes.retain(|node| {
             Some(node) != leader.as_ref()
                 && self.nodes.failure(node).is_none()
                 && heirs.iter().all(|it| it.node != *node)
         });
+        if self.crowd.is_large(&self.limits) && !nodes.is_empty() {
+            // The same for all shards, so that the questions share a packet, and another in the next period.
+            let period = (self.now - Time::default()).div_duration_f64(self.crowd.period(&self.limits));
+            let first = (self.salt as usize).wrapping_add(period as usize) % nodes.len();
+            nodes.sort_unstable();
+            nodes.rotate_left(first);
+            nodes.sort_by_key(|node| self.nodes.is_awaited(node));
+            let standing = heirs.iter().filter(|it| !self.nodes.is_doubted(&it.node)).count();
+            nodes.truncate(enough.saturating_sub(standing));
+        }
         for node in nodes {
             self.enquire(&node, shard);
-            heirs.push(Heir { connection: self.nodes.connection(&node), node, asked_at: self.now });
+            heirs.push(Heir {
+                connection: self.nodes.connection(&node),
+                node,
+                asked_at: self.now,
+                term: None,
+            });
         }
         self.route(shard).heirs = heirs;
     }
@@ -273,7 +299,9 @@ impl Context {
         let is_overdue = now - since >= 2 * self.limits.push_late;
         // Among few clients it keeps asking anyway, at a pace that it sets for each node.
         if self.crowd.is_large(&self.limits) || now - since >= self.limits.resend {
-            self.ask_heirs(shard, self.longest_pause().max(self.crowd.turn(&self.limits)));
+            let is_crowd = self.crowd.is_large(&self.limits);
+            let period = self.crowd.period(&self.limits).max(self.limits.resend);
+            self.ask_heirs(shard, if is_crowd { period } else { self.longest_pause() });
         }
         let mut others = self.replicas(shard);
         others.retain(|node| {

@@ -41,6 +41,9 @@ const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 const SHORT_TURN_PARTS: usize = 4;
 /// A push outwaits its timeout for at most so many [turns](super::crowd::Crowd::turn), since a line may also stand still.
 const MAX_AWAITED_TURNS: u32 = 4;
+/// In one wait, the followers are asked who leads at most so often, each time after so many times as long.
+const MAX_ENQUIRIES: u32 = 4;
+const ENQUIRY_BACKOFF: u32 = 3;
 
 #[derive(Clone)]
 pub(super) struct Part {
@@ -106,9 +109,9 @@ pub(super) struct Window {
     waiting_since: Time,
     /// What has been done about that wait.
     has_probed: bool,
-    has_asked_heirs: bool,
-    /// The last part to be answered waited for as long as an election takes, so another such wait suggests none.
-    was_late: bool,
+    enquiries: u32,
+    /// For how long the last part to be answered was the oldest.
+    last_wait: Duration,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
@@ -192,8 +195,8 @@ impl Window {
             pace: Pace::default(),
             waiting_since: Time::default(),
             has_probed: false,
-            has_asked_heirs: false,
-            was_late: false,
+            enquiries: 0,
+            last_wait: Duration::ZERO,
             is_slow: false,
             busy_since: None,
             attempt: 0,
@@ -249,11 +252,20 @@ impl Window {
 
     /// See [`super::pace`].
     pub(super) fn is_ahead_of_shard(&mut self, cx: &Context) -> bool {
+        let mut awaits_credit = self.busy_since.is_some();
         if let Some(flight) = self.flight_in_reach(cx) {
-            let queue_time = flight.overdue.queue_time(cx.nodes.heard_at(flight.way.first_stop()));
+            let heard_at = cx.nodes.heard_at(flight.way.first_stop());
+            let queue_time = flight.overdue.queue_time(heard_at);
+            // At that pace, a whole window would outlast the target.
+            let is_slow = heard_at >= self.waiting_since + cx.limits.push_target / 16;
+            awaits_credit |= is_slow && self.lacks_credit(cx);
             self.pace.note_queue(cx.now, queue_time, cx.limits.push_target);
         }
-        self.pace.holds_back(self.parts.len())
+        self.pace.holds_back(self.parts.len(), awaits_credit)
+    }
+
+    fn lacks_credit(&self, cx: &Context) -> bool {
+        self.bytes > self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes)
     }
 
     /// The attempt, unless the node that has it is silent.
@@ -277,11 +289,16 @@ impl Window {
         self.parts.iter().find(|part| !part.is_filler()).map(|part| part.call)
     }
 
+    /// Call it before a push is added, of whose parts so many go to this shard's leader.
+    pub(super) fn expire_credit(&mut self, cx: &Context, sharers: usize) {
+        if self.parts.is_empty() && cx.now - self.waiting_since > cx.limits.credit_lifetime {
+            let bytes = self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes);
+            self.credit_bytes = Some(bytes.min(cx.crowd.idle_credit_bytes(&cx.limits) / sharers));
+        }
+    }
+
     pub(super) fn add(&mut self, cx: &mut Context, part: Part) {
         if self.parts.is_empty() {
-            if cx.now - self.waiting_since > cx.limits.credit_lifetime {
-                self.limit_credit(cx.crowd.idle_credit_bytes(&cx.limits));
-            }
             self.waiting_since = cx.now;
         }
         self.bytes += part.cost_bytes();
@@ -318,14 +335,26 @@ impl Window {
         Some(self.watch_for_election(cx).map_or(next, |at| at.min(next)))
     }
 
-    /// Has the heirs speak up once an election could be over. Returns when that is, unless it has been done.
+    /// Has a follower speak up once an election could be over. Returns when to ask next, if at all.
+    ///
+    /// After a part that waited as long, another such wait suggests no election, and a question that stands is enough. Otherwise a
+    /// crowd asks again at ever longer times, since the news may not come: nodes of release 0.4.0 send none.
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
-        let ask_at = self.waiting_since + cx.limits.resend / 2;
-        if cx.now >= ask_at && !std::mem::replace(&mut self.has_asked_heirs, true) {
-            // An heir tells those first who have asked last.
-            cx.ask_heirs(self.shard, if self.was_late { Duration::MAX } else { cx.longest_pause() });
+        let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
+        let is_usual = self.last_wait >= election;
+        let ask_at = self.waiting_since
+            + match self.enquiries {
+                0 => election,
+                times if is_usual || times == MAX_ENQUIRIES || !cx.crowd.is_large(&cx.limits) => return None,
+                times => period.max(2 * election) * ENQUIRY_BACKOFF.pow(times - 1),
+            };
+        if cx.now < ask_at {
+            return Some(ask_at);
         }
-        (!self.has_asked_heirs).then_some(ask_at)
+        // A follower tells those first who have asked last.
+        cx.ask_heirs(self.shard, if is_usual { Duration::MAX } else { election });
+        self.enquiries += 1;
+        self.watch_for_election(cx)
     }
 
     /// Finds out whether the node that has the oldest part still runs, and still has it. Returns when to look again.
@@ -393,8 +422,11 @@ impl Window {
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
                 let credit_bytes = self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes);
-                // Behind a part that is overdue, others would only fill the log of a leader that has stalled.
-                let is_moving = self.failures == 0 && cx.now - self.waiting_since < cx.limits.resend;
+                // Behind a part that is overdue, others would only fill the log of a leader that has stalled. And
+                // where one part has taken that long, a batch would outlast the followers' patience with their leader.
+                let is_moving = self.failures == 0
+                    && cx.now - self.waiting_since < cx.limits.resend
+                    && self.last_wait < 2 * cx.limits.outage;
                 let limit_bytes = if is_moving { cx.limits.in_flight_bytes } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0
@@ -525,7 +557,7 @@ impl Window {
             flight.overdue.hear(cx, number, wait);
             self.pace.note_queue(cx.now, wait, cx.limits.push_target);
             // The followers may know what holds the push up, and a call that times out should say so.
-            if self.has_asked_heirs && !cx.crowd.is_large(&cx.limits) {
+            if self.enquiries > 0 && !cx.crowd.is_large(&cx.limits) {
                 cx.ask_heirs(self.shard, 2 * cx.limits.outage);
             }
             cx.wake(Task::Window(self.shard));
@@ -643,7 +675,7 @@ impl Window {
         if self.failures > 1 {
             cx.note_recovery();
         }
-        (self.was_late, self.has_probed) = (std::mem::take(&mut self.has_asked_heirs), false);
+        (self.last_wait, self.enquiries, self.has_probed) = (cx.now - self.waiting_since, 0, false);
         (self.waiting_since, self.failures, self.busy_since) = (cx.now, 0, None);
         self.flight.iter_mut().for_each(|flight| flight.is_repeat = false);
         self.wait_anew(cx);

@@ -45,6 +45,8 @@ pub(crate) struct Env {
     pub(crate) replicas: usize,
     /// Those that are connected, and may push.
     pub(crate) clients: u32,
+    /// The node grants no more [offers](crate::node) until what it has granted reaches its logs.
+    pub(crate) is_grant_window_full: bool,
     pub(crate) arrivals: crate::push::Arrivals,
 }
 
@@ -73,6 +75,7 @@ impl Env {
             saving: false,
             replicas: 0,
             clients: 0,
+            is_grant_window_full: false,
             arrivals: Default::default(),
         }
     }

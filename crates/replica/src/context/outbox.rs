@@ -74,8 +74,8 @@ impl Outbox {
                     self.send(&node, Note::Relayed { process, connection: to.connection.0, response });
                 }
             }
-            Route::Direct | Route::Reader => self.outputs.push(Output::Response(to.connection, response)),
-            Route::EntryNode => {
+            Route::Reader => self.outputs.push(Output::Response(to.connection, response)),
+            Route::Direct | Route::EntryNode => {
                 let send = |response| self.outputs.push(Output::Response(to.connection, response));
                 self.bundles.answer(to.connection, response, send);
             }

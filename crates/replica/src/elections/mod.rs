@@ -109,6 +109,13 @@ impl Elections {
         self.last_leader = Some(leader);
     }
 
+    /// A leader is voted out as slow. If the one before gave way, the work is the likelier cause, and the next needs longer.
+    pub(crate) fn note_slow_leader(&mut self) {
+        if self.patience.doublings() > 0 {
+            self.patience = Patience::new(self.patience.doublings() + 1);
+        }
+    }
+
     /// For the replica's impasses while it leads. It outlasts the term.
     pub(crate) fn patience_mut(&mut self) -> &mut Patience {
         &mut self.patience

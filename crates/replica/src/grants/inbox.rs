@@ -10,7 +10,8 @@
 //! granted pushes, all who have waited for as long must offer again. Those who do keep their places, and the others go at once.
 //!
 //! A saturated node is itself late to read what it has granted. If it took that for dead clients, it would grant more and ask
-//! the whole line again, and so be later still. So its grants hardly age.
+//! the whole line again, and so be later still. So its grants hardly age. Nor do a crowd's while granted pushes keep arriving, as
+//! they do behind a narrow link, unless a much later grant has been used first.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,15 +31,17 @@ const MIN_OFFERS: usize = 16;
 const MIN_CREDIT_BYTES: usize = 4 << 10;
 /// Nor is it worth offering a session's next two pushes, up to this. Their grants would lapse while they wait in the sockets.
 const MAX_PAIR_BYTES: usize = 64 << 10;
-/// Among so many, a client that is slow to use its grant holds up nobody.
-const SEVERAL_GRANTS: usize = 8;
 /// Smaller offers pass a larger one only for this long. At a slow shard, equal bytes would keep it waiting for many rounds.
 const OVERDUE_AFTER: Duration = Duration::from_secs(8);
+/// See [`Inbox::trusts_until`]. It is so many times the delay of that push.
+const TRUSTED_DELAYS: u32 = 8;
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
-/// Grants age so many times more slowly at a saturated node. They lapse in the end, since other shards may be what keeps it busy.
-const SATURATED_SLOWDOWN: u32 = 16;
+/// Grants that are excused age so many times more slowly. They lapse in the end, since other shards may be what keeps the node busy.
+const EXCUSED_SLOWDOWN: u32 = 16;
+/// Waiting pushes count for at most what the shard saves in so many periods, so that one which stalls holds up no other.
+const COUNTED_PERIODS: usize = 8;
 
 /// Who is served in turn. Commands that belong to no session share one turn.
 pub(crate) type Pusher = Option<SessionId>;
@@ -49,6 +52,29 @@ pub(crate) struct InboxBounds {
     pub(crate) bytes: usize,
     /// How long room is kept for a push that has been granted.
     pub(crate) grant_lifetime: Duration,
+    /// So many leaders share what each session may always send unasked.
+    pub(crate) sharers: usize,
+}
+
+/// The granted pushes that are not yet in the log, of one leader or of all on a node.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Commitments {
+    /// Those that have not arrived, and the most sessions that owe them to one leader.
+    pub(crate) awaited_bytes: usize,
+    pub(crate) clients: usize,
+    /// Those that have.
+    pub(crate) waiting_bytes: usize,
+    /// What has lately been saved in one [`crate::Limits::rate_period`].
+    pub(crate) saved_bytes: usize,
+}
+
+impl Commitments {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.awaited_bytes += other.awaited_bytes;
+        self.clients = self.clients.max(other.clients);
+        self.waiting_bytes += other.waiting_bytes;
+        self.saved_bytes += other.saved_bytes;
+    }
 }
 
 pub(crate) struct Offer<A> {
@@ -70,6 +96,7 @@ struct WaitingOffer<A> {
 
 struct Grant {
     bytes: usize,
+    made: Time,
     until: Time,
     promise: Promise,
 }
@@ -90,6 +117,12 @@ pub(crate) struct Inbox<A, R> {
     /// Of those, and of the granted pushes that wait.
     granted_bytes: usize,
     unasked_bytes: usize,
+    /// Whose grants have lately lapsed, and when those were made.
+    lapsed: BTreeMap<SessionId, Time>,
+    /// When a granted push last arrived, in time or not, and when the newest grant was made that has been used.
+    last_use: Option<(Time, Time)>,
+    /// A push has come after its grant had lapsed. So until then, a lapse suggests no dead clients.
+    trusts_until: Time,
     /// A grant has just lapsed, while no granted push was waiting.
     is_starved: bool,
     /// Who has pushed in this period, and how many had in the one before. Their next pushes may be in the sockets.
@@ -107,6 +140,9 @@ impl<A, R> Default for Inbox<A, R> {
             grants,
             granted_bytes: 0,
             unasked_bytes: 0,
+            lapsed: BTreeMap::new(),
+            last_use: None,
+            trusts_until: Time::default(),
             is_starved: false,
             pushers,
             earlier_pushers: 0,
@@ -130,6 +166,13 @@ impl<A: Copy, R> Inbox<A, R> {
         bounds: InboxBounds,
         reserve: &Reserve,
     ) -> bool {
+        let late = pusher.and_then(|session| self.lapsed.remove(&session));
+        if let Some(made) = late {
+            self.trusts_until = self.trusts_until.max(now + OVERDUE_AFTER.min((now - made) * TRUSTED_DELAYS));
+        }
+        if let Some(made) = late.or_else(|| Some(self.grants.get(&pusher?)?.made)) {
+            self.last_use = Some((now, self.last_use.map_or(made, |(_, newest)| made.max(newest))));
+        }
         let granted = pusher.and_then(|session| self.use_grant(session, bytes, reserve));
         let was_granted = granted.is_some();
         let loan = if let Some(loan) = granted {
@@ -212,27 +255,54 @@ impl<A: Copy, R> Inbox<A, R> {
         while self.offers.next().is_some_and(|it| it.is_doubted && now - it.since >= bounds.grant_lifetime) {
             self.offers.pop();
         }
-        let next = &self
-            .offers
-            .next()
-            .filter(|it| !it.is_doubted && self.granted_bytes < bounds.half_bytes())?
-            .offer;
-        let (session, bytes) = (next.tag.session, next.bytes);
+        self.keep_room(now, self.offers.next()?.offer.tag.session, bounds, reserve)?;
+        self.offers.pop().map(|waiting| waiting.offer)
+    }
+
+    /// The session's offer, if there is room for it. Its client's turn has come at another shard.
+    pub(crate) fn grant_to(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        bounds: InboxBounds,
+        reserve: &Reserve,
+    ) -> Option<Offer<A>> {
+        self.keep_room(now, session, bounds, reserve)?;
+        self.offers.pop_only(session).map(|waiting| waiting.offer)
+    }
+
+    fn keep_room(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        bounds: InboxBounds,
+        reserve: &Reserve,
+    ) -> Option<()> {
+        let has_room = self.granted_bytes < bounds.half_bytes();
+        let bytes = self.offers.last_of(session).filter(|it| !it.is_doubted && has_room)?.offer.bytes;
         let promise = reserve.promise(bytes, bounds.half_bytes())?;
         self.granted_bytes += bytes;
-        let earlier =
-            self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, promise });
-        assert!(earlier.is_none(), "an offer ends its session's earlier grant");
-        self.offers.pop().map(|waiting| waiting.offer)
+        let grant = Grant { bytes, made: now, until: now + bounds.grant_lifetime, promise };
+        assert!(self.grants.insert(session, grant).is_none(), "an offer ends its session's earlier grant");
+        self.lapsed.remove(&session);
+        Some(())
     }
 
     pub(crate) fn has_grants(&self) -> bool {
         !self.grants.is_empty()
     }
 
-    /// Whether several granted pushes are still to come, and at least so many bytes.
-    pub(crate) fn awaits(&self, bytes: usize) -> bool {
-        self.grants.len() >= SEVERAL_GRANTS && self.grants.values().map(|it| it.bytes).sum::<usize>() >= bytes
+    /// Of a shard that saves `saved_bytes` in a period. `None` if it has neither those nor offers.
+    pub(crate) fn commitments(&self, saved_bytes: usize) -> Option<Commitments> {
+        let awaited_bytes: usize = self.grants.values().map(|it| it.bytes).sum();
+        let waiting_bytes = (self.granted_bytes - awaited_bytes).min(saved_bytes * COUNTED_PERIODS);
+        let commitments =
+            Commitments { awaited_bytes, clients: self.grants.len(), waiting_bytes, saved_bytes };
+        (self.granted_bytes > 0 || self.offers.askers() > 0).then_some(commitments)
+    }
+
+    pub(crate) fn granted_clients(&self) -> usize {
+        self.grants.len()
     }
 
     /// The request that is next for the log.
@@ -259,15 +329,27 @@ impl<A: Copy, R> Inbox<A, R> {
             self.offers.askers() > 0 || self.granted_bytes + self.unasked_bytes > bounds.half_bytes() / 2;
         let free_bytes = if has_backlog { 0 } else { log_bytes };
         let share_bytes = wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions);
-        let pair_bytes = (2 * push_bytes).clamp(MIN_CREDIT_BYTES, MAX_PAIR_BYTES);
+        let pair_bytes = (2 * push_bytes).min(MAX_PAIR_BYTES / bounds.sharers).max(MIN_CREDIT_BYTES);
         let least_bytes = if self.requests.bytes() > bounds.half_bytes() / 2 { 0 } else { pair_bytes };
         share_bytes.max(least_bytes.min(bounds.half_bytes() / 8)).min(bounds.half_bytes()) as u64
     }
 
     /// The node has had no time to spare for so long.
     pub(crate) fn excuse(&mut self, span: Duration) {
-        let excused = span - span / SATURATED_SLOWDOWN;
-        self.grants.values_mut().for_each(|grant| grant.until = grant.until + excused);
+        self.excuse_since(Time::default(), span);
+    }
+
+    /// For so long, if granted pushes keep arriving. The others are then most likely on the same narrow link.
+    pub(crate) fn excuse_if_receiving(&mut self, now: Time, span: Duration, bounds: InboxBounds) {
+        if let Some((_, newest)) = self.last_use.filter(|(at, _)| now - *at < bounds.grant_lifetime) {
+            let since_start = (newest - Time::default()).saturating_sub(bounds.grant_lifetime);
+            self.excuse_since(Time::default() + since_start, span);
+        }
+    }
+
+    fn excuse_since(&mut self, made: Time, span: Duration) {
+        let excused = span - span / EXCUSED_SLOWDOWN;
+        self.grants.values_mut().filter(|it| it.made >= made).for_each(|it| it.until = it.until + excused);
     }
 
     /// A push that comes after its grant has lapsed counts as unasked.
@@ -277,9 +359,13 @@ impl<A: Copy, R> Inbox<A, R> {
         }
         self.offers.promote(now, OVERDUE_AFTER);
         let kept_bytes: usize = self.grants.values().map(|grant| grant.bytes).sum();
-        let lapsed = self.grants.extract_if(.., |_, grant| now >= grant.until);
-        let lapsed_bytes: usize = lapsed.map(|(_, grant)| grant.bytes).sum();
-        self.is_starved = lapsed_bytes > 0 && kept_bytes == self.granted_bytes;
+        let mut lapsed_bytes = 0;
+        self.lapsed.retain(|_, made| now - *made < OVERDUE_AFTER);
+        for (session, grant) in self.grants.extract_if(.., |_, grant| now >= grant.until) {
+            self.lapsed.insert(session, grant.made);
+            lapsed_bytes += grant.bytes;
+        }
+        self.is_starved = lapsed_bytes > 0 && kept_bytes == self.granted_bytes && now >= self.trusts_until;
         self.granted_bytes -= lapsed_bytes;
     }
 
@@ -313,7 +399,8 @@ impl<A: Copy, R> Inbox<A, R> {
 mod tests {
     use super::*;
 
-    const BOUNDS: InboxBounds = InboxBounds { bytes: 64 << 20, grant_lifetime: Duration::from_millis(500) };
+    const BOUNDS: InboxBounds =
+        InboxBounds { bytes: 64 << 20, grant_lifetime: Duration::from_millis(500), sharers: 1 };
     const PUSH_BYTES: usize = 240_000;
 
     fn session(index: u64) -> SessionId {

@@ -57,6 +57,13 @@ impl<K: Copy + Ord, T> Line<K, T> {
         Some(item)
     }
 
+    /// Serves an asker that has one item, out of its turn.
+    pub(super) fn pop_only(&mut self, asker: K) -> Option<T> {
+        let (_, bytes, _) = self.items.get(self.tails.get(&asker)?)?;
+        self.clock += (bytes / self.askers()) as u128;
+        self.take_only(asker)
+    }
+
     /// For an asker that has one item.
     pub(super) fn take_only(&mut self, asker: K) -> Option<T> {
         let place = self.tails.remove(&asker)?;

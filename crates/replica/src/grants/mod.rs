@@ -15,7 +15,7 @@ mod stopwatch;
 mod stragglers;
 
 pub(crate) use self::followers::Followers;
-pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
+pub(crate) use self::inbox::{Commitments, Inbox, InboxBounds, Offer, Pusher};
 pub(crate) use self::log_pace::{LogPace, Throttle, group_rate};
 pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};

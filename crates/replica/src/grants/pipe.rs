@@ -53,7 +53,7 @@ pub(crate) struct Pipe {
 
 impl Pipe {
     pub(crate) fn room_bytes(&self, bounds: PipeBounds) -> usize {
-        let period_bytes = self.confirmed_bytes.max(self.earlier_bytes) as f64;
+        let period_bytes = self.period_bytes() as f64;
         let bytes_in = |time: Duration| period_bytes * time.div_duration_f64(bounds.period).min(1.0);
         // Two at a time, however large they are, so that one travels while the other is worked on.
         let usual_bytes =
@@ -61,6 +61,11 @@ impl Pipe {
         let far_bytes =
             bytes_in(self.round_trip.mul_f64(if self.periods == 0 { DRAINING_GAIN } else { GAIN }));
         ((usual_bytes.max(far_bytes) / bounds.excess) as usize).min(bounds.max_bytes).max(1)
+    }
+
+    /// What has lately been confirmed in one period.
+    pub(crate) fn period_bytes(&self) -> usize {
+        self.confirmed_bytes.max(self.earlier_bytes)
     }
 
     /// The size of what comes next does not count, so nothing is too large.

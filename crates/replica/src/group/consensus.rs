@@ -361,6 +361,7 @@ impl Replica {
         }
         if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
             cx.cover("slow leader voted out");
+            self.elections.note_slow_leader();
             self.drop_leader(cx, complaint.leader, complaint.term);
         }
     }

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{
     Address, Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Impasse, Member, Membership,
-    Progress, PushTag, ReplicaId, ShardId, SignedClaim,
+    Progress, PushTag, ReplicaId, SessionId, ShardId, SignedClaim,
 };
 
 use super::Replica;
 use crate::asker::Asker;
 use crate::consensus::Voters;
 use crate::context::Context;
+use crate::grants::Commitments;
 use crate::leader::{Admission, Leader, Trial, Vetted, heir_with_newer_map, steering};
 use crate::memory::Allotment;
 use crate::push::{Attempt, Proposal};
@@ -67,7 +68,7 @@ impl Replica {
         {
             self.log_or_decline(cx, admission);
         }
-        self.answer_offers(cx);
+        self.doubt_offers(cx);
         self.leader.as_ref().is_some_and(Leader::awaits_memory)
     }
 
@@ -89,19 +90,33 @@ impl Replica {
         }
     }
 
-    fn answer_offers(&mut self, cx: &mut Context) {
+    fn doubt_offers(&mut self, cx: &mut Context) {
         let Some(leader) = &mut self.leader else { return };
         for asker in leader.doubt_offers(cx) {
             cx.cover("an offer is asked for again");
             self.respond(cx, asker, Ok(Answer::OfferAgain));
         }
-        while let Some(leader) = &mut self.leader
-            && let Some((asker, grant)) =
-                leader.grant_next(view!(self, cx), &cx.buffers.push_reserve, cx.delays.own().is_saturated)
-        {
-            cx.cover("an offer is granted");
-            self.respond(cx, asker, Ok(grant));
+    }
+
+    /// See [`Leader::commitments`].
+    pub(crate) fn commitments(&self) -> Option<Commitments> {
+        self.leader.as_ref()?.commitments()
+    }
+
+    /// Grants the session's offer, or else the next, if there is room for it.
+    pub(crate) fn grant_offer(
+        &mut self,
+        cx: &mut Context,
+        session: Option<SessionId>,
+    ) -> Option<(Asker, Commitments)> {
+        let (true, Some(leader)) = (self.is_in_office(), &mut self.leader) else { return None };
+        let (asker, grant, commitment) = leader.grant(view!(self, cx), &cx.buffers.push_reserve, session)?;
+        cx.cover("an offer is granted");
+        if session.is_some() {
+            cx.cover("an offer is granted with another of its client");
         }
+        self.respond(cx, asker, Ok(grant));
+        Some((asker, commitment))
     }
 
     /// Whether something waits to be admitted that now could be.

@@ -227,7 +227,7 @@ impl Replica {
         cx.respond_with_claim(to, self.leader_for_clients(cx), map_claim, result);
     }
 
-    fn leader_for_clients(&self, cx: &Context) -> Option<LeaderHint> {
+    pub(crate) fn leader_for_clients(&self, cx: &Context) -> Option<LeaderHint> {
         self.view(cx).leader_hint().filter(|_| !self.detours.cannot_relay(view!(self, cx), &cx.links))
     }
 

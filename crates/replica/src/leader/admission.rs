@@ -2,8 +2,8 @@
 
 use embedps_protocol::peer::LogRate;
 use embedps_protocol::{
-    Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, Refusal, ReplicaId, ShardId,
-    SplitStep, Team, Time,
+    Answer, Change, Command, CutStep, Decline, Entry, Level, Member, PushTag, Refusal, ReplicaId, SessionId,
+    ShardId, SplitStep, Team, Time,
 };
 use embedps_table::{Sweep, Table, TableId, TableSet, Usage};
 
@@ -13,19 +13,13 @@ use super::room::{Fit, Next};
 use super::vetting::{Push, Vetted};
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::context::{Env, Outbox};
-use crate::grants::{Offer, group_rate};
+use crate::grants::{Commitments, Offer, group_rate};
 use crate::link::Links;
 use crate::machine::Machine;
 use crate::memory::Memory;
 use crate::push::{Aging, Attempt, Grant, Pending, Proposal, Standing};
 use crate::reserve::Reserve;
 use crate::view::View;
-
-/// A saturated node awaits so many times [`crate::Limits::working_push_bytes`] of granted pushes: some ten milliseconds of work.
-const AWAITED_FACTOR: usize = 4;
-
-/// That is for each so many of its replicas, of which it leads about one.
-const REPLICAS_PER_SHARE: usize = 4;
 
 /// A request has left the line.
 pub(crate) struct Admission {
@@ -97,29 +91,36 @@ impl Leader {
         askers
     }
 
-    /// The next offer that there is room for, and its answer.
-    ///
-    /// A node that `is_saturated` asks for little more than it is about to read. The rest would only lie in its sockets,
-    /// ahead of those clients' pulls, which would then be sent again elsewhere.
-    pub(crate) fn grant_next(
+    /// See [`crate::grants::Inbox::commitments`].
+    pub(crate) fn commitments(&self) -> Option<Commitments> {
+        self.inbox.commitments(self.majority.period_bytes())
+    }
+
+    /// The answer to the session's offer, or else to the next, if there is room for it.
+    pub(crate) fn grant(
         &mut self,
         view: &View,
         reserve: &Reserve,
-        is_saturated: bool,
-    ) -> Option<(Asker, Answer)> {
-        let enough_bytes = view.env.limits.working_push_bytes * view.env.threads_per_shard() * AWAITED_FACTOR;
-        // A node with more shards has no more time to read.
-        let enough_bytes = enough_bytes / view.env.replicas.div_ceil(REPLICAS_PER_SHARE).max(1);
-        if view.is_log_full() || (is_saturated && self.inbox.awaits(enough_bytes)) {
-            return None;
-        }
-        let offer = self.inbox.grant(view.env.now, inbox_bounds(view.env), reserve)?;
+        session: Option<SessionId>,
+    ) -> Option<(Asker, Answer, Commitments)> {
+        let (now, bounds) = (view.env.now, inbox_bounds(view.env));
+        let offer = match session {
+            _ if view.is_log_full() => None,
+            Some(session) => self.inbox.grant_to(now, session, bounds, reserve),
+            None => self.inbox.grant(now, bounds, reserve),
+        }?;
         self.aging.granted(
             view.env.now,
             offer.tag.session,
             Grant::new(view.env.now, offer.asker, offer.bytes),
         );
-        Some((offer.asker, Answer::Granted { credit_bytes: self.standing_grant(view, offer.bytes) }))
+        let clients = self.inbox.granted_clients();
+        let commitment = Commitments { awaited_bytes: offer.bytes, clients, ..Commitments::default() };
+        Some((
+            offer.asker,
+            Answer::Granted { credit_bytes: self.standing_grant(view, offer.bytes) },
+            commitment,
+        ))
     }
 
     pub(super) fn standing_grant(&mut self, view: &View, push_bytes: usize) -> u64 {

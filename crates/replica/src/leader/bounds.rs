@@ -14,6 +14,8 @@ const LONG_SYNC_TICKS: u32 = 8;
 pub(super) const TURNS_PER_ENTRY: u32 = 2;
 /// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
 const WORKING_REPLICAS: usize = 8;
+/// A node leads about one of so many replicas, if the catalog's is among them.
+const REPLICAS_PER_LEAD: usize = 4;
 
 /// A leader has one share of its node's queues: half for what waits, and half for what is in the log.
 fn half_share(env: &Env, at_most_bytes: usize) -> usize {
@@ -24,6 +26,7 @@ pub(super) fn inbox_bounds(env: &Env) -> InboxBounds {
     InboxBounds {
         bytes: half_share(env, env.limits.pending_push_bytes),
         grant_lifetime: env.limits.grant_lifetime,
+        sharers: env.crowd_time().map_or(1, |_| env.replicas.div_ceil(REPLICAS_PER_LEAD).max(1)),
     }
 }
 

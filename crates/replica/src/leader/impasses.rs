@@ -90,7 +90,8 @@ impl Leader {
         }
         if index > view.log().last().index && is_in_office && !self.has_requests() {
             // Any other leader would wait as long for the pushes that it has granted.
-            if self.inbox.has_grants() && voters.is_saturated(view.meta.id) {
+            if view.env.is_grant_window_full || (self.inbox.has_grants() && voters.is_saturated(view.meta.id))
+            {
                 return None;
             }
             // Only offers can be left. They take turns at the reserve with those of the node's other shards.

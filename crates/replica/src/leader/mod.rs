@@ -177,6 +177,8 @@ impl Leader {
         let passed = env.now - std::mem::replace(&mut self.last_tick, env.now);
         if is_saturated {
             self.inbox.excuse(passed);
+        } else if env.crowd_time().is_some() {
+            self.inbox.excuse_if_receiving(env.now, passed, bounds::inbox_bounds(env));
         }
         self.inbox.tick(env.now, 2 * env.limits.rate_period);
         self.vetting.tick(env);

@@ -76,19 +76,6 @@ fn a_push_that_queued_through_a_split_is_declined_and_keeps_its_sequence_number(
 }
 
 #[test]
-fn a_saturated_node_awaits_few_large_pushes_but_many_small_ones() {
-    let granted = |bytes, is_saturated| {
-        let ((mut scene, mut leader, _), reserve) = (elected(), Reserve::new(0));
-        let (view, ..) = scene.parts();
-        for index in 0..30 {
-            leader.take_offer(&view, ASKER, tag(SessionId { index, key: 0 }, 0), bytes).unwrap();
-        }
-        std::iter::from_fn(|| leader.grant_next(&view, &reserve, is_saturated)).count()
-    };
-    assert_eq!([granted(1 << 20, false), granted(1 << 20, true), granted(100_000, true)], [30, 8, 30]);
-}
-
-#[test]
 fn an_applied_push_is_answered_only_once_a_majority_know_that_it_is_committed() {
     let (mut scene, mut leader, session) = elected();
     submit(&mut scene, &mut leader, tag(session, 0), deletion());

@@ -13,6 +13,7 @@ mod inspection;
 mod lobby;
 mod log_bound;
 mod maps;
+mod offers;
 mod orders;
 mod polling;
 mod relay;
@@ -40,6 +41,7 @@ use self::hold_ups::HoldUps;
 use self::maps::Maps;
 #[cfg(test)]
 pub(crate) use self::maps::tests::map_with;
+use self::offers::Offers;
 use self::remains::Remains;
 use self::reports::Reports;
 use self::roll_call::RollCall;
@@ -89,6 +91,7 @@ pub struct Node {
     discovery: Discovery,
     enquirers: Enquirers,
     gathering: Gathering,
+    offers: Offers,
     hold_ups: HoldUps,
     maps: Maps,
     reports: Reports,
@@ -153,6 +156,7 @@ impl Node {
             remains: Remains::new(found.traces),
             enquirers: Enquirers::default(),
             gathering: Gathering::default(),
+            offers: Offers::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),

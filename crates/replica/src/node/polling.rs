@@ -68,6 +68,7 @@ impl Node {
                 self.handle_note(&sender, note);
             }
         }
+        self.grant_offers();
         self.cx.links.post(self.cx.out.notes.drain(..));
     }
 

@@ -8,6 +8,7 @@ use embedps_protocol::{
 };
 
 use super::Node;
+use super::enquirers::Question;
 use crate::asker::{Asker, Route};
 use crate::group::Replica;
 use crate::push::Proposal;
@@ -46,6 +47,7 @@ impl Node {
     /// A client's connection has ended. Its arrivals are forgotten only later, since its client has a while to come back.
     pub fn note_closed(&mut self, now: Time, connection: ConnectionId) {
         self.enquirers.forget(connection);
+        self.offers.forget(connection);
         self.cx.env.arrivals.retain(|_, at| now < *at + crate::push::RETRY_PATIENCE);
     }
 
@@ -65,10 +67,16 @@ impl Node {
     ) {
         self.set_time(now);
         let asker = Asker { connection: from, id: request.id, route, epoch: request.epoch, team };
-        if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
-            let released = self.cx.out.bundles.add(now, from, request.id);
-            self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
-        }
+        let released = match request.op {
+            Op::Push { .. } | Op::OpenSession { .. } if request.relay => {
+                self.cx.out.bundles.add(now, from, request.id)
+            }
+            Op::Push { .. } if self.cx.crowd_time().is_some() && self.cx.delays.own().is_saturated => {
+                self.cx.out.bundles.add_direct(now, from, request.id)
+            }
+            _ => Vec::new(),
+        };
+        self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
         if let Op::Recover(order) = &request.op {
             self.join_on_order(order);
         }
@@ -176,11 +184,15 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
             Op::Offer { shard, tag, bytes } => {
+                if self.replicas.get(&shard).is_some_and(Replica::is_leader) {
+                    self.offers.note(asker, shard, tag.session);
+                }
                 return self.hand_to(shard, |replica, cx| replica.handle_offer(cx, asker, tag, bytes));
             }
             Op::FindLeader { shard } => {
-                if self.replicas.get(&shard).is_some_and(|replica| !replica.is_leader()) {
-                    self.enquirers.remember(asker.connection, shard, asker.id);
+                if let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_leader()) {
+                    let term = replica.leader_for_clients(&self.cx).map(|leader| leader.term);
+                    self.enquirers.remember(asker.connection, Question { shard, id: asker.id, term });
                 }
                 return self.hand_to(shard, |replica, cx| replica.handle_enquiry(cx, asker));
             }
@@ -336,8 +348,14 @@ impl Node {
 
     /// At each tick. See [`super::enquirers`].
     pub(super) fn tell_of_new_leads(&mut self) {
-        let led = self.replicas.iter().filter(|(_, replica)| replica.is_leader()).map(|(shard, _)| *shard);
-        for (connection, shard, id) in self.enquirers.tick(led.collect()) {
+        if self.enquirers.is_empty() {
+            return;
+        }
+        let terms = self
+            .replicas
+            .iter()
+            .filter_map(|(shard, it)| Some((*shard, it.leader_for_clients(&self.cx)?.term)));
+        for (connection, Question { shard, id, .. }) in self.enquirers.tick(terms.collect()) {
             self.cx.cover("a new leader tells a client");
             let asker =
                 Asker { connection, id, route: Route::Direct, epoch: Epoch::NONE, team: Team::UNCONFINED };

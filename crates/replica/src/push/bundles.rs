@@ -2,6 +2,8 @@
 //!
 //! Their leaders answer at different times, and the client's push is saved only with the last. Each earlier answer would
 //! cost both machines a packet, and TCP's acknowledgement another. On a large cluster that was a third of a worker's.
+//!
+//! A node that a crowd saturates does the same for the parts that it leads itself, and waits longer for the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +14,8 @@ use crate::ConnectionId;
 
 /// Further pushes begin another bundle.
 const MAX_PUSHES: usize = 64;
+/// The shards of a saturated node answer so many times further apart.
+const SATURATED_FACTOR: u32 = 10;
 
 pub(crate) struct Bundles {
     /// Pushes that arrive within this time of the first were sent with it.
@@ -24,6 +28,7 @@ pub(crate) struct Bundles {
 
 struct Bundle {
     began: Time,
+    ends: Time,
     unanswered: Vec<u64>,
     held: Vec<Response>,
 }
@@ -35,7 +40,16 @@ impl Bundles {
 
     /// Takes in the ID of a push. Returns the answers that are held no longer.
     pub(crate) fn add(&mut self, now: Time, client: ConnectionId, id: u64) -> Vec<Response> {
-        let new = || Bundle { began: now, unanswered: Vec::new(), held: Vec::new() };
+        self.add_for(now, (client, id), self.patience)
+    }
+
+    /// As [`Self::add`], for a push that a saturated node has been sent as its leader.
+    pub(crate) fn add_direct(&mut self, now: Time, client: ConnectionId, id: u64) -> Vec<Response> {
+        self.add_for(now, (client, id), self.patience * SATURATED_FACTOR)
+    }
+
+    fn add_for(&mut self, now: Time, (client, id): (ConnectionId, u64), patience: Duration) -> Vec<Response> {
+        let new = || Bundle { began: now, ends: now + patience, unanswered: Vec::new(), held: Vec::new() };
         let bundle = self.open.entry(client).or_insert_with(new);
         let belongs =
             now - bundle.began <= self.span && bundle.held.is_empty() && bundle.unanswered.len() < MAX_PUSHES;
@@ -66,8 +80,7 @@ impl Bundles {
 
     /// Ends the bundles that a relay or a leader has kept waiting, and returns what they held.
     pub(crate) fn tick(&mut self, now: Time) -> impl Iterator<Item = (ConnectionId, Response)> {
-        let patience = self.patience;
-        let overdue = self.open.extract_if(.., move |_, bundle| now - bundle.began >= patience);
+        let overdue = self.open.extract_if(.., move |_, bundle| now >= bundle.ends);
         overdue.flat_map(|(client, bundle)| bundle.held.into_iter().map(move |response| (client, response)))
     }
 }

@@ -68,6 +68,48 @@ fn a_saturated_leader_does_not_take_its_own_lateness_for_dead_workers() {
     });
 }
 
+/// Each push takes longer to arrive than a grant lasts, and the leader has room for half of the workers.
+#[test]
+fn a_leader_does_not_take_a_narrow_link_at_the_workers_for_dead_workers() {
+    let stage = |plan: &mut Plan| {
+        crowd(plan);
+        (plan.settings.shards, plan.workload.step, plan.workload.heavy_workers) = (1, ms(500), WORKERS);
+        (plan.limits.pending_push_bytes, plan.limits.grant_lifetime) = (160 << 10, ms(500));
+    };
+    tell(stage, |world| {
+        world.narrow_workers(30e3);
+        world.run_for(ms(10_000));
+        let since = world.now();
+        let doubts = count(world, "an offer is asked for again", |world| world.run_for(ms(20_000)));
+        let saved = saved(world, since);
+        assert!(saved > 50 && doubts < saved / 20, "{doubts} offers are repeated for {saved} parts");
+        world.narrow_workers(f64::INFINITY);
+    });
+}
+
+/// No push of theirs has been late before, and they pull too seldom to hear of the election that way.
+#[test]
+fn workers_that_have_never_asked_who_leads_hear_of_the_heir_within_a_second() {
+    for fault in [World::pause, World::crash, World::power_off] {
+        let stage = |plan: &mut Plan| {
+            crowd(plan);
+            plan.settings.shards = 1;
+        };
+        tell(stage, |world| {
+            world.run_for(ms(2000));
+            world.set_step(ms(10_000));
+            world.run_for(ms(10_000));
+            let ([leader, ..], since) = (cast(world), world.now());
+            fault(world, leader);
+            world.step_together();
+            world.run_for(ms(1000));
+            let saved = (0..WORKERS).filter(|worker| !world.acknowledgements(*worker, since).is_empty());
+            assert_eq!(saved.count(), WORKERS);
+            world.set_step(ms(100));
+        });
+    }
+}
+
 #[test]
 fn a_crowd_hears_of_the_heir_to_a_paused_or_dead_leader_within_a_second() {
     for fault in [World::pause, World::crash, World::power_off] {

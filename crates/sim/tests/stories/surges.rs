@@ -69,19 +69,13 @@ fn a_cluster_recovers_from_a_tenfold_surge() {
     tell(half_busy, assert_recovers_from_a_surge);
 }
 
-/// Open bug: Probes can keep a node with very little CPU from recovering after a surge.
 #[test]
-#[should_panic(expected = "the cluster has not recovered")]
 fn a_cluster_recovers_from_a_surge_though_probes_alone_could_fill_its_cpus() {
-    // It shows with about one seed in fifty.
-    for seed in 0..400 {
-        let mut plan = Plan::calm(seed);
-        half_busy(&mut plan);
+    let stage = |plan: &mut Plan| {
+        half_busy(plan);
         plan.client_limits.probe_spacing = embedps_client::Limits::default().probe_spacing;
-        let world = &mut World::found(plan);
-        world.run_for(ms(1000));
-        assert_recovers_from_a_surge(world);
-    }
+    };
+    tell(stage, assert_recovers_from_a_surge);
 }
 
 #[test]

@@ -91,18 +91,24 @@ fn thousands_of_clients_together_probe_a_node_at_a_bounded_rate_even_if_it_tells
 }
 
 #[test]
-fn a_push_that_waits_its_turn_in_a_crowd_costs_one_question_to_each_follower() {
+fn a_push_that_waits_its_turn_in_a_crowd_costs_three_questions_and_the_next_ones_none() {
     let mut story = Story::new(1, Limits::default());
     story.clients = 3000;
     story.push(&[0], Skip::Nothing).unwrap();
     let [open] = story.expect();
     story.reply(&open, super::pushes::session(&open, 1));
     story.running.clear();
-    for questions in [vec!["b", "c"], vec![], vec![]] {
-        story.wait_ms(29_000);
-        let asked = std::mem::take(&mut story.swallowed);
-        assert_eq!(Vec::from_iter(asked.iter().map(|(node, _)| node.as_str())), questions);
-        asked.iter().for_each(|sent| story.reply(sent, Ok(Answer::Done)));
+    for questions in [vec![0, 5, 17], vec![], vec![]] {
+        let mut asked_in = Vec::new();
+        for second in 0..29 {
+            story.wait_ms(if second == 0 { 999 } else { 1000 });
+            for sent in std::mem::take(&mut story.swallowed) {
+                assert_ne!(sent.0, "a".into());
+                story.reply(&sent, Ok(Answer::Done));
+                asked_in.push(second);
+            }
+        }
+        assert_eq!(asked_in, questions);
         let [push] = story.expect();
         // Any answer shows that the leader runs, and so that the push waits in its line.
         story.reply(&open, super::pushes::session(&open, 1));

@@ -53,9 +53,9 @@ fn the_heirs_to_all_shards_of_a_dead_node_are_found_as_soon_as_they_are_elected(
 }
 
 #[test]
-fn heirs_that_do_not_say_so_are_found_in_one_turn() {
+fn heirs_that_do_not_say_so_are_found_in_one_period() {
     let took_ms = fail_over_ms(32, false, |_| true);
-    assert!(took_ms <= TURN_MS + SLACK_MS, "{took_ms} ms");
+    assert!(took_ms <= PERIOD_MS + SLACK_MS, "{took_ms} ms");
 }
 
 #[test]

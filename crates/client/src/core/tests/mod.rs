@@ -140,11 +140,14 @@ impl Story {
         self.settle();
     }
 
-    /// The heir comes to lead the shard, and says so if it has been asked. Nodes of release 0.4.0 do not.
+    /// The heir comes to lead the shard, and each follower that has been asked says so. Nodes of release 0.4.0 do not.
     fn elect(&mut self, shard: u32, heir: &LeaderHint) {
         let usual = std::mem::replace(&mut self.leader, heir.clone());
-        if let Some(request) = self.enquiries.remove(&(heir.node.clone(), ShardId(shard))) {
-            self.reply(&(heir.node.clone(), request), Ok(Answer::Done));
+        for node in NODES.map(Address::from).into_iter().filter(|node| *node != usual.node || usual == *heir)
+        {
+            if let Some(request) = self.enquiries.remove(&(node.clone(), ShardId(shard))) {
+                self.reply(&(node, request), Ok(Answer::Done));
+            }
         }
         self.leader = usual;
     }

@@ -19,7 +19,7 @@ A stress test of splits found four outages, each from a check that priced a shar
 - **A split is played through** to its last child, by the function that places real children, with memory, disks and the room for writers (`placement/forecast.rs`). The refusal says about how many shards fit.
 - **The nodes announce what the map does not know:** the larger tables' rows, the size of the state, and the room that writers and connected clients need. That field is of level 3.
   The catalog's leader hears its own node without the codec, and every shard has all writers, so level 2 needs no second mechanism. A leader without a shard's replica prices by the map alone there.
-- **A running split is priced again** every few seconds and at each change of the tables. If the rest does not fit, it pauses, and stops once no memory is being freed.
+- **A running split is priced again** before every child, or above 256 shards every few seconds and at each change of the tables. If the rest does not fit, it pauses, and stops once no memory is being freed.
 - **The catalog checks a team's restore** before it puts the tables in place.
 
 ## Options

@@ -188,7 +188,10 @@ def test_a_split_that_the_cluster_outgrows_stops_and_says_why(
     sizes_heard(cluster)
     absent = next(it for it in cluster.nodes[1:] if it != cluster.catalog_leader())
     absent.stop()
-    eventually(lambda: not cluster.status().get("healthy"), "the node to be missed")
+    eventually(
+        lambda: any((it["heard_s"] or 0) > 3 for it in cluster.status().get("nodes", [])),
+        "the catalog to take the node for down",
+    )
     command = [PROGRAM, "split", "--shards", "32"]
     with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as process:
         try:
@@ -198,6 +201,7 @@ def test_a_split_that_the_cluster_outgrows_stops_and_says_why(
                     client.table("more", 64).load(np.ones((200_000, 64)), timeout=PATIENCE_S)
                 elif growth == "table":
                     client.table("more", 16, lifetime=ADMISSION, timeout=PATIENCE_S)
+            sizes_heard(cluster)
             absent.start()
             said = process.communicate(timeout=PATIENCE_S)[1]
         finally:
@@ -208,5 +212,5 @@ def test_a_split_that_the_cluster_outgrows_stops_and_says_why(
         assert (process.returncode, len(status["shards"])) == (0, 32), said
     else:
         assert process.returncode == 1 and "has stopped at" in said and "add nodes" in said, said
-        assert len(status["shards"]) <= 8, "it has gone on filling the nodes"
+        assert len(status["shards"]) == 4, "it has gone on filling the nodes"
         split(cluster, 8)

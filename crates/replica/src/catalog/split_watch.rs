@@ -14,6 +14,8 @@ use crate::context::Env;
 const PATIENCE_IN_SILENCES: u32 = 4;
 /// A node that has freed so much is taken to be freeing more.
 const NOTICED_BYTES: u64 = 256 << 10;
+/// A split into so many shards is priced anew before every child.
+const MAX_QUICK_SHARDS: u32 = 256;
 
 #[derive(Default)]
 pub(super) struct SplitWatch {
@@ -26,7 +28,7 @@ pub(super) struct SplitWatch {
 }
 
 impl SplitWatch {
-    /// A forecast takes time, so a good one holds for a while unless the tables change.
+    /// A long forecast takes time, so a good one holds for a while unless the tables change.
     pub(super) fn verdict(
         &mut self,
         env: &Env,
@@ -36,7 +38,7 @@ impl SplitWatch {
         self.fitted.take_if(|(at, version)| {
             env.now - *at > env.down_after(map.nodes.len()) || *version != map.tables.version
         });
-        if self.fitted.is_none() {
+        if self.fitted.is_none() || map.splitting.wanted_shards <= MAX_QUICK_SHARDS {
             forecast()?;
             self.fitted = Some((env.now, map.tables.version));
         }

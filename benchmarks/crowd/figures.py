@@ -18,6 +18,7 @@ COUNTED = {
     "hedges": "hedges_total",
     "copies": "repeated_pushes_total",
 }
+TOTALLED = ("pulls_total", "declined_pulls_total", "connections", "zero_window_probes", "resent_packets")
 
 Sample = list[dict[str, float]]
 
@@ -58,6 +59,9 @@ class Run:
 
         return next((it - since for it in range(since, self.seconds) if is_calm(it)), None)
 
+    def saved_after_s(self, steps: int) -> int | None:
+        return next((it for it in range(self.seconds + 1) if self.steps("saved", range(it)) >= steps), None)
+
     def serving_after_s(self, since: int) -> int | None:
         stale = [sum(it.get("replicas_not_serving", 0) for it in sample) for sample in self.samples]
         return next((it - since for it in range(since, self.seconds) if not any(stale[it:])), None)
@@ -85,10 +89,24 @@ class Run:
             f"    for each saved part: {', '.join(costs)}"
         )
 
+    def describe_sockets(self) -> str:
+        def most_mb(name: str) -> str:
+            return f"{max(it.get(name, 0) for sample in self.samples for it in sample) / 1e6:.0f} MB"
+
+        unsent, unread = most_mb("unsent_bytes"), most_mb("unread_bytes")
+        counts = [f"{sum(self.growth(it, range(self.seconds))):.0f} {it}" for it in TOTALLED]
+        return (
+            f"the most in a server's sockets: {unsent} unsent, {unread} unread\n"
+            f"    in all: {', '.join(counts)}"
+        )
+
     def misses(self, load: float, judged: range, may_elect: bool) -> list[str]:
         whole = range(self.seconds)
         failed, goodput = self.steps("failed", whole), self.goodput(judged)
-        left_s, elections = self.backlog_s(whole[-1]), sum(self.growth("elections_won_total", whole))
+        elections = sum(self.growth("elections_won_total", whole))
+        # Steps that come in waves leave a backlog most of the time, but it must go between two.
+        comes_in_waves = self.report["job"]["workload"] == "lockstep"
+        left_s = min(map(self.backlog_s, judged[len(judged) // 2 :] if comes_in_waves else whole[-1:]))
         checks = [
             (not self.report["correct"], "a promise is broken, or unchecked"),
             (goodput < MIN_GOODPUT * min(1, load), f"goodput {goodput:.0%}"),

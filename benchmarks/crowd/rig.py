@@ -9,7 +9,7 @@ scenarios
     cut       one server loses all packets for --lasts seconds, as in a zone's outage
     pause     one server is frozen for that long, while its kernel still confirms packets
     kill      one server is killed, and started again after that long
-    burst     half of the workers make their first pull at once, and have no connections or sessions yet
+    burst     all workers start at once: they connect, open their tables, pull, open their sessions and push
     lockstep  all workers' steps are due at once
 
 The servers sleep for what their packets would cost (virtual_core.c), so a run needs about one real core and
@@ -135,16 +135,18 @@ class Rig:
         """Returns once they run, with the time at which the window opens."""
         options = self.options
         period_s = options.workers / self.steps_per_s / options.load
-        settling_s = 0 if options.scenario in ("burst", "lockstep") else SETTLING_S
-        is_lockstep = options.scenario == "lockstep"
-        warmup_ms = 1e3 * settling_s + (0 if is_lockstep else 1e3 * period_s / 2 + 1)
+        # At this pace a shard grants as much as it does when it is calm.
+        primed = f"--prime {options.workers * 10}ms"
+        start, settling_s, skipped_s = {
+            "burst": ("--cold", SETTLING_S, 0.0),
+            "lockstep": (f"{primed} --workload lockstep", 0, 0.0),
+        }.get(options.scenario, (f"{primed} --underway", SETTLING_S, period_s / 2 + 1e-3))
+        warmup_ms = 1e3 * (settling_s + skipped_s)
         line = (
             f"bench --address {self.seeds} --rows {options.rows} --workers {options.workers} --json "
             f"--drop-overdue --ids-per-step {ids_to_draw(options.rows, SERVERS * ROWS_PER_SERVER_AND_STEP)} "
             f"--period {1e3 * period_s:.0f}ms --warmup {warmup_ms:.0f}ms --seconds {options.seconds} "
-            # At this pace a shard grants as much as it does when it is calm.
-            f"{'' if options.scenario == 'burst' else f'--prime {options.workers * 10}ms'} "
-            f"{'--workload lockstep' if is_lockstep else '--underway'}"
+            f"{start}"
         )
         # Each worker's thread would take a huge page. The child inherits this.
         ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
@@ -222,7 +224,13 @@ class Rig:
 def tell(run: Run, options: argparse.Namespace) -> range:
     """Prints the figures, and returns the time whose goodput is judged."""
     print(f"{options.scenario}, load {options.load:.0%}, {options.workers} workers\n{run.timeline()}")
-    if options.scenario in STEADY_SCENARIOS:
+    if options.scenario == "burst":
+        # All first steps are work for so long. Its first half also has the connections.
+        work_s = min(run.seconds, round(options.workers / run.steps_per_s))
+        phases = {"start": range(work_s // 2), "rest": range(work_s // 2, work_s)}
+        print(f"seconds until all first steps are saved: {run.saved_after_s(options.workers)}; ", end="")
+        print(f"at the capacity they take {options.workers / run.steps_per_s:.0f}")
+    elif options.scenario in STEADY_SCENARIOS:
         phases = {"early": range(run.seconds // 3), "late": range(run.seconds // 3, run.seconds)}
     else:
         over = options.after + options.lasts
@@ -232,8 +240,13 @@ def tell(run: Run, options: argparse.Namespace) -> range:
     for name, span in phases.items():
         print(run.describe(name, span))
     servers_mb = max(it.get("resident_bytes", 0) for sample in run.samples for it in sample) / 1e6
+    print(run.describe_sockets())
     print(f"a server's most memory: {servers_mb:.0f} MB; errors: {str(run.report['error_messages'])[:300]}")
-    return range(run.seconds) if options.scenario == "lockstep" else list(phases.values())[-1]
+    if options.scenario == "lockstep":
+        # One period, from the first step that is saved.
+        first = run.saved_after_s(1) or 0
+        return range(first, min(run.seconds, first + round(options.workers / run.steps_per_s / options.load)))
+    return list(phases.values())[-1]
 
 
 def main() -> None:

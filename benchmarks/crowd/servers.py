@@ -37,6 +37,28 @@ def resident_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * PAGE_BYTES
 
 
+def socket_queues(pid: int) -> dict[str, float]:
+    """What lies in all TCP sockets of the process's network namespace."""
+    lines = Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]
+    queues = [[int(it, 16) for it in line.split()[4].split(":")] for line in lines]
+    return {"unsent_bytes": sum(it[0] for it in queues), "unread_bytes": sum(it[1] for it in queues)}
+
+
+def tcp_counters(pid: int) -> dict[str, float]:
+    """Of the process's network namespace."""
+    counters: dict[str, float] = {}
+    for file in ("snmp", "netstat"):
+        lines = [it.split() for it in Path(f"/proc/{pid}/net/{file}").read_text().splitlines()]
+        names, values = (it[1:] for it in lines if it[0].startswith("Tcp"))
+        counters |= zip(names, map(float, values), strict=True)
+    shown = {
+        "connections": "PassiveOpens",
+        "zero_window_probes": "TCPWinProbe",
+        "resent_packets": "RetransSegs",
+    }
+    return {name: counters[field] for name, field in shown.items()}
+
+
 def metrics_of(host: str) -> dict[str, float]:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{host}:7401/metrics", timeout=3) as page:
@@ -60,6 +82,7 @@ class Server:
     def __init__(self, number: int, folder: Path, command: Sequence[str], env: Mapping[str, str]) -> None:
         self.host, self.link, self.log = host_of(number), f"v{number}", folder / f"log{number}"
         self.metrics: dict[str, float] = {}
+        self.queues: dict[str, float] = {}
         core = folder / f"core{number}"
         core.write_bytes(struct.pack("4d", UNCAPPED, PACKET_S, BYTE_S, 0))
         with core.open("r+b") as file:
@@ -107,7 +130,8 @@ class Server:
         shell(f"nft '{rules if is_cut else 'delete table ip cut'}'", self._machine.pid)
 
     def scrape(self) -> None:
-        """Renews `metrics`, unless the server does not answer."""
+        """Renews `queues`, and `metrics` unless the server does not answer."""
+        self.queues = socket_queues(self._machine.pid)
         with contextlib.suppress(OSError):
             self.metrics = metrics_of(self.host)
 
@@ -115,4 +139,5 @@ class Server:
         """Its last metrics, with what only its machine knows."""
         columns = Path(f"/proc/{self._machine.pid}/net/dev").read_text().split("eth0:")[1].split()
         busy_s = struct.unpack_from("d", self._core, 24)[0]
-        return self.metrics | {"busy_s": busy_s, "packets": int(columns[1]) + int(columns[9])}
+        own = {"busy_s": busy_s, "packets": int(columns[1]) + int(columns[9])}
+        return self.metrics | self.queues | tcp_counters(self._machine.pid) | own

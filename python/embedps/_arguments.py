@@ -9,7 +9,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-DEFAULT_TIMEOUT_S = 30.0
+
+class UnchosenTimeout(float):
+    """One that the caller has not given. A pull outlasts it while it waits in an overloaded node's line."""
+
+
+DEFAULT_TIMEOUT_S: float = UnchosenTimeout(30.0)
 
 Ids = NDArray[np.uint64]
 Rows = NDArray[np.float32]
@@ -67,7 +72,11 @@ def as_seconds(timeout: float | None, default: float = DEFAULT_TIMEOUT_S) -> flo
         return default
     if not timeout >= 0:
         raise ValueError(f"timeout must be a number of seconds, at least 0, not {timeout}")
-    return float(timeout)
+    return timeout if isinstance(timeout, UnchosenTimeout) else float(timeout)
+
+
+def waits_in_line(timeout: float) -> bool:
+    return isinstance(timeout, UnchosenTimeout)
 
 
 def as_addresses(text: str) -> list[str]:

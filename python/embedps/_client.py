@@ -11,7 +11,16 @@ from typing import Any
 
 from numpy.typing import ArrayLike
 
-from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_addresses, as_batch, as_seconds
+from embedps._arguments import (
+    DEFAULT_TIMEOUT_S,
+    Mask,
+    Rows,
+    UnchosenTimeout,
+    as_addresses,
+    as_batch,
+    as_seconds,
+    waits_in_line,
+)
 from embedps._connection import Connection
 from embedps._definitions import (
     Initializer,
@@ -34,11 +43,12 @@ INTERRUPTED_CLOSE_S = 1.0
 
 # How long `resume` waits for the catalog, without which it can do.
 _CATALOG_PATIENCE_S = 2.0
+_CONNECT_TIMEOUT_S: float = UnchosenTimeout(10.0)
 
 
 def connect(
     address: str | Sequence[str] | None = None,
-    timeout: float = 10.0,
+    timeout: float = _CONNECT_TIMEOUT_S,
     *,
     max_unacknowledged: int = 16,
     writer: str | None = None,
@@ -51,7 +61,8 @@ def connect(
 
     Args:
         address: Any of its nodes, as "host:port,host:port" or a list. The default is `$EMBEDPS_ADDRESS`.
-        timeout: How many seconds to keep trying nodes that cannot be reached.
+        timeout: How many seconds to keep trying nodes that cannot be reached. Unless you give it, a node that
+            takes the call and is slow to answer gets four times as long.
         max_unacknowledged: `push` waits while a shard that it touches has not acknowledged so many of this
             client's pushes to that table. So a pull lacks at most that many of the worker's own steps.
             Assignments, deletions and `Table.load` are not counted.
@@ -73,7 +84,8 @@ def connect(
     connection = Connection(addresses, as_seconds(timeout), max_unacknowledged)
     if writer is not None:
         try:
-            connection.native.take_name(writer, max(0.0, deadline - time.monotonic()))
+            left_s = DEFAULT_TIMEOUT_S if waits_in_line(timeout) else max(0.0, deadline - time.monotonic())
+            connection.native.take_name(writer, left_s)
         except BaseException:
             connection.close(0.0)
             raise

@@ -14,7 +14,7 @@ from threading import Thread, current_thread
 from typing import Any
 
 from embedps import _callers, _ending, _exit_code, _native
-from embedps._arguments import DEFAULT_TIMEOUT_S
+from embedps._arguments import DEFAULT_TIMEOUT_S, waits_in_line
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
 from embedps._errors import Error
@@ -98,7 +98,7 @@ class Connection:
         self._closed = False
         self.batches = Batches()
         self.replays = Replays(max_unacknowledged)
-        self._latest = _native.Client(addresses, timeout, max_unacknowledged)
+        self._latest = _native.Client(addresses, timeout, max_unacknowledged, waits_in_line(timeout))
         self.cluster = self._latest.cluster
         self._by_process: dict[tuple[int, int], _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.

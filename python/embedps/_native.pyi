@@ -98,7 +98,9 @@ class Caller:
 
 @final
 class Client:
-    def __new__(cls, addresses: list[str], timeout: float, max_unacknowledged: int) -> Client: ...
+    def __new__(
+        cls, addresses: list[str], timeout: float, max_unacknowledged: int, waits_in_line: bool = False
+    ) -> Client: ...
     @property
     def cluster(self) -> str: ...
     def reconnect(self, timeout: float) -> Client: ...
@@ -128,6 +130,7 @@ class Client:
         timeout: float,
         lookup: bool = False,
         is_awaited: bool = True,
+        waits_in_line: bool = False,
     ) -> Pull: ...
     def push(
         self,
@@ -150,6 +153,7 @@ class Client:
         wanted: list[tuple[list[Table], Layout, NDArray[np.uint8]]],
         timeout: float,
         lookup: bool = False,
+        waits_in_line: bool = False,
     ) -> None: ...
     def push_from(
         self,

@@ -11,7 +11,17 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from embedps import _daemons, _native
-from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_batch, as_gradients, as_ids, as_seconds
+from embedps._arguments import (
+    DEFAULT_TIMEOUT_S,
+    Ids,
+    Mask,
+    Rows,
+    as_batch,
+    as_gradients,
+    as_ids,
+    as_seconds,
+    waits_in_line,
+)
 from embedps._changes import Changes
 from embedps._connection import Connection
 from embedps._definitions import (
@@ -415,7 +425,7 @@ class Pull:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
         native, left_s = connection.within(timeout)
-        self.native = native.pull(batches, partial, left_s, lookup, is_awaited)
+        self.native = native.pull(batches, partial, left_s, lookup, is_awaited, waits_in_line(timeout))
 
     def rows(self) -> dict[Table, Rows]:
         arrays = zip(self._tables, self.native.rows(), strict=True)

@@ -129,14 +129,17 @@ impl Cluster {
         self.connect_with(count, &Limits::default(), timeout)
     }
 
+    pub(crate) fn config(&self, limits: &Limits) -> Config {
+        Config { limits: limits.clone(), waits_in_line: true, ..Config::new(self.addresses.clone()) }
+    }
+
     pub(crate) fn connect_with(
         &self,
         count: usize,
         limits: &Limits,
         timeout: Duration,
     ) -> Result<Vec<Client>> {
-        let config = Config { limits: limits.clone(), ..Config::new(self.addresses.clone()) };
-        let connect = |_| self.runtime.spawn(Client::connect(config.clone(), timeout));
+        let connect = |_| self.runtime.spawn(Client::connect(self.config(limits), timeout));
         let connecting: Vec<_> = (0..count).map(connect).collect();
         connecting.into_iter().map(|client| Ok(self.runtime.block_on(client)??)).collect()
     }

@@ -36,6 +36,8 @@ pub(crate) struct Job {
     pub(crate) prime_s: Option<f64>,
     /// Whether the clock starts at half a period.
     pub(crate) underway: bool,
+    /// Whether all workers connect and take their first step when the window opens. Half a period later the usual steps begin.
+    pub(crate) cold: bool,
     pub(crate) soak: bool,
     pub(crate) seed: u64,
     /// In seconds since 1970. Only runs from many machines have one.
@@ -107,6 +109,7 @@ impl Job {
             drop_overdue: options.drop_overdue || surge.is_some(),
             prime_s: options.prime.map(|span| span.as_secs_f64()),
             underway: options.underway,
+            cold: options.cold,
             soak: options.soak,
             // 53 bits, so that every reader of the JSON gets it back exactly.
             seed: options.seed.unwrap_or_else(|| embedps_net::random() >> 11),
@@ -140,6 +143,7 @@ impl Job {
             drop_overdue: false,
             prime_s: None,
             underway: false,
+            cold: false,
             soak: false,
             seed: embedps_net::random(),
             start_at: None,
@@ -154,6 +158,11 @@ impl Job {
 
     pub(crate) fn period(&self) -> Duration {
         Duration::from_secs_f64(self.period_ms / 1e3)
+    }
+
+    /// Whether it stands for thousands of workers, whose periods take minutes.
+    pub(crate) fn is_crowd(&self) -> bool {
+        self.prime_s.is_some() || self.cold
     }
 
     /// What the clock shows when the workers start.
@@ -177,7 +186,11 @@ impl Job {
             if worker < steady { (worker, steady) } else { (worker - steady, self.workers - steady) };
         let stagger = if self.workload == Workload::Lockstep { 0 } else { nth };
         let first = self.shift(worker).start + self.period() * stagger / of;
-        (self.period_ms > 0.0).then(|| first + self.period() * step)
+        (self.period_ms > 0.0).then(|| match (self.cold, step) {
+            (false, _) => first + self.period() * step,
+            (true, 0) => self.opens(),
+            (true, _) => self.opens() + first + self.period() * step - self.period() / 2,
+        })
     }
 
     /// The time in which a worker's steps are due.
@@ -186,9 +199,9 @@ impl Job {
         surge.map_or(Duration::ZERO..self.closes(), |surge| surge.span(self))
     }
 
-    /// Of each pull and push.
+    /// Of each pull and push. Outside a soak it is the Python client's default.
     pub(crate) fn call_timeout(&self) -> Duration {
-        Duration::from_secs(if self.soak { 2 } else { 10 })
+        Duration::from_secs(if self.soak { 2 } else { 30 })
     }
 
     /// For what comes before and after the steps: connecting, the last acknowledgements, the final checks.

@@ -132,6 +132,9 @@ pub(crate) struct RunOptions {
     /// Begin half a period into the warm-up, so that pushes flow at once; without --prime, the pulls before them come at once too
     #[arg(long, conflicts_with_all = ["part", "capacity", "no_pause"], help_heading = "The job")]
     pub(crate) underway: bool,
+    /// Start all workers at once when the window opens: each connects, opens its tables, and takes a step with no pause in it
+    #[arg(long, conflicts_with_all = ["part", "capacity", "no_pause", "underway", "prime", "surge"], help_heading = "The job")]
+    pub(crate) cold: bool,
     /// On hot-shard: how many times its share that shard gets; 1 gives the run to compare with
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) hot_factor: u32,

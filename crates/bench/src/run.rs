@@ -54,7 +54,8 @@ impl Rig {
         // Part 0 comes last, as it also meters the servers, which delays its steps on a large cluster.
         let first = part.count - 1 - part.index;
         let numbers: Vec<u32> = (first..job.workers).step_by(part.count as usize).collect();
-        let clients = cluster.connect_with(numbers.len(), &job.client_limits(), patience)?;
+        let connected = if job.cold { 0 } else { numbers.len() };
+        let clients = cluster.connect_with(connected, &job.client_limits(), patience)?;
         runtime.block_on(try_join_all(clients.iter().map(|it| it.open_table(&oracle_name, patience))))?;
         let clock = job.start_at.map(|at| Clock::starting_at(at as f64 + *clock_ahead_ms / 1e3));
         let clock = clock.transpose()?.unwrap_or_default();
@@ -78,8 +79,13 @@ impl Rig {
         processes.iter().for_each(Processes::forget_peak_memory);
         let count = numbers.len();
         let mut record = thread::scope(|scope| {
-            let work = |(number, client)| scope.spawn(move || Worker::new(shared, number, client).run());
-            let workers: Vec<_> = numbers.into_iter().zip(clients).map(work).collect();
+            let mut clients = clients.into_iter();
+            let work = |number| match clients.next() {
+                Some(client) => scope.spawn(move || Worker::new(shared, number, client).run()),
+                None => scope
+                    .spawn(move || Worker::run_cold(shared, number, cluster.config(&job.client_limits()))),
+            };
+            let workers: Vec<_> = numbers.into_iter().map(work).collect();
             let servers = (part.index == 0).then(|| scope.spawn(|| meter::measure(cluster, job, clock)));
             let auditor = &auditor;
             let bystander =

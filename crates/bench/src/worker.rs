@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use embedps_checker::{Outcome, Pull, Push, oracle as columns};
-use embedps_client::{Ack, Client, Error, Gradients, Keys, Prefetch, Rows, Skip};
+use embedps_client::{Ack, Client, Config, Error, Gradients, Keys, Prefetch, Rows, Skip};
 use embedps_protocol::Routing;
 use embedps_table::{Table, mix};
 use rand::SeedableRng;
@@ -23,6 +23,8 @@ use crate::record::{Step, Trace};
 
 /// A step that has not begun this long after the window closed is skipped.
 const OVERTIME: Duration = Duration::from_secs(2);
+/// The Python client's default.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What all workers of a run share.
 pub(crate) struct Shared<'a> {
@@ -75,12 +77,34 @@ struct SentPush {
 }
 
 impl<'a> Worker<'a> {
+    /// Starts as a training script does, when the window opens. One that cannot start has failed its first step.
+    pub(crate) fn run_cold(shared: &'a Shared<'a>, number: u32, config: Config) -> Trace {
+        let Shared { job, clock, runtime, tables, oracle_table, .. } = shared;
+        clock.sleep_until(job.opens());
+        let starting = async {
+            let client = Client::connect(config, CONNECT_TIMEOUT).await?;
+            for table in tables.iter().chain([oracle_table]) {
+                client.open_table(&table.name, job.call_timeout()).await?;
+            }
+            Ok::<_, Error>(client)
+        };
+        match runtime.block_on(starting) {
+            Ok(client) => Self::new(shared, number, client).run(),
+            Err(error) => {
+                let mut trace = Trace::default();
+                trace.steps.push(Step { worker: number, ..Step::due_at(job.opens()) });
+                trace.note_error(&error);
+                trace
+            }
+        }
+    }
+
     pub(crate) fn new(shared: &'a Shared<'a>, number: u32, client: Client) -> Worker<'a> {
         Worker {
             shared,
             number,
             oracle_rows: OracleRows::new(shared.job, number, &shared.routing),
-            client,
+            client: client.waiting_in_line(true),
             random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
             unanswered: VecDeque::new(),
             trace: Trace::default(),
@@ -117,7 +141,7 @@ impl<'a> Worker<'a> {
             }
             self.collect_answers();
         }
-        if job.prime_s.is_some() {
+        if job.is_crowd() {
             // A worker that left after its last step would shrink the crowd, and cost the nodes its goodbyes.
             clock.sleep_until(job.closes());
         }
@@ -140,9 +164,9 @@ impl<'a> Worker<'a> {
             next.pull = Some(self.begin_pull(&next));
         }
         let computes_from = if is_past { due } else { in_hand };
-        let computed = computes_from + job.period() / 2;
+        let computed = if job.cold && step == 0 { in_hand } else { computes_from + job.period() / 2 };
         // A crowd's periods take minutes, and what follows the window is not measured.
-        clock.sleep_until(if job.prime_s.is_some() { computed.min(job.closes()) } else { computed });
+        clock.sleep_until(if job.is_crowd() { computed.min(job.closes()) } else { computed });
 
         let sent = clock.now();
         let pushed_all = self.push(step, sent, &batch, distinct_ids);

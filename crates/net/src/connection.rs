@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::credentials::Held;
 use crate::handshake::Greetings;
 use crate::read_ahead::ReadAhead;
-use crate::route::Route;
+use crate::route::{Route, cork};
 use crate::secret::Secret;
 use crate::traffic::{Packets, tcp_info};
 use crate::{
@@ -47,12 +47,18 @@ pub(crate) const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// All the workers of a job may call a node at once, which takes a slow one many seconds. If either side gave up sooner,
+/// that work would be lost and asked for again.
+const CROWD_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A service's name may have an address for each of a thousand nodes, and a few are enough to find the rest.
 const MAX_SEED_ADDRESSES: usize = 16;
 const PARALLEL_MEETINGS: usize = 64;
 /// A caller's stream [reads ahead](ReadAhead) by itself, so its reader needs room only for heads.
 const CALLER_BUFFER_BYTES: usize = 1 << 10;
+
+/// What a connection is for, and how long its handshake may take.
+type Errand = (Purpose, Duration);
 
 /// An authenticated connection. Its two directions may go to different tasks.
 #[allow(missing_docs)]
@@ -114,9 +120,29 @@ impl Names {
         purpose: Purpose,
         credentials: &Credentials,
     ) -> Result<Connection, Error> {
+        self.connect_on(address, callee, (purpose, HANDSHAKE_TIMEOUT), credentials).await
+    }
+
+    /// The same for one of many workers. It goes round a node that is slow to greet it, so it can afford to wait.
+    pub async fn connect_worker(
+        &self,
+        address: &Address,
+        callee: Callee,
+        credentials: &Credentials,
+    ) -> Result<Connection, Error> {
+        self.connect_on(address, callee, (Purpose::Client, CROWD_HANDSHAKE_TIMEOUT), credentials).await
+    }
+
+    async fn connect_on(
+        &self,
+        address: &Address,
+        callee: Callee,
+        errand: Errand,
+        credentials: &Credentials,
+    ) -> Result<Connection, Error> {
         let mut failure = Error::Closed;
         for candidate in self.look_up(address).await? {
-            let reached = call(address, candidate, purpose, credentials).await;
+            let reached = call(address, candidate, errand, credentials).await;
             match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
                 Ok(connection) => return Ok(connection),
                 // What a node has said tells more than that another address leads nowhere.
@@ -161,7 +187,9 @@ pub async fn meet_by_address(
     };
     let greet = |(seed, candidate): (Address, Result<SocketAddr, Error>)| async move {
         let address = candidate.as_ref().ok().copied();
-        let reached = async { Ok(call(&seed, candidate?, purpose, credentials).await?.identity) }.await;
+        let reached =
+            async { Ok(call(&seed, candidate?, (purpose, HANDSHAKE_TIMEOUT), credentials).await?.identity) }
+                .await;
         (seed, address, reached)
     };
     let candidates = stream::iter(seeds).map(look_up).buffer_unordered(PARALLEL_MEETINGS).flatten();
@@ -172,17 +200,17 @@ pub async fn meet_by_address(
 async fn call(
     address: &Address,
     candidate: SocketAddr,
-    purpose: Purpose,
+    errand: Errand,
     credentials: &Credentials,
 ) -> Result<Connection, Error> {
     let held = credentials.held();
-    let result = try_each_secret(address, candidate, purpose, credentials, &held).await;
+    let result = try_each_secret(address, candidate, errand, credentials, &held).await;
     if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
         let shared = credentials.clone();
         let reloaded = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
         let newer = credentials.held();
         if !Arc::ptr_eq(&held, &newer) {
-            return try_each_secret(address, candidate, purpose, credentials, &newer).await;
+            return try_each_secret(address, candidate, errand, credentials, &newer).await;
         }
         if let (Err(Error::WrongSecret), Ok(Ok(reloaded))) = (&result, reloaded)
             && credentials.has_rejected_secrets()
@@ -197,7 +225,7 @@ async fn call(
 async fn try_each_secret(
     address: &Address,
     candidate: SocketAddr,
-    purpose: Purpose,
+    (purpose, patience): Errand,
     credentials: &Credentials,
     held: &Held,
 ) -> Result<Connection, Error> {
@@ -205,7 +233,7 @@ async fn try_each_secret(
     for secret in &credentials.secrets_for(held, candidate.ip()) {
         let stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
-        match in_time(enter(stream, address, purpose, secret, credentials, held)).await {
+        match in_time(patience, enter(stream, address, purpose, secret, credentials, held)).await {
             Err(Error::WrongSecret) => {}
             Err(Error::Expired) => failure = Error::Expired,
             Err(error) => return Err(error),
@@ -259,17 +287,22 @@ pub async fn accept(
 ) -> Result<(Purpose, Connection), Error> {
     tune(&stream, DEAD_AFTER)?;
     let (held, ours, socket) = (credentials.held(), credentials.versions(), stream.as_raw_fd());
-    in_time(async {
+    in_time(CROWD_HANDSHAKE_TIMEOUT, async {
         let (greetings, mut stream) = if let Some(acceptor) = &held.acceptor {
             let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
             (Greetings::answer(&mut stream, ours).await?, stream)
         } else {
+            // Each of the node's two turns is one packet. Closing the socket sends what is held back too.
+            cork(&stream, true);
             let greetings = Greetings::answer(&mut stream, ours).await?;
             let route =
                 if greetings.know_routes() { Route::offer(&mut stream).await? } else { Route::UNKNOWN };
+            cork(&stream, false);
             if let Route::Direct(binding) = route {
+                cork(&stream, true);
                 let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;
                 identity::say(&mut stream, &own).await?;
+                cork(&stream, false);
                 return Ok((purpose, join(socket, stream.into_split(), pass, own)));
             }
             (greetings, tls::accept(&tunnel::acceptor(), stream).await?)
@@ -292,7 +325,9 @@ pub async fn accept_anybody(
 ) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Error> {
     tune(&stream, DEAD_AFTER)?;
     Ok(match &credentials.held().acceptor {
-        Some(acceptor) => Box::new(in_time(insist_on_tls(acceptor, stream, refusal)).await?),
+        Some(acceptor) => {
+            Box::new(in_time(HANDSHAKE_TIMEOUT, insist_on_tls(acceptor, stream, refusal)).await?)
+        }
         None => Box::new(stream) as Box<dyn handshake::Stream + Send>,
     })
 }
@@ -310,8 +345,11 @@ async fn insist_on_tls(
 }
 
 /// Boxed, so that the handshake's large state does not stay in the task of every connection.
-async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| Error::TimedOut)?
+async fn in_time<T>(
+    patience: Duration,
+    handshake: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    timeout(patience, Box::pin(handshake)).await.map_err(|_| Error::TimedOut)?
 }
 
 async fn dial(to: SocketAddr, purpose: Purpose) -> Result<TcpStream, Error> {

@@ -12,6 +12,7 @@ use std::fs;
 use std::net::SocketAddr;
 
 use sha2::{Digest, Sha256};
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -38,7 +39,8 @@ impl Route {
         if ours != theirs {
             return Ok(Self::Forwarded);
         }
-        stream.write_u8(DIRECT).await?;
+        // It leaves with the proof. A socket that has sent only a greeting has room for it.
+        SockRef::from(&*stream).send_with_flags(&[DIRECT], libc::MSG_MORE | libc::MSG_NOSIGNAL)?;
         Ok(Self::Direct(ours.into()))
     }
 
@@ -52,6 +54,7 @@ impl Route {
     pub(crate) async fn offer(stream: &mut TcpStream) -> Result<Self, Error> {
         let ours = digest(stream.peer_addr()?, stream.local_addr()?);
         stream.write_all(&ours).await?;
+        cork(stream, false);
         if tls::begins(stream).await? {
             return Ok(Self::Forwarded);
         }
@@ -60,6 +63,11 @@ impl Route {
             _ => Err(Error::Stranger),
         }
     }
+}
+
+/// While it is on, small writes wait for each other, but for 200 ms at most. If the kernel refuses, they only take more packets.
+pub(crate) fn cork(stream: &TcpStream, is_on: bool) {
+    let _ = SockRef::from(stream).set_tcp_cork(is_on);
 }
 
 fn digest(caller: SocketAddr, node: SocketAddr) -> [u8; 32] {

@@ -5,6 +5,9 @@
 //! most connections loses its oldest. So sockets that are held open in silence lock nobody out, and a flood from one
 //! host pushes out only itself.
 //!
+//! The workers poll the strangers' sockets, and a crowd's packets can keep them from that for seconds. So the wait is counted
+//! in steps by their clock, and a node never takes its own lateness for its callers' silence.
+//!
 //! A TLS greeting costs the node far more than it costs the caller. So the hosts take turns: each begins one visit in a
 //! round of the thread's tasks, while every round accepts many. A flood then waits in here, where it can be pushed out
 //! for nothing, and not in the kernel's queue, where everybody would wait behind it.
@@ -25,6 +28,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// The longest wait for a free seat that can be saved up, and what each welcome caller adds to it.
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_PER_WELCOME: Duration = Duration::from_millis(10);
+const PATIENCE_STEP: Duration = Duration::from_millis(50);
 /// Between two complaints in the log, which a caller must not be able to flood.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 
@@ -55,11 +59,12 @@ pub fn spawn<F: Future<Output = bool> + Send + 'static>(
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F + Send + 'static,
 ) -> io::Result<AbortHandle> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let workers = Handle::try_current().unwrap_or_else(|_| runtime.handle().clone());
     let listener = {
         let _entered = runtime.enter();
         TcpListener::from_std(listener.into_std()?)?
     };
-    let accepting = runtime.spawn(run(listener, seats, attend));
+    let accepting = runtime.spawn(run(listener, seats, workers, attend));
     let handle = accepting.abort_handle();
     std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(accepting))?;
     Ok(handle)
@@ -74,6 +79,7 @@ pub fn hand_to(workers: &Handle, stream: TcpStream) -> io::Result<TcpStream> {
 async fn run<F: Future<Output = bool> + Send + 'static>(
     listener: TcpListener,
     seats: usize,
+    workers: Handle,
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F,
 ) {
     let mut strangers = Strangers::default();
@@ -84,7 +90,7 @@ async fn run<F: Future<Output = bool> + Send + 'static>(
         }
         match accepted {
             Ok((stream, from)) => {
-                strangers.wait_for_seat(seats).await;
+                strangers.wait_for_seat(seats, &workers).await;
                 if strangers.seated >= seats {
                     complain(format_args!(
                         "{seats} strangers are waiting, so the busiest host's are dropped"
@@ -108,16 +114,25 @@ async fn run<F: Future<Output = bool> + Send + 'static>(
 }
 
 impl Strangers {
-    async fn wait_for_seat(&mut self, seats: usize) {
+    async fn wait_for_seat(&mut self, seats: usize, workers: &Handle) {
         if self.seated <= seats / 2 {
             self.patience = MAX_PATIENCE;
         }
         while self.seated >= seats && !self.patience.is_zero() {
-            let began = Instant::now();
-            let ended = tokio::time::timeout(self.patience, self.tasks.join_next()).await;
-            self.patience = self.patience.saturating_sub(began.elapsed());
-            let Ok(Some(ended)) = ended else { return };
-            self.vacate(ended);
+            let (began, step) = (Instant::now(), self.patience.min(PATIENCE_STEP));
+            let mut ended = tokio::time::timeout(step, self.tasks.join_next()).await.ok();
+            if ended.is_none() {
+                tokio::select! {
+                    next = self.tasks.join_next() => ended = Some(next),
+                    _ = workers.spawn(tokio::task::yield_now()) => {}
+                }
+            }
+            self.patience = self.patience.saturating_sub(began.elapsed().min(step));
+            match ended {
+                Some(Some(ended)) => self.vacate(ended),
+                Some(None) => return,
+                None => {}
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //! further. The way back is in [`crate::outlets`].
 //!
 //! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
-//! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows).
+//! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows), or in a crowd by way of a [line](crate::admission).
 
 use std::net::SocketAddr;
 use std::ops::ControlFlow::Break;
@@ -10,14 +10,16 @@ use std::time::Duration;
 
 use embedps_net::strangers::complain;
 use embedps_net::{Error, Reader, Writer, keep_alive, keep_pulsing, now};
-use embedps_protocol::{Access, Decline, Op, Request, Response, Role, Time, codec};
+use embedps_protocol::{Access, Decline, Op, Request, Response, Role, ShardId, Time, codec};
 use embedps_replica::ConnectionId;
+use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::admission::Admission;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
-use crate::intake::{LARGE_BYTES, Permit, price};
+use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
 use crate::outlets::Outlet;
 use crate::quota::{Arrival, Guest, Read};
 use crate::rows::Shards;
@@ -37,6 +39,7 @@ struct Open<'a> {
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
+        self.inbox.admission.close(self.id);
         self.outlet.outbox.close();
         self.inbox.closed(self.id);
     }
@@ -55,10 +58,12 @@ pub(crate) async fn serve(
     let outlet = Outlet::new(from, access.clone(), guest.reserve(), inbox.answers.clone());
     let open = Open { id, outlet, access, guest, inbox, shards };
     inbox.opened(id, open.outlet.clone());
+    let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
         biased;
         result = open.read_requests(&mut reader) => result,
+        () = open.serve_turns(turns) => Ok(()),
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
         () = open.guest.displaced() => Ok(()),
         never = keep_alive(&open.outlet.outbox) => match never {},
@@ -93,10 +98,35 @@ impl Open<'_> {
         }
     }
 
+    /// Ends if the connection must, since it keeps others waiting.
+    async fn serve_turns(&self, mut turns: UnboundedReceiver<Vec<Request>>) {
+        while let Some(pulls) = turns.recv().await {
+            if self.guest.role > Role::Read {
+                // The line has spaced them out already.
+                self.serve(pulls, self.inbox.intake.free_permit());
+                continue;
+            }
+            for pull in pulls {
+                let Op::Pull { shard, keys, .. } = &pull.op else { continue };
+                let large_time = self.inbox.map().and_then(|map| large_time(&pull.op, &map.tables));
+                let price = if large_time.is_some() { LARGE_BYTES } else { price(keys.len(), &[]) };
+                let permit = self.readers_permit(*shard, large_time, price).await;
+                self.serve(vec![pull], permit);
+            }
+        }
+    }
+
+    async fn readers_permit(&self, shard: ShardId, large_time: Option<Duration>, price: usize) -> Permit {
+        let turn = self.inbox.huge_pulls.let_in(large_time.unwrap_or_default()).await;
+        let mut permit = self.shards.after_rest(shard, || self.inbox.intake.permit(Role::Read, price)).await;
+        permit.turn = turn;
+        permit
+    }
+
     async fn read_from_trainer(&self, reader: &mut Reader, tell_at: &mut Time) -> Result<(), Error> {
         reader.peek().await?;
         let (mut count, mut sum) = (0, 0);
-        for price in reader.buffered_messages().map(|message| price(message.len(), message)) {
+        for price in reader.buffered_messages().map(|message| self.price(message.len(), message)) {
             if count > 0 && sum + price >= LARGE_BYTES {
                 break;
             }
@@ -120,6 +150,11 @@ impl Open<'_> {
             self.hand_on(vec![arrival.decode()?], permit);
         }
         Ok(())
+    }
+
+    fn price(&self, length: usize, start: &[u8]) -> usize {
+        let has_line = self.guest.role > Role::Read && Admission::has_line(&self.outlet);
+        if has_line { price_beside_line(length, start) } else { price(length, start) }
     }
 
     async fn keep_telling(&self, tell_at: &mut Time) -> std::convert::Infallible {
@@ -146,11 +181,10 @@ impl Open<'_> {
             // It waits as it has come, since decoded it may be far larger.
             let room = permit.room.take();
             drop((request, permit));
-            let turn = self.inbox.huge_pulls.let_in(large_time.unwrap_or_default()).await;
             let price =
                 price(arrival.bytes.len(), &arrival.bytes).max(if is_large { LARGE_BYTES } else { 0 });
-            permit = self.shards.after_rest(shard, || self.inbox.intake.permit(Role::Read, price)).await;
-            (permit.room, permit.turn, request) = (room, turn, arrival.decode()?);
+            permit = self.readers_permit(shard, large_time, price).await;
+            (permit.room, request) = (room, arrival.decode()?);
         }
         let time = least_time(&request.op);
         self.hand_on(vec![request], permit);
@@ -159,7 +193,7 @@ impl Open<'_> {
 
     /// Reads the next request. `None` if it had to give way.
     async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(Arrival, Permit)>, Error> {
-        let price = reader.peek().await.map(|(length, start)| price(length, start))?;
+        let price = reader.peek().await.map(|(length, start)| self.price(length, start))?;
         let reading = self.guest.read(reader, &self.inbox.gate);
         let (read, mut permit) = self.inbox.intake.in_turns(self.guest.role, price, reading).await;
         Ok(match read? {
@@ -176,6 +210,11 @@ impl Open<'_> {
 
     fn hand_on(&self, mut requests: Vec<Request>, permit: Permit) {
         requests.retain_mut(|request| self.is_allowed(request));
+        self.inbox.admission.sift(self.id, &self.outlet, (self.inbox, self.shards), &mut requests);
+        self.serve(requests, permit);
+    }
+
+    fn serve(&self, mut requests: Vec<Request>, permit: Permit) {
         if let Some(permit) = self.shards.serve_pulls(&mut requests, &self.outlet, permit) {
             self.inbox.requests(self.id, requests, permit);
         }

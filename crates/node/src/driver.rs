@@ -14,6 +14,7 @@ use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::admission::Admission;
 use crate::busy_time::BusyTime;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
@@ -53,6 +54,7 @@ pub(crate) struct Driver {
     pub(crate) seeds: Seeds,
     pub(crate) own: OwnIdentity,
     pub(crate) rows: Rows,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) watch: Watch,
     pub(crate) credentials: Credentials,
@@ -196,8 +198,12 @@ impl Driver {
         self.count_permitted_pulls(now);
         let mut report = self.node.report(now);
         complete(&mut report, &self.watch, &self.store, now);
+        let (line_bytes, line_notices) = self.admission.figures();
         View {
             report,
+            line_bytes,
+            line_notices,
+            sockets: self.memory.gate.socket_memory(),
             map: self.node.map().cloned(),
             totals: self.watch.totals.clone(),
             response_bytes: self.clients.queued_bytes(),

@@ -14,6 +14,7 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::admission::Admission;
 use crate::huge_pulls::HugePulls;
 use crate::intake::{Intake, Permit};
 use crate::limits::Budget;
@@ -61,6 +62,7 @@ pub(crate) struct Inbox {
     row_bytes: u64,
     threads: usize,
     pub(crate) intake: Arc<Intake>,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) answers: Arc<Answers>,
     pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) gate: Arc<Gate>,
@@ -103,6 +105,7 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
         row_bytes: budget.row_bytes,
         threads,
         intake: Arc::new(Intake::new(threads)),
+        admission: Admission::new(budget.line(threads)),
         answers: Answers::new(budget.response_bytes()),
         huge_pulls: Arc::default(),
         gate,

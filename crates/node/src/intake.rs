@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
-use embedps_protocol::{Role, codec};
+use embedps_protocol::{Request, Role, codec};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -36,6 +36,7 @@ const OVERHEAD_BYTES: usize = 256;
 /// A longer head holds lists, and each of its bytes may decode to [`HEAD_SWELLING`].
 const USUAL_HEAD_BYTES: usize = 256;
 const HEAD_SWELLING: usize = 64;
+const KEY_BYTES_PER_PRICE: usize = 8;
 
 pub(crate) struct Intake {
     /// The small and the large.
@@ -67,6 +68,15 @@ pub(crate) fn price(length: usize, start: &[u8]) -> usize {
     LARGE_BYTES.min(OVERHEAD_BYTES + length) + swelling_bytes
 }
 
+/// As [`price`], while pulls have a [line](crate::admission). Keys then cost no more than their reading, and the line must take them in
+/// far faster than it serves them, or they would wait in their sockets, untold, and ahead of everybody's pushes and probes.
+pub(crate) fn price_beside_line(length: usize, start: &[u8]) -> usize {
+    let price = price(length, start);
+    let is_plain_pull =
+        price < LARGE_BYTES && codec::head_bytes(start) <= USUAL_HEAD_BYTES && Request::is_pull(start);
+    if is_plain_pull { OVERHEAD_BYTES + length / KEY_BYTES_PER_PRICE } else { price }
+}
+
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
         let lanes = |small_bytes| [Lane::new(small_bytes, true), Lane::new(threads * LARGE_BYTES, false)];
@@ -86,6 +96,11 @@ impl Intake {
         let bytes = bytes.min(lane.bound_bytes);
         lane.room.acquire_many(bytes as u32).await.expect("it is never closed").forget();
         Permit { lane: lane.clone(), bytes, room: None, turn: None }
+    }
+
+    /// For requests that have had one, and have since waited under another bound.
+    pub(crate) fn free_permit(&self) -> Permit {
+        Permit { lane: self.trainers[1].clone(), bytes: 0, room: None, turn: None }
     }
 
     /// Lets a `reading` go on only under a permit. Returns its result, with the permit under which it ended.

@@ -11,6 +11,7 @@
 //! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of
 //! about a millisecond, so a heartbeat is not held up by rows even where everything shares one thread.
 
+mod admission;
 mod allowance;
 mod audit;
 mod busy_time;
@@ -161,6 +162,11 @@ pub fn serve(options: Options) -> Result<(), Error> {
     } else {
         runtime::Builder::new_multi_thread()
     };
+    if threads == 1 {
+        // New connections come from the listener's thread. Tokio would start only one for every 31 turns of the others,
+        // and the last of a crowd would wait so long that they hung up and called again.
+        builder.global_queue_interval(2);
+    }
     builder.worker_threads(threads).event_interval(EVENT_INTERVAL).thread_name("worker").enable_all();
     let runtime = builder.build().map_err(|error| Error::System("start threads", error))?;
     // With several threads, this keeps the driver on one of its own, where no job can get in its way.
@@ -239,6 +245,8 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let exchange =
         Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes(), threads);
     let rows = Rows::new(threads, inbox.clone());
+    tokio::spawn(inbox.admission.clone().run(rows.shared.clone()));
+    memory.gate.watch_sockets().map_err(|error| Error::System("start threads", error))?;
     listener::spawn(
         port.listen()?,
         own.clone(),
@@ -266,6 +274,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         peers: Peers::new(exchange, express),
         own,
         rows,
+        admission: inbox.admission,
         huge_pulls: inbox.huge_pulls,
         failpoints: failpoints::Failpoints::new(),
         busy: Default::default(),

@@ -8,7 +8,7 @@
 
 use embedps_net::descriptor_limit;
 use embedps_protocol::codec::MAX_MESSAGE_BYTES;
-use embedps_replica::Limits;
+use embedps_replica::{Limits, LineLimits};
 
 use crate::machine::Disk;
 use crate::quota::{Overflow, Pool, Quota, Quotas};
@@ -24,6 +24,8 @@ const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 const INDEXED_ENTRY_BYTES: u64 = 48;
 /// A thread keeps some megabytes of free blocks and may have a large request in hand, which must be a small part of the slack.
 const SLACK_BYTES_PER_THREAD: u64 = 32 << 20;
+/// Of answers under way. A thread sends less in a round trip between two zones.
+const WINDOW_BYTES_PER_THREAD: usize = 4 << 20;
 const MIN_LOG_BYTES: u64 = 16 << 20;
 /// A filesystem smaller than this was most likely made for the node alone.
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
@@ -52,7 +54,20 @@ impl Budget {
 
     /// For the answers that wait to be written to clients.
     pub(crate) fn response_bytes(&self) -> usize {
-        self.share(8, 1 << 30)
+        self.share(64, 128 << 20) * 7
+    }
+
+    /// For the pulls that wait, and the answers that are on their way. Those need no more than the half of
+    /// [`Self::response_bytes`] that pulls may take.
+    pub(crate) fn line(&self, threads: usize) -> LineLimits {
+        let bound_bytes = self.response_bytes() / 2;
+        let window_bytes = (threads * WINDOW_BYTES_PER_THREAD).min(bound_bytes / 2);
+        LineLimits { window_bytes, bound_bytes, key_bytes: self.share(32, 1 << 30) }
+    }
+
+    /// What the slack keeps for the kernel's buffers. More than this counts as the process's own memory.
+    pub(crate) fn socket_bytes(&self) -> u64 {
+        self.slack_bytes / 8
     }
 
     /// Connections that have not proved a secret yet.
@@ -148,7 +163,7 @@ mod tests {
             let budget = Budget::new(memory_bytes);
             let limits = budget.limits(GIB);
             let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
-            let node = node + 2 * limits.reserve_bytes + limits.change_bytes;
+            let node = node + 2 * limits.reserve_bytes + limits.change_bytes + budget.line(1).key_bytes;
             assert!(limits.row_bytes + ((limits.queue_bytes + node) as u64) < memory_bytes);
             assert!(limits.row_bytes >= memory_bytes / 2);
         }

@@ -2,6 +2,7 @@
 //!
 //! The node counts its rows and bounds its buffers. But the allocator keeps what was freed, huge pages round
 //! everything up, and each thread and each replica takes a little that nothing counts. Only the kernel knows the sum.
+//! What lies in sockets comes on top, as far as it is more than the slack keeps for it, since a control group is charged for that too.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use embedps_net::SocketMemory;
 use embedps_protocol::Time;
 use embedps_store::ReadGate;
 use tokio::sync::{Mutex, MutexGuard};
@@ -25,6 +27,7 @@ const MAX_PERIOD_MS: u64 = 100;
 /// What finds no room is read after so long at the front of its line. What fills the process may be waiting for it.
 /// It must stay short: the kernel ends a peer's connection that stands still for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
+const SOCKETS_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// To give back free memory, the allocator walks all of it. That takes at most this part of the driver's time.
 const PAUSES_PER_PURGE: u32 = 50;
@@ -133,6 +136,9 @@ pub(crate) struct Gate {
     large_bytes: u64,
     /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
+    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for both.
+    buffered_bytes: [AtomicU64; 2],
+    kept_buffer_bytes: u64,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
     lines: [Line; 2],
 }
@@ -181,8 +187,29 @@ impl Gate {
             disk_bytes: budget.row_bytes + 6 * eighth_bytes,
             large_bytes: eighth_bytes / 2,
             coming_bytes: AtomicU64::new(0),
+            buffered_bytes: Default::default(),
+            kept_buffer_bytes: budget.socket_bytes(),
             lines: Default::default(),
         }
+    }
+
+    /// Measures the sockets from now on. That takes too long for the driver.
+    pub(crate) fn watch_sockets(self: &Arc<Self>) -> std::io::Result<()> {
+        let gate = self.clone();
+        let watch = move || {
+            loop {
+                let SocketMemory { send_bytes, receive_bytes } = embedps_net::socket_memory();
+                gate.buffered_bytes[0].store(send_bytes, Relaxed);
+                gate.buffered_bytes[1].store(receive_bytes, Relaxed);
+                std::thread::sleep(SOCKETS_PERIOD);
+            }
+        };
+        std::thread::Builder::new().name("sockets".into()).spawn(watch).map(drop)
+    }
+
+    pub(crate) fn socket_memory(&self) -> SocketMemory {
+        let [send_bytes, receive_bytes] = self.buffered_bytes.each_ref().map(|it| it.load(Relaxed));
+        SocketMemory { send_bytes, receive_bytes }
     }
 
     pub(crate) async fn let_in(&self, sender: Sender, length: usize) -> Option<Coming<'_>> {
@@ -206,13 +233,15 @@ impl Gate {
         self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes)
     }
 
-    /// What is resident, less the pages of files, which the kernel can take back.
+    /// What is resident, less the pages of files, which the kernel can take back, and the sockets' excess.
     fn held_bytes(&self) -> Option<u64> {
         let mut line = [0; 160];
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);
         let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
+        let SocketMemory { send_bytes, receive_bytes } = self.socket_memory();
+        let excess_bytes = (send_bytes + receive_bytes).saturating_sub(self.kept_buffer_bytes);
+        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64 + excess_bytes)
     }
 }
 

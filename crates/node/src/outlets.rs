@@ -4,17 +4,18 @@
 //! wait for all clients together have a bound too. At that bound, whoever is behind is told `Busy`. That and other
 //! short answers need no room, and a connection for which a few hundred of them wait is not read either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::Outbox;
 use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
-use embedps_protocol::{Access, Answer, Decline, Refusal, Response, Role, Team, Time};
-use embedps_replica::ConnectionId;
+use embedps_protocol::spare::give_back;
+use embedps_protocol::{Access, Answer, Decline, Level, Refusal, Request, Response, Role, Team, Time};
+use embedps_replica::{ConnectionId, MeasuredPull};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allowance::Allowance;
@@ -30,6 +31,10 @@ const MAX_UNREAD_SHORT_CHUNKS: usize = 512;
 const OVERHEAD_BYTES: usize = 256;
 /// An answer with rows is a head and a payload.
 const CHUNKS_OF_ROWS: usize = 2;
+/// An answer that takes longer to gather waits for its shard, and must not keep the pulls of other shards in line.
+const PROMPT_PROMISE: Duration = Duration::from_millis(200);
+/// After so long it is no longer expected at all.
+const PROMISE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The driver's list of the outlets.
 pub(crate) struct Clients {
@@ -64,6 +69,14 @@ pub(crate) struct Way {
     reserve: Pool,
     /// How many chunks have room, in the outbox or on their way there.
     paid_chunks: Arc<AtomicUsize>,
+    /// The pulls that the [line](crate::admission) has let in and that have no response yet, oldest first.
+    promised: Mutex<VecDeque<Promise>>,
+}
+
+struct Promise {
+    id: u64,
+    answer_bytes: usize,
+    made: Time,
 }
 
 /// An answer's room, until the last of it is written, or dropped with its connection.
@@ -83,6 +96,10 @@ impl Drop for Room {
 }
 
 impl Answers {
+    fn clients_from(&self, least: Role) -> u32 {
+        self.of_role[least as usize..].iter().map(|it| it.load(Relaxed)).sum()
+    }
+
     pub(crate) fn new(bound_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             of_role: Default::default(),
@@ -113,7 +130,55 @@ impl Outlet {
             answers,
             reserve,
             paid_chunks: Arc::default(),
+            promised: Mutex::default(),
         }))
+    }
+
+    /// Of the node, whatever their roles.
+    pub(crate) fn all_clients(&self) -> u32 {
+        self.answers.clients_from(Role::Read)
+    }
+
+    pub(crate) fn takes_notices(&self) -> bool {
+        self.access.levels.newest >= Level::THIRD
+    }
+
+    /// Counts the answers to these pulls as under way.
+    pub(crate) fn promise(
+        &self,
+        now: Time,
+        pulls: Vec<MeasuredPull>,
+    ) -> impl Iterator<Item = Request> + use<> {
+        let promises =
+            pulls.iter().map(|(pull, bytes)| Promise { id: pull.id, answer_bytes: *bytes, made: now });
+        self.promised().extend(promises);
+        pulls.into_iter().map(|(pull, _)| pull)
+    }
+
+    /// `None` if no answer is to come.
+    pub(crate) fn promised_bytes(&self, now: Time) -> Option<usize> {
+        let mut promised = self.promised();
+        promised.retain(|it| now < it.made + PROMISE_LIFETIME);
+        give_back(&mut *promised);
+        let prompt = promised.iter().filter(|it| now < it.made + PROMPT_PROMISE);
+        (!promised.is_empty()).then(|| prompt.map(|it| it.answer_bytes).sum())
+    }
+
+    fn keep_promise(&self, id: u64) {
+        let mut promised = self.promised();
+        if let Some(at) = promised.iter().position(|it| it.id == id) {
+            promised.remove(at);
+            give_back(&mut *promised);
+        }
+    }
+
+    fn promised(&self) -> MutexGuard<'_, VecDeque<Promise>> {
+        self.promised.lock().expect("a panic aborts the process")
+    }
+
+    /// For a short response that does not come from the driver.
+    pub(crate) fn say(&self, id: u64, result: Result<Answer, Decline>) {
+        self.send(self.encode(Response::bare(id, result)), None);
     }
 
     pub(crate) fn may_ask(&self) -> bool {
@@ -144,11 +209,11 @@ impl Outlet {
         } else {
             instead(Err(Decline::Busy));
         }
+        self.keep_promise(id);
     }
 
     fn encode(&self, response: Response) -> Encoded {
-        let clients = self.answers.of_role[self.role as usize..].iter().map(|it| it.load(Relaxed)).sum();
-        encode(Response { clients, ..response })
+        encode(Response { clients: self.answers.clients_from(self.role), ..response })
     }
 
     /// A client asks again for what it does not get.
@@ -176,7 +241,9 @@ impl Outlet {
 
 impl Paid {
     pub(crate) fn send(self, response: Response) {
+        let id = response.id;
         self.0.send(self.0.encode(response), Some(self.1));
+        self.0.keep_promise(id);
     }
 }
 

@@ -182,12 +182,20 @@ pub enum Op {
     CreateTables(Vec<(String, TableSpec)>),
     /// To any node, for [`Answer::Done`]: erases those of the files that it reports as [set aside](NodeReport::set_aside).
     Purge(Vec<crate::disk::AsideId>),
+    /// To a node that has said [`Answer::Queued`] of the pull with this request's ID: nobody waits for it any more. It gets no
+    /// response. Since level 3, and served at every level.
+    CancelPull,
 }
 
 impl Request {
     /// The ID of the encoded request that begins with these bytes.
     pub fn id_in(start: &[u8]) -> Result<u64, DecodeError> {
         codec::decode_start::<(Option<ClusterId>, u64)>(start).map(|(_, id)| id)
+    }
+
+    /// Whether the encoded request that begins with these bytes is an [`Op::Pull`].
+    pub fn is_pull(start: &[u8]) -> bool {
+        matches!(codec::decode_start::<(Option<ClusterId>, u64, bool, Epoch, u32)>(start), Ok((.., 0)))
     }
 
     /// Whether the encoded request that begins with these bytes is an [`Op::Restore`].
@@ -369,6 +377,10 @@ pub enum Answer {
         is_applied: bool,
     },
     CutOrigin(Box<crate::CutOrigin>),
+    /// Not a final word: the pull waits in the node's line, and its client will hear more within `wait`. Only a client of level 3 gets it.
+    Queued {
+        wait: Duration,
+    },
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

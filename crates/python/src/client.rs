@@ -93,10 +93,17 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(py: Python, addresses: Vec<String>, timeout: f64, max_unacknowledged: usize) -> PyResult<Self> {
+    #[pyo3(signature = (addresses, timeout, max_unacknowledged, waits_in_line = false))]
+    fn new(
+        py: Python,
+        addresses: Vec<String>,
+        timeout: f64,
+        max_unacknowledged: usize,
+        waits_in_line: bool,
+    ) -> PyResult<Self> {
         crate::callers::current(py)?;
         let mut config = Config::new(addresses.iter().map(|text| text.as_str().into()).collect());
-        config.limits.max_unacknowledged = max_unacknowledged;
+        (config.limits.max_unacknowledged, config.waits_in_line) = (max_unacknowledged, waits_in_line);
         Self::connect(py, config, timeout)
     }
 
@@ -279,7 +286,8 @@ impl Client {
         Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
     }
 
-    #[pyo3(signature = (batches, partial, timeout, lookup = false, is_awaited = true))]
+    #[pyo3(signature = (batches, partial, timeout, lookup = false, is_awaited = true, waits_in_line = false))]
+    #[allow(clippy::too_many_arguments)]
     fn pull(
         &self,
         py: Python,
@@ -288,6 +296,7 @@ impl Client {
         timeout: f64,
         lookup: bool,
         is_awaited: bool,
+        waits_in_line: bool,
     ) -> PyResult<Pull> {
         let keys =
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
@@ -295,6 +304,7 @@ impl Client {
         self.check_pushes(py, partial)?;
         let timeout =
             self.pull_wait.time(|| self.renew_wires(py, keys.iter().map(|it| it.table), timeout))?;
+        let client = &client.waiting_in_line(waits_in_line);
         let start =
             if lookup { embedps_client::Client::lookup_many } else { embedps_client::Client::prefetch };
         let prefetch =
@@ -366,9 +376,16 @@ impl Client {
 
     /// Fills each array with its layout's rows in the wire's form. Nothing writes there once this has returned or raised.
     #[allow(unsafe_code)]
-    #[pyo3(signature = (wanted, timeout, lookup = false))]
-    fn pull_into(&self, py: Python, mut wanted: Vec<Wanted>, timeout: f64, lookup: bool) -> PyResult<()> {
-        let client = self.client.get()?;
+    #[pyo3(signature = (wanted, timeout, lookup = false, waits_in_line = false))]
+    fn pull_into(
+        &self,
+        py: Python,
+        mut wanted: Vec<Wanted>,
+        timeout: f64,
+        lookup: bool,
+        waits_in_line: bool,
+    ) -> PyResult<()> {
+        let client = self.client.get()?.waiting_in_line(waits_in_line);
         let tables: Vec<_> = wanted.iter().map(|(tables, ..)| matrices::tables(tables)).collect();
         let outs = tables.iter().zip(&mut wanted).map(|(tables, (_, layout, out))| {
             Ok(RowMatrix { tables, layout: &layout.get().0, out: out.as_slice_mut()? })

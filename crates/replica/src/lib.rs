@@ -45,6 +45,9 @@ pub use link::{CpuLoad, CpuTimes};
 pub use machine::lineage_in;
 pub use node::Node;
 pub use push::screening::Screened;
-pub use read::{PermittedPull, ReadPermit};
+pub use read::{
+    Entry, LineLimits, MeasuredPull, Notice, PermittedPull, Prospects, PullLine, Puller, ReadPermit,
+    TURN_COST_BYTES, Undelivered,
+};
 pub use split::SplitJob;
 pub use worker::{BegunJob, RowWorker};

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{
-    Address, ClusterMap, Identity, Levels, NodeReport, Phase, Request, Response, ShardId, Tenancy,
+    Address, Answer, ClusterMap, Identity, Levels, NodeReport, Phase, Request, Response, ShardId, Tenancy,
+    Time,
 };
 use embedps_replica::disk::{DiskEvent, LogOp, Ticket};
 use embedps_replica::{
@@ -21,6 +22,7 @@ use crate::cpu::Cpu;
 use crate::cuts::Cuts;
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
+use crate::line::Line;
 use crate::permits::Permits;
 use crate::referee::Moment;
 use crate::time::Clock;
@@ -76,6 +78,7 @@ pub(crate) struct Process {
     wakes_at: Option<Duration>,
     rows: BTreeMap<ShardId, Rows>,
     permits: Permits,
+    pub(crate) line: Option<Line>,
     pub(crate) cuts: Cuts,
     /// By [`Stream`].
     disk_is_busy: [bool; 2],
@@ -90,6 +93,26 @@ struct Rows {
     unanswered: VecDeque<(Ticket, Duration)>,
     /// The same, for the jobs after the last of those.
     later_time: Duration,
+}
+
+impl Process {
+    /// Returns the job of a pull that is answered under a permit, with its place among the node's outputs.
+    fn handle(
+        &mut self,
+        now: Time,
+        from: ConnectionId,
+        request: Request,
+        coverage: &mut BTreeMap<&'static str, u64>,
+    ) -> Option<(usize, Output)> {
+        if let Some(job) = self.permits.begin(&mut self.node, now, from, &request) {
+            *coverage.entry("pull answered under a permit").or_default() += 1;
+            return Some((self.node.waiting_outputs(), job));
+        }
+        let row_bytes = self.node.row_limit_bytes();
+        let screened = self.node.map().and_then(|map| Screened::new(&request.op, map.clone(), row_bytes));
+        self.node.handle_screened_request(now, (from, Default::default()), request, screened);
+        None
+    }
 }
 
 impl Machine {
@@ -167,6 +190,7 @@ impl World {
             wakes_at: None,
             rows: BTreeMap::new(),
             permits: Permits::default(),
+            line: self.plan.workers_link.map(Line::new),
             disk_is_busy: [false; 2],
         }));
         self.run_node(node);
@@ -268,14 +292,15 @@ impl World {
                     let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
                     let arrived = process.arrivals.pop_front().expect("it has arrived");
                     process.node.note_request_wait(self.now - arrived);
-                    if let Some(job) = process.permits.begin(&mut process.node, now, from, &request) {
-                        *self.coverage.entry("pull answered under a permit").or_default() += 1;
-                        own_outputs.push((process.node.waiting_outputs(), job));
-                        continue;
-                    }
-                    let screened =
-                        process.node.map().and_then(|map| Screened::new(&request.op, map.clone(), row_bytes));
-                    process.node.handle_screened_request(now, (from, Default::default()), request, screened);
+                    let request =
+                        match process.line.as_mut().filter(|_| from != OPERATOR).zip(process.node.map()) {
+                            Some((line, map)) => {
+                                line.sift(now, from, request, &map.tables, &mut process.permits)
+                            }
+                            None => Some(request),
+                        };
+                    own_outputs
+                        .extend(request.and_then(|it| process.handle(now, from, it, &mut self.coverage)));
                 }
                 Input::Frame(frame) => {
                     let screened = process.node.map().map(|map| Screened::of_frame(&frame, map, row_bytes));
@@ -299,7 +324,14 @@ impl World {
                 Input::Stop => process.node.begin_stop(now),
             }
         }
+        let look_period =
+            process.line.as_mut().and_then(|line| line.poll((self.now, now), &mut process.permits));
+        let (admitted, said) = process.line.as_mut().map(Line::take_outputs).unwrap_or_default();
+        for (from, request) in admitted {
+            own_outputs.extend(process.handle(now, from, request, &mut self.coverage));
+        }
         let mut outputs: Vec<_> = process.node.poll(now).collect();
+        outputs.extend(said.into_iter().map(|(to, response)| Output::Response(to, response)));
         // Each takes its place among the node's, in the order of the inputs. Withdrawn permits come ahead of them all.
         let first = outputs.iter().take_while(|it| matches!(it, Output::Permit(_, None))).count();
         own_outputs.into_iter().rev().for_each(|(at, output)| outputs.insert(first + at, output));
@@ -324,7 +356,7 @@ impl World {
         outputs.into_iter().for_each(|output| self.carry_out(pid, output));
         self.drive_disk(node);
         self.write_spools(node);
-        self.wake_by(node, due);
+        self.wake_by(node, look_period.map_or(due, |period| due.min(self.now + period)));
     }
 
     fn carry_out(&mut self, pid: Pid, output: Output) {
@@ -389,7 +421,19 @@ impl World {
 
     fn respond(&mut self, node: usize, to: Host, response: Response) {
         let response = Response { clients: self.plan.workload.workers as u32, ..response };
-        self.referee.saw_response(self.now, node, to, &response);
+        match response.result {
+            Ok(Answer::Queued { .. }) => self.count("a pull is told to wait"),
+            _ => self.referee.saw_response(self.now, node, to, &response),
+        }
+        if let (Host::Worker(worker), Some(process)) = (to, &mut self.machines[node].process)
+            && let Some(line) = &mut process.line
+        {
+            let leaves = line.send(self.now, ConnectionId(worker as u64), &response);
+            self.network.hold_until((Host::Node(node), to, Lane::Control), leaves);
+            if let Ok(Answer::Rows(_)) = response.result {
+                self.count("rows are sent");
+            }
+        }
         self.transmit((Host::Node(node), to, Lane::Control), response, |response| match to {
             Host::Worker(worker) => Event::Worker(worker, WorkerEvent::Response(node, response)),
             _ => Event::Operator(response),

@@ -140,6 +140,12 @@ impl Network {
         *idle_at
     }
 
+    /// What is sent on the lane from now on, and keeps its place, arrives no sooner.
+    pub(crate) fn hold_until(&mut self, route: (Host, Host, Lane), time: Duration) {
+        let tail = self.lane_tails.entry(route).or_default();
+        *tail = time.max(*tail);
+    }
+
     pub(crate) fn cut(&mut self, links: BTreeSet<(Host, Host)>, ends: Option<Duration>) -> Cut {
         self.cuts_made += 1;
         self.partitions.insert(Cut(self.cuts_made), Partition { links, ends });

@@ -5,19 +5,28 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Op, Request, ShardId, Time};
 use embedps_replica::disk::Ticket;
-use embedps_replica::{ConnectionId, Node, Output, PermittedPull, ReadPermit, RowJob, RowResult};
+use embedps_replica::{ConnectionId, Node, Output, PermittedPull, Prospects, ReadPermit, RowJob, RowResult};
 
 #[derive(Default)]
 pub(crate) struct Permits {
     /// Each with the bytes of the pulls that wait.
     shards: BTreeMap<ShardId, (Option<ReadPermit>, usize)>,
+    prospects: BTreeMap<ShardId, Prospects>,
     waiting: BTreeMap<Ticket, (ShardId, ConnectionId, PermittedPull)>,
     pulls: u64,
 }
 
 impl Permits {
     pub(crate) fn set(&mut self, shard: ShardId, permit: Option<ReadPermit>) {
+        if permit.is_some() {
+            self.prospects.entry(shard).or_default().note_permit();
+        }
         self.shards.entry(shard).or_default().0 = permit;
+    }
+
+    pub(crate) fn prospects(&mut self, request: &Request) -> Option<(&mut Prospects, Option<&ReadPermit>)> {
+        let shard = request.op.shard()?;
+        Some((self.prospects.entry(shard).or_default(), self.shards.get(&shard).and_then(|it| it.0.as_ref())))
     }
 
     /// The job for the rows, if a permit covers the request.

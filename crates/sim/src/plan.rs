@@ -10,7 +10,7 @@ use embedps_replica::Limits;
 use embedps_table::{Storage, Wire};
 
 use crate::dice::{Dice, ms, us};
-use crate::{Fault, Weather};
+use crate::{Fault, Weather, WorkersLink};
 
 /// Everything about a run that is not left to the dice as it goes.
 #[derive(Clone, Debug)]
@@ -53,6 +53,8 @@ pub struct Plan {
     pub disaster: bool,
     /// Whether its shards may be split. See [`Self::splitting`].
     pub splits: bool,
+    /// If there is one, the workers' pulls also wait in line beyond their timeouts.
+    pub workers_link: Option<WorkersLink>,
 }
 
 /// What the workers do.
@@ -124,6 +126,7 @@ impl Plan {
             torment: Duration::ZERO,
             disaster: false,
             splits: false,
+            workers_link: None,
         }
     }
 
@@ -191,6 +194,7 @@ impl Plan {
             torment: ms(dice.between(4_000..=20_000)),
             disaster: dice.chance(0.1),
             splits: false,
+            workers_link: None,
         }
     }
 

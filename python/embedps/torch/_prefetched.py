@@ -11,6 +11,7 @@ import torch
 from torch.nn import functional
 
 from embedps import _native
+from embedps._arguments import waits_in_line
 from embedps._connection import Connection
 from embedps._errors import PushesLost
 from embedps.torch._devices import Download, adopt, to_device
@@ -44,6 +45,7 @@ class Prefetched:
     """One client's rows for a batch. Another thread brings them all the way to their devices."""
 
     def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
+        is_patient = waits_in_line(timeout)
         _, timeout = connection.within(timeout)
         self._background, self._process = connection.background, _native.this_process()
         wait_for_ids = download_ids(lookups)
@@ -64,7 +66,7 @@ class Prefetched:
 
         def job() -> dict[Tables, list[_Answer]]:
             ids, answers = [join(it) for it in wait_for_ids()], defaultdict(list)
-            for answer in map(_Answer, lookups, ids, pull(connection, lookups, ids, timeout)):
+            for answer in map(_Answer, lookups, ids, pull(connection, lookups, ids, timeout, is_patient)):
                 answers[answer.lookup.tables].append(answer)
             return answers
 

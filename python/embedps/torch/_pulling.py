@@ -67,7 +67,11 @@ def plan(lookup: Lookup, ids: SignedIds) -> tuple[Layout, Tensor]:
 
 
 def pull(
-    connection: Connection, lookups: Sequence[Lookup], ids: Sequence[SignedIds], timeout: float
+    connection: Connection,
+    lookups: Sequence[Lookup],
+    ids: Sequence[SignedIds],
+    timeout: float,
+    waits_in_line: bool,
 ) -> list[Found]:
     """`ids` are those of the lookups, joined."""
     wanted, plans, found = [], defaultdict(list), {}
@@ -83,7 +87,7 @@ def pull(
         array[end:] = 0
         wanted.append((natives, layout.native, array[:end]))
         plans[lookup.device].append((nth, layout, places, packed.view(shape), natives[0].wire))
-    connection.native.pull_into(wanted, timeout, lookup=any(it.is_serving for it in lookups))
+    connection.native.pull_into(wanted, timeout, any(it.is_serving for it in lookups), waits_in_line)
     for device, some in plans.items():
         with uploading(device):
             for nth, layout, places, packed, wire in some:

@@ -41,7 +41,9 @@ impl Asking {
             let op = op(cx);
             self.attempt = self.attempt.wrapping_add(1);
             cx.send_to_leader(&way, topic, self.attempt, op);
-            self.sent = Some((way, connection, cx.now + cx.limits.resend));
+            // When a job starts, thousands of these are late at once.
+            let patience = cx.limits.resend.max(cx.crowd.period(&cx.limits));
+            self.sent = Some((way, connection, cx.now + patience));
         }
         let late_at = self.started + cx.crowd.push_late(&cx.limits);
         if cx.now < late_at { late_at } else { cx.search_leader(self.shard, self.started) }

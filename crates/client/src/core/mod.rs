@@ -302,6 +302,10 @@ impl Core {
         if let Ok(Answer::Rows(rows)) = &response.result {
             cx.stats.bytes_received += rows.len() as u64;
         }
+        // It says nothing of the shard, the leader or the map.
+        if let (Topic::Pull(serial), Ok(Answer::Queued { wait })) = (topic, &response.result) {
+            return self.pulls.handle_queued(cx, from, (serial, attempt), *wait);
+        }
         let shard = match topic {
             Topic::Probe(shard) | Topic::Session(shard) | Topic::Close(shard) => Some(shard),
             Topic::Pull(serial) => self.pulls.shard_of(serial),

@@ -6,12 +6,15 @@
 //!
 //! In a crowd, a saturated node declines a hedge unless another is worse off, and the next comes only once the wait has tripled.
 //!
+//! A part that a node has [queued] is left alone for as long as that node has said.
+//!
 //! Once all replicas have declined, a part [backs off](super::backoff). It then asks for one key as a *trial*, and sends the rest only
 //! to a node that has served that.
 //!
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
+mod queued;
 mod reroute;
 
 use std::collections::BTreeMap;
@@ -55,6 +58,8 @@ pub(super) struct Pulls {
     /// When rows last arrived, and the [least patience](super::crowd::Crowd::idle_patience) that follows from it.
     last_answer: Time,
     least_patience: Duration,
+    /// How long a node took to say that it had queued the last part, or zero if that was served without.
+    notice_time: Duration,
     pub(super) slow: SlowCalls,
 }
 
@@ -94,6 +99,8 @@ struct Part {
     rotation: usize,
     started: Time,
     deadline: Time,
+    /// See [`PullPlan::waits_in_line`].
+    waits_in_line: bool,
     /// Sent and not answered, oldest first.
     copies: Vec<Sent>,
     first_asked: Option<Address>,
@@ -102,6 +109,8 @@ struct Part {
     is_answered: bool,
     /// Until then no copy joins those that are out.
     hedged_until: Time,
+    /// A node has said that it had queued a copy.
+    is_told: bool,
     /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
     pauses: u32,
@@ -113,9 +122,12 @@ struct Part {
 struct Sent {
     node: Address,
     connection: u32,
+    serial: u64,
     attempt: Attempt,
     at: Time,
     is_trial: bool,
+    /// Its node has put it in line, and will say more by then.
+    queued_until: Option<Time>,
 }
 
 impl Pulls {
@@ -159,11 +171,13 @@ impl Pulls {
                 rotation,
                 started: cx.now,
                 deadline,
+                waits_in_line: plan.waits_in_line,
                 copies: Vec::new(),
                 first_asked: None,
                 attempts: 0,
                 is_answered: false,
-                hedged_until: Time::default(),
+                hedged_until: self.first_hedge(cx),
+                is_told: false,
                 declined: Vec::new(),
                 pauses: 0,
                 paused_until: None,
@@ -271,6 +285,7 @@ impl Pulls {
     ) {
         let Some(part) = self.parts.get_mut(&serial) else { return };
         let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
+        part.copies[at].queued_until = None;
         let (call, shard, piece) = (part.call, part.shard, part.piece);
         let due_bytes = if part.landing == Some(attempt) { 0 } else { part.answer_bytes };
         part.is_answered = true;
@@ -294,6 +309,9 @@ impl Pulls {
                         cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
                     }
                     self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
+                }
+                if !part.is_told {
+                    self.notice_time = Duration::ZERO;
                 }
                 (cx.route(shard).unavailable_at, self.last_answer) = (None, cx.now);
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
@@ -409,6 +427,9 @@ impl Pulls {
         if cx.route(part.shard).unavailable_at.is_none() || self.canaries.contains_key(&part.shard) {
             return drop(self.remove(cx, serial));
         }
+        while let Some(at) = part.copies.iter().position(|copy| copy.queued_until.is_some()) {
+            part.forget_copy(cx, at);
+        }
         part.keys = first_key(&part.keys);
         (part.call, part.answer_bytes, part.skip, part.deadline) =
             (None, 0, Skip::Nothing, cx.now + Duration::MAX);
@@ -458,6 +479,7 @@ impl Part {
 
     fn forget_copy(&mut self, cx: &mut Context, at: usize) -> Sent {
         let copy = self.copies.remove(at);
+        copy.cancel_if_queued(cx);
         if self.is_timed {
             cx.nodes.pull_ended(&copy.node);
         }
@@ -480,6 +502,9 @@ impl Part {
         {
             self.forget_copy(cx, at);
             self.hedged_until = now;
+        }
+        if let Some(until) = self.queued_until(now) {
+            return until;
         }
         if now < self.hedged_until && !self.copies.is_empty() {
             return self.hedged_until;
@@ -566,9 +591,11 @@ impl Part {
         self.copies.push(Sent {
             connection: cx.nodes.connection(&node),
             node,
+            serial,
             attempt,
             at: cx.now,
             is_trial,
+            queued_until: None,
         });
     }
 }

@@ -8,8 +8,10 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use embedps_net::{Callee, Credentials, Landing, Outbox};
-use embedps_protocol::{Address, Answer, Level, LevelOffer, Levels, Request, Response, Time, WorkerMap};
+use embedps_net::{Callee, Connection, Credentials, Landing, Outbox};
+use embedps_protocol::{
+    Address, Answer, ClusterId, Identity, Level, LevelOffer, Levels, Request, Response, Time, WorkerMap,
+};
 use embedps_table::Table;
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
@@ -82,6 +84,8 @@ pub(super) enum Waiter {
 
 struct Link {
     callee: Callee,
+    /// Whom its present connection leads to.
+    reached: Option<Identity>,
     task: AbortHandle,
     outbox: Outbox,
     failure: Option<embedps_net::Error>,
@@ -129,6 +133,12 @@ impl State {
 
     pub(super) fn has_heard(&self, node: &Address) -> bool {
         self.links.get(node).is_some_and(|link| link.has_answered)
+    }
+
+    /// Whether it has answered, or has named this cluster in a handshake.
+    pub(super) fn has_met(&self, node: &Address, cluster: ClusterId) -> bool {
+        let named = self.links.get(node).and_then(|link| link.reached.as_ref()?.cluster);
+        self.has_heard(node) || named == Some(cluster)
     }
 
     /// Why the last connection to the node ended.
@@ -350,6 +360,24 @@ impl Driver {
         tasks.iter().for_each(AbortHandle::abort);
     }
 
+    /// `None` once the link has been replaced.
+    pub(super) fn callee(&self, node: &Address) -> Option<Callee> {
+        Some(self.lock().links.get(node)?.callee)
+    }
+
+    /// Fails if a seed has turned out to be a member's name meanwhile, and the connection leads to another node.
+    pub(super) fn link_made(
+        &self,
+        node: &Address,
+        connection: Connection,
+    ) -> Result<Connection, embedps_net::Error> {
+        if let Some(link) = self.lock().links.get_mut(node) {
+            link.callee.check(node, &connection.identity)?;
+            link.reached = Some(connection.identity.clone());
+        }
+        Ok(connection)
+    }
+
     /// The outbox is emptied under the lock, so the core knows exactly which requests went down with it.
     pub(super) fn link_failed(self: &Arc<Self>, node: &Address, error: embedps_net::Error) {
         let _ = self.act(|state, now| {
@@ -357,7 +385,7 @@ impl Driver {
             if let Some(link) = state.links.get_mut(node) {
                 link.outbox.clear();
                 link.held.clear();
-                link.failure = Some(error);
+                (link.failure, link.reached) = (Some(error), None);
             }
         });
     }
@@ -451,21 +479,32 @@ impl Driver {
         let State { core, seeds, links, .. } = state;
         let is_seed = || seeds.contains(&node) && core.map().is_none_or(|map| !map.nodes.contains_key(&node));
         let seed = self.home.given().cluster.map_or(Callee::Seed, Callee::AnyOf);
+        let cluster = core.map().map(|map| map.cluster);
         // The address has turned out to be a member's name too. As a seed, it may have led to any node.
-        if let Some(link) = links.get(&node).filter(|link| link.callee == seed && !is_seed()) {
-            link.task.abort();
-            links.swap_remove(&node);
+        if let Some(link) = links.get_mut(&node).filter(|link| link.callee == seed && !is_seed()) {
+            link.callee = Callee::Member(cluster);
+            if link.reached.as_ref().is_some_and(|reached| link.callee.check(&node, reached).is_err()) {
+                link.task.abort();
+                links.swap_remove(&node);
+            }
         }
         if let Some(link) = links.get(&node) {
             return link.outbox.clone();
         }
-        let cluster = core.map().map(|map| map.cluster);
         let callee = if is_seed() { seed } else { Callee::Member(cluster) };
         let (outbox, holds) = (Outbox::new(self.outbox_bytes), Arc::new(Notify::new()));
-        let running = link::run(self.clone(), node.clone(), callee, outbox.clone(), holds.clone());
+        let running = link::run(self.clone(), node.clone(), outbox.clone(), holds.clone());
         let (task, held) = (self.spawn_in(state, running), Vec::new());
-        let link =
-            Link { callee, task, outbox: outbox.clone(), failure: None, has_answered: false, held, holds };
+        let link = Link {
+            callee,
+            reached: None,
+            task,
+            outbox: outbox.clone(),
+            failure: None,
+            has_answered: false,
+            held,
+            holds,
+        };
         state.links.insert(node, link);
         outbox
     }

@@ -13,9 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use embedps_net::{
-    Backlog, Callee, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Purpose, Reader,
-};
+use embedps_net::{Backlog, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Reader};
 use embedps_protocol::Address;
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
@@ -24,19 +22,15 @@ use super::driver::Driver;
 
 const MAX_BATCH_RESPONSES: usize = 64;
 
-pub(super) async fn run(
-    driver: Arc<Driver>,
-    node: Address,
-    callee: Callee,
-    outbox: Outbox,
-    holds: Arc<Notify>,
-) {
+pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, holds: Arc<Notify>) {
     loop {
         tokio::select! {
             () = outbox.filled() => {}
             () = holds.notified() => {}
         }
-        let error = match driver.names.connect(&node, callee, Purpose::Client, &driver.credentials).await {
+        let Some(callee) = driver.callee(&node) else { return };
+        let made = driver.names.connect_worker(&node, callee, &driver.credentials).await;
+        let error = match made.and_then(|connection| driver.link_made(&node, connection)) {
             Ok(Connection { reader, mut writer, pass, .. }) => {
                 driver.lock().hear_levels(pass.offer);
                 let releasing = async {

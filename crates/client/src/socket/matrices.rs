@@ -127,6 +127,7 @@ impl Client {
         let layout = Layout::join(&matrices[0].layout.routing, matrices.iter().map(|it| it.layout));
         let mut pieces = pieces_by_shard(matrices)?;
         let mut plan = PullPlan::laid_out(tables, layout, is_lookup)?;
+        plan.waits_in_line = self.waits_in_line;
         plan.follow_restores(&self.map().tables);
         let mut pulled = loop {
             // SAFETY: `open` takes the pieces back before they are used again, or their borrow ends.

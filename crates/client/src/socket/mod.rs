@@ -45,6 +45,8 @@ use crate::{
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
 const INIT_GRACE: Duration = Duration::from_secs(1);
+/// See [`Config::waits_in_line`].
+const TIMEOUTS_IN_LINE: u32 = 4;
 /// How long `close` waits for sessions to end. One that stays open only takes up a little room.
 const GOODBYE: Duration = Duration::from_millis(250);
 /// How long a call waits for the catalog, if it can do without.
@@ -61,12 +63,21 @@ pub struct Config {
     pub credentials: Sources,
     /// The client's bounds and periods.
     pub limits: Limits,
+    /// For callers who have not chosen the timeout of [`Client::connect`]. It is then longer while a node takes calls and is slow to
+    /// answer, as when all the workers of a job start at once.
+    pub waits_in_line: bool,
 }
 
 impl Config {
     /// With the credentials that the environment names, and the default limits.
     pub fn new(addresses: Vec<Address>) -> Self {
-        Self { addresses, cluster: None, credentials: Sources::from_env(), limits: Limits::default() }
+        Self {
+            addresses,
+            cluster: None,
+            credentials: Sources::from_env(),
+            limits: Limits::default(),
+            waits_in_line: false,
+        }
     }
 }
 
@@ -82,6 +93,8 @@ pub struct Client {
     writer: Option<Arc<WriterTag>>,
     unfinished: Arc<unfinished::Unfinished>,
     has_heard_catalog: Arc<AtomicBool>,
+    /// See [`Client::waiting_in_line`].
+    waits_in_line: bool,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -103,7 +116,7 @@ impl Client {
     /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once, and so
     /// do addresses of two clusters. If that shows only later, every call fails from then on.
     pub async fn connect(mut config: Config, timeout: Duration) -> Result<Self, Error> {
-        let seeds = config.addresses.clone();
+        let (seeds, waits_in_line) = (config.addresses.clone(), config.waits_in_line);
         if seeds.is_empty() {
             return Err(Error::Invalid("no address was given".into()));
         }
@@ -120,13 +133,19 @@ impl Client {
                 writer: None,
                 unfinished: Arc::default(),
                 has_heard_catalog: Arc::default(),
+                waits_in_line: false,
             },
             Instant::now(),
         );
+        let mut is_in_line = false;
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
             }
+            let is_busy = |seed| state.link_failure(seed).is_none() && !state.has_heard(seed);
+            is_in_line |= is_late && waits_in_line && seeds.iter().any(is_busy);
+            let is_late =
+                is_late && !(is_in_line && started.elapsed() < timeout.saturating_mul(TIMEOUTS_IN_LINE));
             let (mut reasons, mut is_hopeless) = (Vec::new(), true);
             for seed in &seeds {
                 let decline = state.core.seed_declines().find(|(node, _)| *node == seed);
@@ -259,12 +278,23 @@ impl Client {
     ///
     /// A table that has been restored since it was opened is read as it now is.
     pub fn prefetch(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        Ok(Prefetch::start(self.driver().clone(), PullPlan::new(&self.map(), keys)?, skip, timeout))
+        Ok(self.start_pull(PullPlan::new(&self.map(), keys)?, skip, timeout))
     }
 
     /// As [`Client::prefetch`], for serving: an ID without a row gets zeros, and is not [found](Rows::found).
     pub fn lookup_many(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        Ok(Prefetch::start(self.driver().clone(), PullPlan::lookup(&self.map(), keys)?, skip, timeout))
+        Ok(self.start_pull(PullPlan::lookup(&self.map(), keys)?, skip, timeout))
+    }
+
+    fn start_pull(&self, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Prefetch {
+        plan.waits_in_line = self.waits_in_line && skip == Skip::Nothing;
+        Prefetch::start(self.driver().clone(), plan, skip, timeout)
+    }
+
+    /// The same client, for callers who have not chosen their timeout. Overload then slows a pull and never fails it: it outlasts
+    /// the timeout for as long as it waits in the line of a node that serves its shard. One that may skip shards does not.
+    pub fn waiting_in_line(&self, waits_in_line: bool) -> Self {
+        Self { waits_in_line, ..self.clone() }
     }
 
     /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.

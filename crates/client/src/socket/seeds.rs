@@ -18,8 +18,9 @@ use super::driver::Driver;
 /// How long a seed that hangs holds up `connect`. It doubles with each later try, and so does the pause.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_PATIENCE: Duration = Duration::from_secs(32);
-/// Members are asked at a random time within this.
-const MEMBERS_SPREAD: Duration = Duration::from_secs(60);
+/// Members are asked at a random time within this, after a crowd's own connections have been made.
+const MEMBERS_SPREAD: Duration = Duration::from_secs(45);
+const MEMBERS_DELAY: Duration = Duration::from_secs(15);
 
 /// Starts the comparison. The result gets what the first try shows, or is dropped if that is nothing wrong.
 pub(super) fn start(
@@ -35,8 +36,8 @@ pub(super) fn start(
     let (later, ours) = (driver.clone(), map.cluster);
     members.retain(|seed| !driver.lock().has_heard(seed));
     driver.spawn(async move {
-        sleep(delay).await;
-        members.retain(|seed| !later.lock().has_heard(seed));
+        sleep(MEMBERS_DELAY + delay).await;
+        members.retain(|seed| !later.lock().has_met(seed, ours));
         compare(later, members, ours, None).await;
     });
     verdict

@@ -34,6 +34,7 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
         |bytes: fn(&Gauges) -> u64| node.replicas.iter().map(|at| bytes(&at.gauges)).sum::<u64>() as f64;
     let queues = [
         ("inbox", inbox_bytes as f64),
+        ("pull_line", view.line_bytes as f64),
         ("pulls", sum(|gauges| gauges.pull_bytes)),
         ("pushes", sum(|gauges| gauges.push_bytes)),
         ("apply", sum(|gauges| gauges.apply_bytes)),
@@ -42,6 +43,14 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
         ("to_peers", view.peer_bytes as f64),
     ];
     registry.register("queue_bytes", "Waiting in each of the node's queues", family("queue", queues));
+    let sockets = [("send", view.sockets.send_bytes as f64), ("receive", view.sockets.receive_bytes as f64)];
+    registry.register(
+        "socket_bytes",
+        "What the kernel holds in the node's sockets",
+        family("buffer", sockets),
+    );
+    let help = "How often a client was told that its pulls wait in line";
+    registry.register("pull_notices", help, ConstCounter::new(view.line_notices));
 
     let mut peers: Vec<_> = node.activity.round_trips.iter().collect();
     peers.sort_by_key(|(_, time)| Reverse(*time));

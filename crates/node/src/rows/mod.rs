@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 use embedps_protocol::{Op, Request, Role, ShardId, Time};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ReadPermit, RowJob, RowResult, RowWorker};
-use embedps_table::{PageDraft, Striping};
+use embedps_table::{PageDraft, Striping, TableSet};
 use tokio::sync::Semaphore;
 use tokio::task;
 
@@ -217,6 +217,20 @@ impl Shards {
         }
     }
 
+    /// `None` unless it is a pull that is worth a place in [line](crate::admission).
+    pub(crate) fn answer_bytes(&self, now: Time, tables: &TableSet, request: &Request) -> Option<usize> {
+        let shard = self.get(request.op.shard()?)?;
+        let Pulls { prospects, permit, .. } = &mut shard.state().pulls;
+        prospects.weigh(now, permit.as_ref(), tables, request)
+    }
+
+    /// Whether the shard of this pull has stopped serving here.
+    pub(crate) fn has_lapsed(&self, now: Time, request: &Request) -> bool {
+        let Some(shard) = request.op.shard().and_then(|id| self.get(id)) else { return true };
+        let Pulls { prospects, permit, .. } = &mut shard.state().pulls;
+        prospects.are_gone(now, permit.as_ref())
+    }
+
     fn get(&self, id: ShardId) -> Option<Arc<Shard>> {
         self.shards.read().expect("a panic aborts the process").get(&id).cloned()
     }
@@ -296,7 +310,11 @@ impl Rows {
     }
 
     pub(crate) fn permit(&mut self, id: ShardId, permit: Option<ReadPermit>) {
-        self.shard(id).state().pulls.permit = permit;
+        let pulls = &mut self.shard(id).state().pulls;
+        if permit.is_some() {
+            pulls.prospects.note_permit();
+        }
+        pulls.permit = permit;
     }
 
     /// Of the shards that have had pulls under their permits since the last call.

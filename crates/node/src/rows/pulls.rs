@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{Op, Request, Time};
 use embedps_replica::disk::Ticket;
-use embedps_replica::{PermittedPull, ReadPermit, RowJob, RowResult};
+use embedps_replica::{PermittedPull, Prospects, ReadPermit, RowJob, RowResult};
 
 use crate::outlets::{Outlet, Paid};
 
@@ -21,6 +21,7 @@ const MAX_TIMES: usize = 256;
 #[derive(Default)]
 pub(super) struct Pulls {
     pub(super) permit: Option<ReadPermit>,
+    pub(super) prospects: Prospects,
     pub(super) tally: Tally,
     waiting: VecDeque<(Ticket, Time, Asked)>,
     waiting_bytes: usize,

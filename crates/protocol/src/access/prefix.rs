@@ -109,6 +109,7 @@ impl Prefix {
             | Op::OpenSession { .. }
             | Op::CloseSession { .. }
             | Op::Offer { .. }
+            | Op::CancelPull
             | Op::FindLeader { .. }
             | Op::DiskSize
             | Op::AwaitTables { .. } => Continue(()),

@@ -49,6 +49,7 @@ impl Prefix {
             | Answer::Session(_)
             | Answer::Digest { .. }
             | Answer::Backlog { .. }
+            | Answer::Queued { .. }
             | Answer::Granted { .. }
             | Answer::OfferAgain
             | Answer::Tenancy(_)

@@ -48,6 +48,7 @@ impl Op {
             | Self::DiskSize
             | Self::Inspect => Kind::Operate(Role::Read),
             Self::Pull { .. }
+            | Self::CancelPull
             | Self::Scan { .. }
             | Self::Changes { .. }
             | Self::Barrier { .. }

@@ -183,6 +183,8 @@ impl Node {
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
+            // The driver keeps the line.
+            Op::CancelPull => return None,
             Op::Offer { shard, tag, bytes } => {
                 if self.replicas.get(&shard).is_some_and(Replica::is_leader) {
                     self.offers.note(asker, shard, tag.session);

@@ -5,6 +5,7 @@ mod barriers;
 pub(crate) mod changes;
 
 mod freshness;
+mod line;
 mod permit;
 mod permits;
 mod pulls;
@@ -13,6 +14,9 @@ mod reads;
 mod tests;
 
 pub(crate) use self::barriers::Have;
+pub use self::line::{
+    Entry, LineLimits, MeasuredPull, Notice, Prospects, PullLine, Puller, TURN_COST_BYTES, Undelivered,
+};
 pub use self::permit::{PermittedPull, ReadPermit};
 pub(crate) use self::permits::Permits;
 pub(crate) use self::pulls::{Pull, Wanted};

@@ -138,9 +138,13 @@ impl World {
         keys.extend(scratch.map(|table| Keys { table, ids: &scratch_ids }));
         let scratch = scratch.map(|table| table.id);
         match PullPlan::new(worker.core.map().expect("a step waits for the map"), &keys) {
-            Ok(plan) => {
+            Ok(mut plan) => {
+                plan.waits_in_line = self.plan.workers_link.is_some();
                 let skip = if self.dice.chance(0.2) { Skip::Unavailable } else { Skip::Nothing };
                 let timeout = self.dice.pick(&[ms(500), ms(1000), ms(2000)]);
+                // A crowd's hedges are rationed, so a pull needs some seconds to get round a node that has stopped.
+                let timeout = if plan.waits_in_line { ms(5000) } else { timeout };
+                let skip = if plan.waits_in_line { Skip::Nothing } else { skip };
                 let call = worker.core.pull(worker.clock.read(self.now), &plan, skip, timeout);
                 trace!("{call:?} pulls {oracle_ids:?}");
                 worker.pulls.insert(call, OpenPull { plan, began: self.now, oracle_rows, scratch });

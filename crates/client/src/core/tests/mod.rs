@@ -9,6 +9,7 @@ mod in_place;
 mod many_faults;
 mod pulls;
 mod pushes;
+mod queued;
 mod slow_link;
 mod splits;
 mod writers;

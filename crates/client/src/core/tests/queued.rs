@@ -1,0 +1,93 @@
+//! A pull that a node has put in line.
+
+use super::*;
+
+fn queued(ms: u64) -> Result<Answer, Decline> {
+    Ok(Answer::Queued { wait: Duration::from_millis(ms) })
+}
+
+fn pull(story: &mut Story, waits_in_line: bool, timeout_ms: u64) -> Sent {
+    let ids = story.ids(&[0]);
+    let mut plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
+    plan.waits_in_line = waits_in_line;
+    story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_millis(timeout_ms));
+    story.settle();
+    let [sent] = story.expect();
+    sent
+}
+
+#[track_caller]
+fn assert_cancels((node, cancel): &Sent, pull: &Sent) {
+    assert_eq!((node, cancel.id, &cancel.op), (&pull.0, pull.1.id, &Op::CancelPull));
+}
+
+#[test]
+fn it_sends_nothing_until_its_node_breaks_its_word_and_then_goes_elsewhere() {
+    let mut story = Story::new(1, Limits::default());
+    let first = pull(&mut story, false, 60_000);
+    story.pause(&first.0);
+    for _ in 0..3 {
+        story.reply(&first, queued(5000));
+        story.wait_ms(4990);
+    }
+    assert!(story.take().is_empty() && story.swallowed.is_empty());
+    story.wait_ms(11);
+    let [second] = story.expect();
+    assert_ne!(second.0, first.0);
+    story.reply(&second, queued(5000));
+    assert_cancels(&story.expect::<1>()[0], &first);
+}
+
+#[test]
+fn it_goes_elsewhere_at_once_if_its_connection_ends() {
+    let mut story = Story::new(1, Limits::default());
+    let first = pull(&mut story, false, 60_000);
+    story.reply(&first, queued(5000));
+    story.disconnect(&first.0);
+    assert!(matches!(story.expect(), [(node, Request { op: Op::Pull { .. }, .. })] if node != first.0));
+}
+
+#[test]
+fn a_hedge_that_crossed_the_notice_is_cancelled_and_so_is_a_pull_that_another_node_has_served() {
+    for is_served in [false, true] {
+        let mut story = Story::new(1, Limits::default());
+        let first = pull(&mut story, false, 60_000);
+        story.wait_ms(25);
+        let [hedge] = story.expect();
+        story.reply(&first, queued(5000));
+        story.reply(&hedge, if is_served { Ok(Answer::Rows(vec![0; 4].into())) } else { queued(5000) });
+        assert_cancels(&story.expect::<1>()[0], if is_served { &first } else { &hedge });
+    }
+}
+
+#[test]
+fn after_a_late_notice_the_next_pull_waits_as_long_for_its_own() {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = 3000;
+    let first = pull(&mut story, false, 60_000);
+    story.now = story.now + Duration::from_secs(1);
+    story.reply(&first, queued(5000));
+    story.reply(&first, Ok(Answer::Rows(vec![0; 4].into())));
+    let next = pull(&mut story, false, 60_000);
+    story.pause(&next.0);
+    story.wait_ms(1990);
+    assert!(story.take().is_empty() && story.swallowed.is_empty());
+    story.wait_ms(20);
+    assert_eq!(story.take().len(), 1);
+}
+
+#[test]
+fn it_ends_at_a_chosen_timeout_and_outlasts_another_only_while_it_is_in_line() {
+    for waits_in_line in [false, true] {
+        let mut story = Story::new(1, Limits::default());
+        let first = pull(&mut story, waits_in_line, 1000);
+        story.reply(&first, queued(5000));
+        story.wait_ms(1001);
+        assert_eq!(story.ended.is_empty(), waits_in_line);
+        if !waits_in_line {
+            assert_cancels(&story.take()[0], &first);
+        }
+        story.wait_ms(12_000);
+        assert!(matches!(&story.ended[..], [Output::Pulled(_, Ok(pulled))] if pulled.outages.len() == 1));
+    }
+}

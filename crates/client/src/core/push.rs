@@ -14,7 +14,7 @@ use super::window::{Ended, Part, Window};
 use super::writer::Writer;
 use super::{CallId, Output, Skip};
 use crate::plan::Payload;
-use crate::{Error, Outage, Outcome, PushPlan, PushReport, QuickMap};
+use crate::{Error, Outage, Outcome, PushPlan, PushReport};
 
 #[derive(Default)]
 pub(super) struct Pushes {
@@ -85,7 +85,6 @@ impl Pushes {
         self.lag.add(call, &plan.trained);
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version_to_push(&plan.tables);
-        self.expire_credit(cx, &admitted);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let (writer, admitted) = (writer.clone(), cx.now);
             let part = Part {
@@ -103,18 +102,6 @@ impl Pushes {
             cx.stats.pushes += 1;
         }
         Ok(skipped)
-    }
-
-    /// In a crowd, what an idle client may send unasked is for a node, however many of these shards it leads.
-    fn expire_credit(&mut self, cx: &mut Context, parts: &[(ShardId, Payload)]) {
-        let is_crowd = cx.crowd.is_large(&cx.limits);
-        let mut leader = |shard| is_crowd.then(|| Some(cx.route(shard).leader.as_ref()?.node.clone()))?;
-        let leaders = Vec::from_iter(parts.iter().map(|(shard, _)| leader(*shard)));
-        let mut leads = QuickMap::<&Address, usize>::default();
-        leaders.iter().flatten().for_each(|node| *leads.entry(node).or_default() += 1);
-        for ((shard, _), leader) in parts.iter().zip(&leaders) {
-            self.window(*shard).expire_credit(cx, leader.as_ref().map_or(1, |node| leads[node]));
-        }
     }
 
     fn add(&mut self, cx: &mut Context, shard: ShardId, mut part: Part) {

@@ -41,9 +41,6 @@ const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 const SHORT_TURN_PARTS: usize = 4;
 /// A push outwaits its timeout for at most so many [turns](super::crowd::Crowd::turn), since a line may also stand still.
 const MAX_AWAITED_TURNS: u32 = 4;
-/// In one wait, the followers are asked who leads at most so often, each time after so many times as long.
-const MAX_ENQUIRIES: u32 = 4;
-const ENQUIRY_BACKOFF: u32 = 3;
 
 #[derive(Clone)]
 pub(super) struct Part {
@@ -289,16 +286,11 @@ impl Window {
         self.parts.iter().find(|part| !part.is_filler()).map(|part| part.call)
     }
 
-    /// Call it before a push is added, of whose parts so many go to this shard's leader.
-    pub(super) fn expire_credit(&mut self, cx: &Context, sharers: usize) {
-        if self.parts.is_empty() && cx.now - self.waiting_since > cx.limits.credit_lifetime {
-            let bytes = self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes);
-            self.credit_bytes = Some(bytes.min(cx.crowd.idle_credit_bytes(&cx.limits) / sharers));
-        }
-    }
-
     pub(super) fn add(&mut self, cx: &mut Context, part: Part) {
         if self.parts.is_empty() {
+            if cx.now - self.waiting_since > cx.limits.credit_lifetime {
+                self.limit_credit(cx.crowd.idle_credit_bytes(&cx.limits));
+            }
             self.waiting_since = cx.now;
         }
         self.bytes += part.cost_bytes();
@@ -338,15 +330,15 @@ impl Window {
     /// Has a follower speak up once an election could be over. Returns when to ask next, if at all.
     ///
     /// After a part that waited as long, another such wait suggests no election, and a question that stands is enough. Otherwise a
-    /// crowd asks again at ever longer times, since the news may not come: nodes of release 0.4.0 send none.
+    /// crowd asks once more after a period, since the news may not come: nodes of release 0.4.0 send none.
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
         let is_usual = self.last_wait >= election;
         let ask_at = self.waiting_since
             + match self.enquiries {
                 0 => election,
-                times if is_usual || times == MAX_ENQUIRIES || !cx.crowd.is_large(&cx.limits) => return None,
-                times => period.max(2 * election) * ENQUIRY_BACKOFF.pow(times - 1),
+                1 if !is_usual && cx.crowd.is_large(&cx.limits) => period.max(2 * election),
+                _ => return None,
             };
         if cx.now < ask_at {
             return Some(ask_at);

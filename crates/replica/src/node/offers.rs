@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use embedps_protocol::{SessionId, ShardId};
 
 use super::Node;
-use crate::ConnectionId;
 use crate::asker::{Asker, Route};
-use crate::context::Env;
+use crate::context::{Context, Env};
 use crate::grants::Commitments;
+use crate::{ConnectionId, Output};
 
 /// Besides what it has lately saved, the window has so many times [`crate::Limits::working_push_bytes`] for each thread.
 const LEAST_WINDOW_FACTOR: usize = 2;
@@ -67,6 +67,14 @@ fn fills_window(all: Commitments, env: &Env) -> bool {
     awaited_bytes + all.waiting_bytes >= least_bytes + all.saved_bytes
 }
 
+/// Their parts reach the logs at different times, and each answer of its own would cost two packets.
+fn acknowledge_together(cx: &mut Context, askers: &[Asker]) {
+    for Asker { connection, id, .. } in askers.iter().filter(|asker| asker.route == Route::Direct) {
+        let released = cx.out.bundles.add_granted(cx.env.now, *connection, *id);
+        cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(*connection, response)));
+    }
+}
+
 impl Node {
     /// Once the replicas have taken what they can into their logs.
     pub(super) fn grant_offers(&mut self) {
@@ -87,8 +95,12 @@ impl Node {
             };
             let Some(asker) = grant(shard, None) else { continue };
             let others = own_connection(asker).and_then(|it| offers.of_clients.remove(&it));
-            for (other, session) in others.into_iter().flatten().filter(|(other, _)| *other != shard) {
-                grant(other, Some(session));
+            let others = others.into_iter().flatten().filter(|(other, _)| *other != shard);
+            let mut askers =
+                Vec::from_iter(others.filter_map(|(other, session)| grant(other, Some(session))));
+            if !askers.is_empty() && cx.delays.own().is_saturated && cx.crowd_time().is_some() {
+                askers.push(asker);
+                acknowledge_together(cx, &askers);
             }
             offers.last_served = Some(shard);
             shards.push_back(shard);

@@ -67,16 +67,10 @@ impl Node {
     ) {
         self.set_time(now);
         let asker = Asker { connection: from, id: request.id, route, epoch: request.epoch, team };
-        let released = match request.op {
-            Op::Push { .. } | Op::OpenSession { .. } if request.relay => {
-                self.cx.out.bundles.add(now, from, request.id)
-            }
-            Op::Push { .. } if self.cx.crowd_time().is_some() && self.cx.delays.own().is_saturated => {
-                self.cx.out.bundles.add_direct(now, from, request.id)
-            }
-            _ => Vec::new(),
-        };
-        self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
+        if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
+            let released = self.cx.out.bundles.add(now, from, request.id);
+            self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
+        }
         if let Op::Recover(order) = &request.op {
             self.join_on_order(order);
         }

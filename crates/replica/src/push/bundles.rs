@@ -3,7 +3,7 @@
 //! Their leaders answer at different times, and the client's push is saved only with the last. Each earlier answer would
 //! cost both machines a packet, and TCP's acknowledgement another. On a large cluster that was a third of a worker's.
 //!
-//! A node that a crowd saturates does the same for the parts that it leads itself, and waits longer for the last.
+//! A node that a crowd saturates does the same for the parts that it has granted together, and waits longer for the last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use crate::ConnectionId;
 
 /// Further pushes begin another bundle.
 const MAX_PUSHES: usize = 64;
-/// The shards of a saturated node answer so many times further apart.
-const SATURATED_FACTOR: u32 = 10;
+/// At a saturated node, it takes so many times as long from the grants to the last answer.
+const SATURATED_FACTOR: u32 = 15;
 
 pub(crate) struct Bundles {
     /// Pushes that arrive within this time of the first were sent with it.
@@ -43,8 +43,8 @@ impl Bundles {
         self.add_for(now, (client, id), self.patience)
     }
 
-    /// As [`Self::add`], for a push that a saturated node has been sent as its leader.
-    pub(crate) fn add_direct(&mut self, now: Time, client: ConnectionId, id: u64) -> Vec<Response> {
+    /// As [`Self::add`], for a push that a saturated node has just granted. It will have its offer's ID.
+    pub(crate) fn add_granted(&mut self, now: Time, client: ConnectionId, id: u64) -> Vec<Response> {
         self.add_for(now, (client, id), self.patience * SATURATED_FACTOR)
     }
 

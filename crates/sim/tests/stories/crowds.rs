@@ -87,6 +87,30 @@ fn a_leader_does_not_take_a_narrow_link_at_the_workers_for_dead_workers() {
     });
 }
 
+/// Each node leads four shards, whose logs are slow, and every part is offered.
+#[test]
+fn a_node_with_a_line_grants_a_workers_offers_to_all_its_shards_together() {
+    let stage = |plan: &mut Plan| {
+        crowd(plan);
+        (plan.settings.shards, plan.workload.step, plan.client_limits.max_unacknowledged) = (12, ms(200), 1);
+        (plan.client_limits.first_credit_bytes, plan.client_limits.idle_credit_bytes) = (0, 0);
+        (plan.client_limits.credit_lifetime, plan.limits.working_push_bytes) = (Duration::ZERO, 64);
+        plan.limits.slow_margin = Duration::from_secs(3600);
+    };
+    tell(stage, |world| {
+        let narrow = |world: &mut World, rate| (0..3).for_each(|node| world.narrow_uplink(node, rate));
+        narrow(world, 5e3);
+        let mut together = 0;
+        let all = count(world, "an offer is granted", |world| {
+            together =
+                count(world, "an offer is granted with another of its client", |it| it.run_for(ms(10_000)));
+        });
+        // Each message arrives by itself here, so only offers that find the node's window full can go together.
+        assert!(together >= 5, "{together} of {all} grants went with another");
+        narrow(world, f64::INFINITY);
+    });
+}
+
 /// No push of theirs has been late before, and they pull too seldom to hear of the election that way.
 #[test]
 fn workers_that_have_never_asked_who_leads_hear_of_the_heir_within_a_second() {

@@ -91,14 +91,14 @@ fn thousands_of_clients_together_probe_a_node_at_a_bounded_rate_even_if_it_tells
 }
 
 #[test]
-fn a_push_that_waits_its_turn_in_a_crowd_costs_three_questions_and_the_next_ones_none() {
+fn a_push_that_waits_its_turn_in_a_crowd_costs_two_questions_and_the_next_ones_none() {
     let mut story = Story::new(1, Limits::default());
     story.clients = 3000;
     story.push(&[0], Skip::Nothing).unwrap();
     let [open] = story.expect();
     story.reply(&open, super::pushes::session(&open, 1));
     story.running.clear();
-    for questions in [vec![0, 5, 17], vec![], vec![]] {
+    for questions in [vec![0, 5], vec![], vec![]] {
         let mut asked_in = Vec::new();
         for second in 0..29 {
             story.wait_ms(if second == 0 { 999 } else { 1000 });

@@ -186,3 +186,20 @@ fn while_declines_come_late_the_tries_of_a_wide_pull_are_a_trickle() {
     let tries = decline_for(&mut story, 10_000, 250).len();
     assert!((10..=60).contains(&tries), "{tries} tries");
 }
+
+#[test]
+fn a_worker_in_a_crowd_that_has_been_idle_is_slow_to_probe_for_a_pull() {
+    let probes = [(3000, 500), (3000, 5000), (30, 5000)].map(|(clients, idle_ms)| {
+        let mut story = Story::new(1, Limits::default());
+        story.clients = clients;
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        let [first] = story.expect();
+        story.reply(&first, Ok(Answer::Rows(vec![0; 4].into())));
+        story.wait_ms(idle_ms);
+        story.running.clear();
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        story.wait_ms(500);
+        !story.swallowed.is_empty()
+    });
+    assert_eq!(probes, [true, false, true]);
+}

@@ -348,6 +348,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4570: The last known wrong answers of the cluster](4570-the-last-wrong-answers.md)
 - [4571: A manifest that Kubernetes refuses over the old one](4571-a-manifest-that-is-refused.md)
 - [4572: The simulator's checks of `recover` are strict again](4572-stricter-checks-of-recover.md)
+- [4540: Pulls, leads and shards leave a machine that falls behind](4540-the-slowest-machine.md)
 - [4580: The last silent differences from PyTorch](4580-the-last-silent-differences.md)
 - [4581: A second reading of the last PyTorch refusals](4581-a-second-reading-of-the-pytorch-refusals.md)
 - [4600: The driver's load, DNS, keepalives and a container's limits](4600-the-machine-around-a-node.md)

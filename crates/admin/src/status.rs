@@ -84,6 +84,10 @@ pub struct NodeStatus {
     pub replicas: usize,
     /// The shards that it leads.
     pub leads: usize,
+    /// For how long its oldest request has lately waited. It is 0 before level 3.
+    pub backlog_s: f64,
+    /// Of the replicas that its memory would earn it. It is below 1 if the node has stayed behind.
+    pub share: f64,
     pub uptime_s: f64,
     /// The version of its own copy of the map.
     pub map_version: u64,
@@ -290,6 +294,8 @@ impl NodeStatus {
             stalled: info.is_stalled(),
             replicas: 0,
             leads: 0,
+            backlog_s: report.map_or(0.0, |report| report.backlog.as_secs_f64()),
+            share: report.map_or(1.0, |report| report.relief.share()),
             uptime_s: report.map_or(0.0, |report| report.uptime.as_secs_f64()),
             map_version: report.map_or(0, |report| report.map_version),
             heard_s: None,

@@ -45,11 +45,14 @@ impl Display for Status {
         }
 
         let shown = select(self.nodes.iter(), |node| {
-            let is_unwell = node.slow || node.stalled || node.out_of_memory || node.disk_trouble;
+            let is_unwell =
+                node.slow || node.stalled || node.out_of_memory || node.disk_trouble || node.backlog_s >= 1.0;
             (!node.up || node.state != NodeState::Active || is_unwell, node.load.rows_per_s())
         });
-        let head =
-            ["NODE", "STATE", "ZONE", "REPLICAS", "LEADS", "MEMORY", "LOG", "ROWS/S", "PING", "PULL", "PUSH"];
+        let head = [
+            "NODE", "STATE", "ZONE", "REPLICAS", "LEADS", "MEMORY", "LOG", "ROWS/S", "PING", "PULL", "PUSH",
+            "BACKLOG",
+        ];
         write!(f, "\n{}", columns(head, shown.map(node_line)))?;
         let shown = select(self.groups(), |group| {
             let is_rebuilt = group.members.iter().any(|member| !member.voter);
@@ -180,7 +183,7 @@ pub fn parked_text(parked: &[ParkedTable]) -> String {
     if parked.is_empty() { String::new() } else { format!("\n{}", columns(head, lines)) }
 }
 
-fn node_line(node: &NodeStatus) -> [String; 11] {
+fn node_line(node: &NodeStatus) -> [String; 12] {
     let state = match (node.up, node.state) {
         (true, NodeState::Draining) if node.replicas == 0 => "drained",
         (true, NodeState::Draining) => "draining",
@@ -205,6 +208,7 @@ fn node_line(node: &NodeStatus) -> [String; 11] {
         ms(node.times.round_trip_ms),
         ms(node.times.pull_ms),
         ms(node.times.push_ms),
+        if node.up { format!("{:.1} s", node.backlog_s) } else { "-".into() },
     ]
 }
 

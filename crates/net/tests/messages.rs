@@ -17,6 +17,7 @@ fn rows(size: usize) -> Response {
         map_claim: None,
         clients: 0,
         result: Ok(Answer::Rows(rows)),
+        avoid: None,
     }
 }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 use embedps_net::signals::Signals;
 use embedps_net::{Credentials, now};
 use embedps_protocol::disk::Ticket;
-use embedps_protocol::{Answer, ClusterMap, Decline, NodeReport, Op, Request, Response, Role, ShardId, Time};
+use embedps_protocol::{
+    Answer, ClusterMap, Decline, Level, NodeReport, Op, Request, Response, Role, ShardId, Time,
+};
 use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
@@ -336,6 +338,7 @@ fn respond(
     store: &Store,
 ) {
     let send = |clients: &Clients, mut response: Response| {
+        response.avoid.take_if(|_| clients.access(id).is_none_or(|it| it.levels.newest < Level::THIRD));
         match (clients.access(id), &mut response.result) {
             (Some(access), Ok(answer)) => access.fit(answer, map),
             (Some(access), Err(decline)) => decline.adapt_to(access.levels),

@@ -60,6 +60,12 @@ pub struct NodeReport {
     /// From the catalog's leader, once it takes reservations: how long ago it heard each node announce its sizes.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub heard: BTreeMap<Address, Duration>,
+    /// For how long its oldest request has lately waited, counting the pushes that wait at their workers for a grant.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub backlog: Duration,
+    /// What the catalog spares it.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub relief: crate::peer::Relief,
     /// Filled in by the node's driver.
     pub activity: Activity,
 }

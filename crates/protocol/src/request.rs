@@ -294,12 +294,15 @@ pub struct Response {
     pub clients: u32,
     /// The answer, or why this node gives none now.
     pub result: Result<Answer, Decline>,
+    /// Beside an acknowledgement: a member of the shard that is too slow for pulls. Workers of earlier levels are not told.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub avoid: Option<Address>,
 }
 
 impl Response {
     /// One that says nothing but its result.
     pub fn bare(id: u64, result: Result<Answer, Decline>) -> Self {
-        Self { id, leader: None, map_version: 0, map_claim: None, clients: 0, result }
+        Self { id, leader: None, map_version: 0, map_claim: None, clients: 0, result, avoid: None }
     }
 }
 
@@ -487,6 +490,9 @@ impl Message for Request {
 
 impl Message for Response {
     fn layout(&self) -> Layout {
+        if self.avoid.is_some() {
+            return Layout::Third;
+        }
         self.result.as_ref().map_or_else(Decline::layout, Answer::layout)
     }
 

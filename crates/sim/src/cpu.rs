@@ -36,6 +36,10 @@ impl Cpu {
         self.busy_until
     }
 
+    pub(crate) fn set_cores_busy(&mut self, percent: u8) {
+        self.times.cores.busy_percent = percent;
+    }
+
     pub(crate) fn times(&self) -> CpuTimes {
         self.times
     }

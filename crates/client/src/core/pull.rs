@@ -113,6 +113,8 @@ struct Part {
     is_told: bool,
     /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
+    /// The node that was too busy for the first copy. If no other can be asked, it serves a second.
+    redirected_by: Option<Address>,
     pauses: u32,
     /// Until then only a node that comes back is tried.
     paused_until: Option<Time>,
@@ -179,6 +181,7 @@ impl Pulls {
                 hedged_until: self.first_hedge(cx),
                 is_told: false,
                 declined: Vec::new(),
+                redirected_by: None,
                 pauses: 0,
                 paused_until: None,
             };
@@ -360,6 +363,9 @@ impl Pulls {
                 let copy = part.forget_copy(cx, at);
                 let (took, usual) = (cx.now - copy.at, self.latency.usual(part.message_bytes));
                 cx.nodes.pull_declined(cx.now, &copy.node, took, usual);
+                if part.attempts == 1 && matches!(result, Err(Decline::Busy)) {
+                    part.redirected_by = Some(copy.node.clone());
+                }
                 part.declined.push(copy.node);
                 cx.wake(Task::Pull(serial));
             }
@@ -460,7 +466,8 @@ fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
     let messages = cx.entries.for_pull(parts, |shard, node| {
         let cost = cx.nodes.cost(cx.now, node);
         doubted.extend(cost.is_none().then(|| (shard, node.clone())));
-        cost
+        let is_avoided = cx.routes.get(&shard).is_some_and(|route| route.avoids(cx.now, node));
+        cost.filter(|_| !is_avoided)
     });
     doubted.into_iter().for_each(|(shard, node)| cx.probe(&node, shard));
     messages
@@ -537,6 +544,9 @@ impl Part {
         });
         let is_after_pause = self.pauses > 0;
         let retry = retry.or(is_after_pause.then_some(Retry::Declined));
+        if free.is_empty() && live.is_empty() && self.declined.len() == 1 && cx.replicas(shard).len() > 1 {
+            free.extend(self.redirected_by.take());
+        }
         match self.quickest(cx, free) {
             Some(node) if retry.is_none_or(|retry| cx.may_retry(retry)) => {
                 self.send(cx, serial, node, is_after_pause && self.keys.len() > MAX_TRIAL_BYTES);
@@ -559,7 +569,8 @@ impl Part {
         nodes.rotate_left(first);
         let ranked = nodes.into_iter().map(|node| {
             let tried = self.copies.iter().any(|copy| copy.node == node);
-            (tried, cx.nodes.pace(cx.now, &node), node)
+            let is_avoided = cx.routes.get(&self.shard).is_some_and(|route| route.avoids(cx.now, &node));
+            ((tried, is_avoided), cx.nodes.pace(cx.now, &node), node)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
     }

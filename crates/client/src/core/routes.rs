@@ -22,6 +22,8 @@ use crate::Outage;
 const MAX_DECLINES: usize = 8;
 /// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
 const MAX_SEARCH_BACKOFFS: u32 = 4;
+/// For how long a member is avoided on the word of one acknowledgement. In a crowd, a step may take minutes.
+const AVOIDANCE: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -40,6 +42,8 @@ pub(super) struct Route {
     lost_since: Option<Time>,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
+    /// The member that the last acknowledgement called too slow for pulls, and when.
+    avoided: Option<(Address, Time)>,
 }
 
 struct Heir {
@@ -66,6 +70,11 @@ impl Heir {
 }
 
 impl Route {
+    /// Whether the node should get the shard's pulls only if no other can.
+    pub(super) fn avoids(&self, now: Time, node: &Address) -> bool {
+        self.avoided.as_ref().is_some_and(|(avoided, at)| avoided == node && now - *at < AVOIDANCE)
+    }
+
     /// Whether a pull may simply be sent to the entry node.
     pub(super) fn is_untroubled(&self) -> bool {
         self.unavailable_at.is_none() && !self.is_unverified
@@ -114,6 +123,9 @@ impl Context {
         let is_forsaken = self.is_leader_forsaken(shard, from);
         let (now, soonest, route) = (self.now, self.limits.max_backoff, self.route(shard));
         let before = route.leader.clone();
+        if matches!(response.result, Ok(Answer::Saved { .. })) {
+            route.avoided = response.avoid.clone().map(|node| (node, now));
+        }
         if let Err(decline) = &response.result {
             if !matches!(decline, Decline::Gap | Decline::NotLeader | Decline::Outdated(..)) {
                 route.declines.retain(|(node, ..)| node != from);

@@ -137,6 +137,10 @@ fn register_node(registry: &mut Registry, view: &View) {
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    let help = "For how long the oldest request here has lately waited, counting pushes that wait for a grant";
+    registry.register("backlog_seconds", help, ConstGauge::new(node.backlog.as_secs_f64()));
+    let help = "Below 1 while the node is given fewer shards, because it has stayed behind";
+    registry.register("replica_share_ratio", help, ConstGauge::new(node.relief.share()));
     let about = [("address", node.address.as_str()), ("zone", &node.zone), ("version", env!("CARGO_PKG_VERSION"))];
     // A gauge, because collectors that read the older text format reject a metric of the type "info".
     let info = Family::<_, Gauge>::default();

@@ -285,6 +285,7 @@ mod tests {
                 &Request { cluster: None, relay: false, id, epoch: Epoch::SOLE, op },
             );
             let rows = Response {
+                avoid: None,
                 id,
                 leader: None,
                 map_version: 0,

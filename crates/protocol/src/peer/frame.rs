@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Note;
 use crate::codec::Message;
-use crate::layout::Layout;
+use crate::layout::{self, Layout};
 use crate::{Address, ClusterId, LevelOffer};
 
 /// Two nodes keep a connection for each, so that votes never wait behind rows, nor statuses behind slow ones.
@@ -94,6 +94,15 @@ pub struct Delay {
     pub sent_us: u32,
     /// The receiver's newest `sent_us`, plus the time for which the sender has had it.
     pub echo_us: Option<u32>,
+    /// How busy it has lately been, and more if it has a backlog. `None` while it has no pulls to offer.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub strain_percent: Option<u8>,
+    /// Whether it has lately lost a lead for being slow.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub was_voted_out: bool,
+    /// Whether a crowd should pull from the other members of its shards.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub wants_no_pulls: bool,
 }
 
 /// What every frame says about the link that it crosses.

@@ -75,7 +75,7 @@ pub struct Announcement {
     /// The groups in which its replica leads.
     pub leading: Vec<ShardId>,
     /// What the last [`Note::Relief`] has told it.
-    pub relief: u8,
+    pub relief: Relief,
     /// How many more bytes of rows its disk has room for. `None` until it has been measured.
     pub disk_free_bytes: Option<u64>,
     /// What the larger tables take in one replica of each shard, to judge by one of this node's.
@@ -101,6 +101,59 @@ pub struct Announcement {
     /// What the price of a new replica follows from. Before level 3 the catalog's leader hears it only from its own node.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub contents: Contents,
+    /// The part of `loads` that was pushed.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub pushes: Vec<(ShardId, u32)>,
+    /// See [`crate::NodeReport::backlog`].
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub backlog: Duration,
+}
+
+/// What a node is spared because it is slower than the others.
+///
+/// The lowest bit says that its leads go by its cost, and the rest by how many hundredths its share of the replicas is cut.
+/// Before level 3 a leader of the catalog counted steps here, and each side's numbers are harmless to the other.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Relief(u8);
+
+impl Relief {
+    const MAX_CUT_PERCENT: u8 = 90;
+
+    /// If not, its leads are evened out by count.
+    pub fn has_leads_by_cost(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// See [`Self::has_leads_by_cost`].
+    #[must_use]
+    pub fn with_leads_by_cost(self, is_so: bool) -> Self {
+        Self(self.0 & !1 | u8::from(is_so))
+    }
+
+    /// Whether its share is less than a full one.
+    pub fn is_share_cut(self) -> bool {
+        self.0 > 1
+    }
+
+    /// Of the replicas that a node with its memory would get, from a tenth to 1.
+    pub fn share(self) -> f64 {
+        1.0 - f64::from((self.0 >> 1).min(Self::MAX_CUT_PERCENT)) / 100.0
+    }
+
+    /// See [`Self::share`].
+    #[must_use]
+    pub fn with_share(self, share: f64) -> Self {
+        let cut_percent = ((100.0 - 100.0 * share).round() as u8).min(Self::MAX_CUT_PERCENT);
+        Self(cut_percent << 1 | self.0 & 1)
+    }
+}
+
+/// As the byte that it is sent as.
+impl std::fmt::Debug for Relief {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 /// What a node has of a group.

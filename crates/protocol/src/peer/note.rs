@@ -91,8 +91,8 @@ pub enum Note {
     },
     /// From the catalog's leader to its members: for how long these nodes have been silent.
     Silences(Vec<(Address, Duration)>),
-    /// From the catalog's leader: by how many steps this node is spared work, because it is slower than its equals.
-    Relief(u8),
+    /// From the catalog's leader: what this node is spared.
+    Relief(super::Relief),
     /// The tables of the restore with this key take memory that pushes need on the sender.
     Crowded(u64),
     /// Tries whether large packets get through.

@@ -12,7 +12,7 @@ use embedps_protocol::{
     Time,
 };
 
-use super::placement::{Facts, Heat, Planner, Relief};
+use super::placement::{Balancer, Facts, Heat, Planner};
 use super::reservations::Reservations;
 use super::roster::Roster;
 use super::{FormerNodes, Records, Splits, splits};
@@ -28,7 +28,7 @@ pub(crate) struct Steward {
     /// What the shards' leaders have reported since they were last recorded.
     progress: BTreeMap<ShardId, Progress>,
     heat: Heat,
-    relief: Relief,
+    balancer: Balancer,
     planner: Planner,
     next_sample: Time,
     /// A node has named a file system since their nodes were last counted. A small one can fill up before the next sample.
@@ -51,7 +51,7 @@ impl Steward {
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),
             heat: Heat::default(),
-            relief: Relief::default(),
+            balancer: Balancer::default(),
             planner: Planner::default(),
             has_new_disks: false,
             next_sample: now,
@@ -253,7 +253,7 @@ impl Steward {
     }
 
     fn facts(&self, env: &Env, map: &ClusterMap) -> Facts {
-        Facts { costs: self.relief.costs(), ..self.roster.facts(env, map, self.heat.weights()) }
+        Facts { advice: self.balancer.advice(), ..self.roster.facts(env, map, self.heat.weights()) }
     }
 
     /// Samples the loads of shards and nodes once in each period of announcements.
@@ -264,14 +264,17 @@ impl Steward {
             }
         }
         if env.now >= self.next_sample {
-            self.next_sample = env.now + env.announce_period(map.nodes.len());
+            let period = env.announce_period(map.nodes.len());
+            self.next_sample = env.now + period;
             let mut sums = vec![0; map.shards.len()];
             for (shard, rows_per_s) in self.roster.up(env, map).flat_map(|(_, said)| &said.loads) {
                 sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
             }
             self.heat.sample(&without_idlers(map, &sums), env.limits.hot_rows_per_s);
-            for (node, steps) in self.relief.sample(map, self.roster.up(env, map), &sums) {
-                out.send(node, Note::Relief(steps));
+            if self.roster.knows_who_is_up(env, map) {
+                for (node, relief) in self.balancer.sample(map, self.roster.up(env, map), period) {
+                    out.send(node, Note::Relief(relief));
+                }
             }
         }
     }

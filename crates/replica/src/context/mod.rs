@@ -32,6 +32,7 @@ use crate::given_up::GivenUp;
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::memory::Memory;
+use crate::read::Redirects;
 use crate::split::chores::Chores;
 use crate::transfer::Transfers;
 use crate::trust::{Arrival, Census};
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     pub(crate) buffers: Buffers,
     pub(crate) links: Links,
     pub(crate) delays: Delays,
+    pub(crate) redirects: Redirects,
     pub(crate) congestion: Congestion,
     pub(crate) arrival: Arrival,
     pub(crate) census: Census,
@@ -77,6 +79,7 @@ impl Context {
             buffers: Buffers::new(&config.limits),
             links: Links::new(&config.limits, rng.random()),
             delays: Delays::default(),
+            redirects: Redirects::default(),
             congestion: Congestion::default(),
             arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
             census: Census::default(),

@@ -23,6 +23,8 @@ use crate::view::View;
 
 /// For so many [`crate::Limits::slow_span`] at most, a slow voter holds its complaint back until a quick one could win.
 const HEIR_SPANS: u32 = 8;
+/// One more lead would leave a node that is this busy no time to spare.
+const BUSY_HEIR_PERCENT: u8 = 60;
 
 #[derive(Default)]
 pub(crate) struct Elections {
@@ -212,7 +214,8 @@ impl Elections {
         let wait = self.patience.of_predecessor(limits).max(limits.slow_span * if is_clear { 0 } else { 4 });
         let heir_spans = if self.may_beat_heir(view, &voters, leader) { HEIR_SPANS } else { 0 };
         // An heir with no time to spare must first take in the whole crowd, and under overload each node lags in its turn.
-        let is_too_dear = delays.own().is_saturated && balance < crowd_time;
+        let is_too_dear = (delays.own().is_saturated || delays.strain.percent() >= BUSY_HEIR_PERCENT)
+            && balance < crowd_time;
         if suspected < wait + limits.slow_span * heir_spans || is_too_dear {
             return None;
         }

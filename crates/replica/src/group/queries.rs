@@ -42,7 +42,11 @@ impl Replica {
 
     /// It must cover no pull that [`Self::handle_pull`] would decline.
     pub(crate) fn read_permit(&self, cx: &Context) -> Option<ReadPermit> {
-        if cx.stopping || self.shard == ShardId::CATALOG || !self.stage.is_joined() {
+        if cx.stopping
+            || self.shard == ShardId::CATALOG
+            || !self.stage.is_joined()
+            || self.redirects_pulls(cx)
+        {
             return None;
         }
         self.reads.permit(&self.view(cx), self.takes_hedges(cx), || self.leader_for_clients(cx))
@@ -58,6 +62,35 @@ impl Replica {
             cx.delays.of(cx.now, &voter.node).is_none_or(|it| it.silence >= cx.election_timeout())
                 || voters.is_slow_by_itself(voter.id)
         })
+    }
+
+    /// How busy the least busy of the other voters is, of those that answer pulls.
+    pub(crate) fn least_strain_percent(&self, cx: &Context) -> Option<u8> {
+        let view = self.view(cx);
+        let healths = view.other_voters().filter_map(|voter| cx.delays.of(cx.now, &voter.node));
+        let heard = healths.filter(|it| it.silence < cx.election_timeout());
+        heard.filter_map(|it| it.strain_percent).min().filter(|_| self.shard != ShardId::CATALOG)
+    }
+
+    /// See [`crate::read::Redirects`].
+    pub(crate) fn redirects_pulls(&self, cx: &Context) -> bool {
+        let (strain, least) = (&cx.delays.strain, || self.least_strain_percent(cx));
+        match strain.wants_no_pulls() {
+            true => least().is_some(),
+            false => cx.redirects.is_due() && least().is_some_and(|it| it < strain.percent()),
+        }
+    }
+
+    /// See [`Response::avoid`].
+    fn voter_to_avoid(&self, cx: &Context) -> Option<Address> {
+        let mut nodes = self.machine.members().voters.iter().map(|voter| &voter.node);
+        nodes.find(|node| cx.delays.of(cx.now, node).is_some_and(|it| it.wants_no_pulls)).cloned()
+    }
+
+    /// Whether it votes in a shard, and has fallen behind or lacks the rows. An idle replica keeps no fresh proof.
+    pub(crate) fn fails_to_serve(&self, cx: &Context) -> bool {
+        let is_stale = || !self.stage.is_joined() || (self.is_in_use(cx) && !self.is_fresh(cx));
+        self.shard != ShardId::CATALOG && self.meta.members.is_voter(self.meta.id) && is_stale()
     }
 
     pub(crate) fn note_permitted_pulls(&mut self, cx: &mut Context, pulls: u64, rows: u64) {
@@ -224,6 +257,16 @@ impl Replica {
                 matches!(result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Table { .. }))
             });
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
+        if cx.crowd_time().is_some()
+            && matches!(result, Ok(Answer::Saved { .. }))
+            && let avoid @ Some(_) = self.voter_to_avoid(cx)
+        {
+            cx.cover("an acknowledgement names a slow member");
+            let (leader, map_version) = (self.leader_for_clients(cx), cx.map_version());
+            return cx
+                .out
+                .respond(to, Response { leader, map_version, avoid, ..Response::bare(to.id, result) });
+        }
         cx.respond_with_claim(to, self.leader_for_clients(cx), map_claim, result);
     }
 
@@ -403,8 +446,9 @@ impl Replica {
         self.peers.follow_stragglers(cx, &self.machine, &voters, leading, &cx.congestion, need);
     }
 
-    pub(crate) fn take_client_rows(&mut self) -> u64 {
-        std::mem::take(&mut self.pushed_rows) + self.reads.take_pulled_rows()
+    /// Those pulled, and those pushed.
+    pub(crate) fn take_client_rows(&mut self) -> (u64, u64) {
+        (self.reads.take_pulled_rows(), std::mem::take(&mut self.pushed_rows))
     }
 
     pub(crate) fn row_bytes(&self) -> u64 {

@@ -49,7 +49,7 @@ impl Leader {
         // A handover holds up pushes for a moment, so it waits until both sides have been steady.
         let (delay, peer) = (view.env.limits.handover_delay, view.peers.get(best.id)?);
         let is_as_good = view.wants_lead(best.id)
-            && voters.is_about_as_quick(best.id, view.meta.id)
+            && (voters.is_about_as_quick(best.id, view.meta.id) || is_needed(view, delays, best))
             && peer.bids.is_none_or(|it| it.allow_retry(view.env));
         let steady = view.env.now - self.last_handover >= delay
             && view.env.now - peer.fit_since? >= delay
@@ -64,6 +64,16 @@ impl Leader {
             || (rank(&view.env.address) == usize::MAX && rank(&best.node) < usize::MAX);
         (steady && better).then_some(best.id)
     }
+}
+
+/// Whether a crowd waits for this leader while the heir is ready to help. Delays and CPU times would then mislead: a node that has
+/// just caught up is remembered for a long delay, and one that leads nothing uses less CPU however quick it is.
+fn is_needed(view: &View, delays: &Delays, heir: &Member) -> bool {
+    view.env.crowd_time().is_some()
+        && delays.own().is_saturated
+        && delays.of(view.env.now, &heir.node).is_some_and(|it| {
+            !it.was_voted_out && it.strain_percent.is_some_and(|theirs| theirs < delays.strain.percent())
+        })
 }
 
 /// The catalog's leader has the map from its own log.

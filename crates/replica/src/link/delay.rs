@@ -13,6 +13,7 @@ use embedps_protocol::peer::Delay;
 use embedps_protocol::{Address, Time};
 
 use super::effort::{CpuTimes, Effort};
+use super::strain::Strain;
 use crate::Limits;
 
 /// A peer that has been silent for this long is forgotten.
@@ -56,6 +57,10 @@ pub(crate) struct Health {
     pub(crate) least_round_trip: Duration,
     /// Since its last frame.
     pub(crate) silence: Duration,
+    /// See [`Delay`] for these three. They are only known of peers.
+    pub(crate) strain_percent: Option<u8>,
+    pub(crate) was_voted_out: bool,
+    pub(crate) wants_no_pulls: bool,
 }
 
 /// This node's delay, and what it has heard of its peers'.
@@ -64,6 +69,7 @@ pub(crate) struct Delays {
     /// One for each tick, oldest first.
     samples: VecDeque<Sample>,
     effort: Effort,
+    pub(crate) strain: Strain,
     own: Health,
     /// Its recent delay, if it leads anything.
     as_leader: Duration,
@@ -196,6 +202,9 @@ impl Delays {
             millicores: self.own.millicores,
             sent_us: reading_us(now),
             echo_us: self.peers.get(to).map(echo),
+            strain_percent: self.strain.offered_percent(),
+            wants_no_pulls: self.strain.wants_no_pulls(),
+            was_voted_out: now < self.voted_out.until,
         }
     }
 
@@ -237,8 +246,21 @@ impl Delays {
             [said.local_us, said.recent_us, said.usual_us].map(|us| Duration::from_micros(us.into()));
         let [least_round_trip, round_trip] =
             [round_trips.front(), round_trips.back()].map(|it| it.map_or(Duration::ZERO, |(_, took)| *took));
-        let (Delay { is_saturated, millicores, .. }, silence) = (*said, now - *heard);
-        Some(Health { local, recent, usual, is_saturated, millicores, round_trip, least_round_trip, silence })
+        let (Delay { is_saturated, millicores, strain_percent, was_voted_out, wants_no_pulls, .. }, silence) =
+            (*said, now - *heard);
+        Some(Health {
+            local,
+            recent,
+            usual,
+            is_saturated,
+            millicores,
+            round_trip,
+            least_round_trip,
+            silence,
+            strain_percent,
+            was_voted_out,
+            wants_no_pulls,
+        })
     }
 }
 

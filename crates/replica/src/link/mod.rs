@@ -17,6 +17,7 @@ mod kept;
 mod pings;
 mod probes;
 mod rounds;
+mod strain;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ use self::pings::Pings;
 use self::probes::Probes;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
+pub(crate) use self::strain::{Reading, STRAINED_PERCENT};
 use self::turns::Turns;
 use crate::Limits;
 

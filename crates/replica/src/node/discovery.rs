@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
+use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note, Relief};
 use embedps_protocol::{Address, ClusterMap, Identity, Level, Membership, Price, Time};
 use embedps_table::TableId;
 
@@ -54,7 +54,7 @@ pub(super) struct Discovery {
     /// See [`Announcement::working_for`].
     working_since: Option<Time>,
     /// See [`Announcement::relief`].
-    relief: u8,
+    pub(super) relief: Relief,
     /// See [`Announcement::silences`].
     pub(super) silences: Vec<(Address, Duration)>,
 }
@@ -78,17 +78,24 @@ impl Discovery {
             catalog_leader: None,
             answered_tick: 0,
             working_since: None,
-            relief: 0,
+            relief: Relief::default(),
             silences: Vec::new(),
         }
     }
 
-    pub(super) fn set_relief(&mut self, steps: u8) {
-        match std::mem::replace(&mut self.relief, steps).cmp(&steps) {
-            Ordering::Less => {
-                tracing::warn!(steps, "this node is busier than its equals, and is given less work")
+    pub(super) fn set_relief(&mut self, relief: Relief) {
+        let before = std::mem::replace(&mut self.relief, relief);
+        let share = format_args!("{:.0}%", 100.0 * relief.share());
+        match relief.share().total_cmp(&before.share()) {
+            Ordering::Less => tracing::warn!(%share, "this node stays behind, and is given fewer shards"),
+            Ordering::Greater => tracing::info!(%share, "this node is given more shards again"),
+            Ordering::Equal => {}
+        }
+        match relief.has_leads_by_cost().cmp(&before.has_leads_by_cost()) {
+            Ordering::Greater => {
+                tracing::warn!("this node is slower than its partners, and is given fewer leads")
             }
-            Ordering::Greater => tracing::info!(steps, "this node is given more work again"),
+            Ordering::Less => tracing::info!("this node is given its share of the leads again"),
             Ordering::Equal => {}
         }
     }
@@ -229,9 +236,14 @@ impl Node {
             return Announced::No;
         }
         let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
-        let rows = self.replicas.iter_mut().map(|(shard, replica)| (*shard, replica.take_client_rows()));
-        let per_s = |(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32);
-        let loads = rows.filter(|(_, rows)| *rows > 0).map(per_s).collect();
+        let rows =
+            Vec::from_iter(self.replicas.iter_mut().map(|(shard, it)| (*shard, it.take_client_rows())));
+        let per_s = |count: fn((u64, u64)) -> u64| {
+            let counts =
+                rows.iter().map(|(shard, rows)| (*shard, count(*rows))).filter(|(_, rows)| *rows > 0);
+            Vec::from_iter(counts.map(|(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32)))
+        };
+        let (loads, pushes) = (per_s(|(pulled, pushed)| pulled + pushed), per_s(|(_, pushed)| pushed));
         discovery
             .catalog_leader
             .take_if(|(_, heard)| cx.now - *heard > period * 2 && !self.gathering.awaits_answer());
@@ -268,7 +280,7 @@ impl Node {
         let grace = cx.grace(map);
         let table_bytes = self.larger_tables();
         let contents = self.contents(&table_bytes);
-        let said = Announcement { groups, loads, table_bytes, contents, ..self.condition(grace) };
+        let said = Announcement { groups, loads, pushes, table_bytes, contents, ..self.condition(grace) };
         for node in &recipients {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));
@@ -337,6 +349,7 @@ impl Node {
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),
+            backlog: self.cx.delays.strain.backlog(),
             silences: self.discovery.silences.clone(),
             found_replicas: self.has_been_member,
             is_seed: self.discovery.seeds.lead_to(&self.cx.address),

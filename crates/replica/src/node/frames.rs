@@ -71,7 +71,7 @@ impl Node {
             }
             Note::Announce(announcement) => self.handle_announce(sender, *announcement),
             Note::Silences(silences) => self.discovery.silences = silences,
-            Note::Relief(steps) => self.discovery.set_relief(steps),
+            Note::Relief(relief) => self.discovery.set_relief(relief),
             Note::DiskSharers(others) => self.disk_capacity.share_with(others),
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
             Note::Welcome { leads } => {

@@ -145,6 +145,8 @@ impl Node {
             shortfall: self.steward.as_ref().and_then(Steward::shortfall),
             split_hold_up: self.steward.as_ref().and_then(Steward::split_hold_up),
             heard: self.steward.as_ref().map(|it| it.heard(cx)).unwrap_or_default(),
+            backlog: cx.delays.strain.backlog(),
+            relief: self.discovery.relief,
             activity: Default::default(),
         }
     }

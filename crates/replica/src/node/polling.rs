@@ -9,7 +9,7 @@ use super::hold_ups::News;
 use crate::Output;
 use crate::context::{Context, Outbox};
 use crate::group::Sender;
-use crate::link::{Ages, CpuTimes};
+use crate::link::{Ages, CpuTimes, Reading};
 
 impl Node {
     /// When [`Node::poll`] must be called, if no input comes first.
@@ -110,6 +110,24 @@ impl Node {
         let own = Ages { local: disk.max(std::mem::take(&mut self.request_wait)), disk, ..Ages::default() };
         let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
         cx.delays.tick(cx.now, &cx.env.limits, tick_lateness, ages, self.cpu_times);
+        self.measure_strain();
+    }
+
+    fn measure_strain(&mut self) {
+        let (cx, replicas) = (&self.cx, self.replicas.values());
+        let in_line = self.oldest_unanswered().map_or(Duration::ZERO, |since| cx.now - since);
+        // Pulls and entries that wait for an idle node wait for its disk, which fewer shards would not make quicker.
+        let own = cx.delays.own();
+        let reading = Reading {
+            busy_percent: cx.delays.busy_percent(&cx.limits),
+            wait: if own.is_saturated { in_line.max(own.local) } else { in_line },
+            is_slow_in_crowd: cx.crowd_time().is_some() && self.discovery.relief.has_leads_by_cost(),
+            is_serving: !cx.stopping && !replicas.clone().any(|it| it.fails_to_serve(cx)),
+        };
+        let least = cx.crowd_time().and_then(|_| replicas.filter_map(|it| it.least_strain_percent(cx)).min());
+        let cx = &mut self.cx;
+        cx.delays.strain.tick(cx.env.now, reading);
+        cx.redirects.tick(cx.env.now, cx.env.limits.tick, least.map(|it| (cx.delays.strain.percent(), it)));
     }
 
     fn tick(&mut self) {

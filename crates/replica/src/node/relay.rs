@@ -95,7 +95,7 @@ impl Node {
                 epoch: Epoch::NONE,
                 team: Team::UNCONFINED,
             };
-            self.cx.respond_with_claim(asker, response.leader, response.map_claim, response.result);
+            self.cx.out.respond(asker, Response { map_version: self.cx.map_version(), ..response });
         }
     }
 }

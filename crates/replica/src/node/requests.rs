@@ -159,6 +159,13 @@ impl Node {
                 self.cx.cover("a saturated node declines a hedge");
                 return Some(Err(Decline::Busy));
             }
+            Op::Pull { shard, hedge: false, .. }
+                if self.replicas.get(&shard).is_some_and(|replica| replica.redirects_pulls(&self.cx))
+                    && self.cx.redirects.admit(self.cx.env.now, asker.connection, shard) =>
+            {
+                self.cx.cover("a strained node redirects a pull");
+                return Some(Err(Decline::Busy));
+            }
             Op::Pull { shard, claims, tables_version, keys, .. } => {
                 let pull =
                     Pull { asker, arrived: self.cx.now, claims, tables_version, wanted: Wanted::Keys(keys) };

@@ -10,6 +10,7 @@ mod permit;
 mod permits;
 mod pulls;
 mod reads;
+mod redirects;
 #[cfg(test)]
 mod tests;
 
@@ -21,3 +22,4 @@ pub use self::permit::{PermittedPull, ReadPermit};
 pub(crate) use self::permits::Permits;
 pub(crate) use self::pulls::{Pull, Wanted};
 pub(crate) use self::reads::Reads;
+pub(crate) use self::redirects::Redirects;

@@ -6,11 +6,11 @@ use embedps_sim::{Plan, World, ms};
 
 use crate::{SHARD, cast, elections, tell, terms_led_by};
 
-const WORKERS: usize = 8;
+pub(crate) const WORKERS: usize = 8;
 /// What a worker counts for. Together they are 3,000.
 const WEIGHT: u32 = 375;
 
-fn crowd(plan: &mut Plan) {
+pub(crate) fn crowd(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.workers, plan.workload.step) = (3, WORKERS, ms(100));
     (plan.client_limits.max_unacknowledged, plan.timeouts) = (16, true);
     plan.client_limits.probe_spacing *= WEIGHT;
@@ -18,14 +18,14 @@ fn crowd(plan: &mut Plan) {
 }
 
 /// How often the path is taken `during` that.
-fn count(world: &mut World, path: &str, during: impl FnOnce(&mut World)) -> u64 {
+pub(crate) fn count(world: &mut World, path: &str, during: impl FnOnce(&mut World)) -> u64 {
     let count = |world: &World| world.coverage().get(path).copied().unwrap_or(0);
     let before = count(world);
     during(world);
     count(world) - before
 }
 
-fn saved(world: &World, since: Duration) -> u64 {
+pub(crate) fn saved(world: &World, since: Duration) -> u64 {
     (0..WORKERS).map(|worker| world.acknowledgements(worker, since).len() as u64).sum()
 }
 

@@ -136,7 +136,15 @@ impl Story {
         self.core.handle_response(
             self.now,
             node,
-            Response { id: request.id, leader, map_version, map_claim: None, clients: self.clients, result },
+            Response {
+                id: request.id,
+                leader,
+                map_version,
+                map_claim: None,
+                clients: self.clients,
+                result,
+                avoid: None,
+            },
         );
         self.settle();
     }

@@ -14,7 +14,14 @@ pub(super) fn go_home(layout: &mut Layout, shard: usize) {
     }
     let (target, mut home) = (&layout.targets[shard], layout.home(shard).to_vec());
     home.sort_by_key(|node| (!target.contains(node), layout.cost(shard, *node)));
-    let seats = layout.zones.spread(&home, target.len());
+    let mut seats = layout.zones.spread(&home, target.len());
+    // The first to join will lead. A shard that flees a slow set has a crowd waiting, and should not need a second election.
+    if target.iter().any(|node| layout.nodes[*node].relief.is_share_cut()) {
+        let leads = |node: &usize| {
+            layout.targets[..layout.catalog()].iter().filter(|it| it.first() == Some(node)).count()
+        };
+        seats.sort_by_cached_key(|node| (layout.nodes[*node].relief.has_leads_by_cost(), leads(node)));
+    }
     move_to(layout, shard, &seats);
 }
 

@@ -164,6 +164,6 @@ pub(super) fn choose(
             () => NoHome::Nodes,
         });
     };
-    target.sort_by_key(|node| (layout.nodes[*node].relief, shares[*node].led_hashes));
+    target.sort_by_key(|node| (layout.nodes[*node].relief.has_leads_by_cost(), shares[*node].led_hashes));
     Ok(target)
 }

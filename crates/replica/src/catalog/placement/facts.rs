@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use embedps_protocol::peer::Relief;
 use embedps_protocol::{Address, ClusterMap, Contents, NodeInfo, ShardId};
 
-use super::Weights;
+use super::{Advice, Weights};
 
 /// Memory that has changed by less than this part of a node's limit is no reason to plan again.
 const NOTICED_PARTS_OF_LIMIT: u64 = 100;
-const NOTICED_COST_PERCENT: u8 = 5;
+const NOTICED_BUSY_PERCENT: u8 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Facts {
@@ -21,8 +22,7 @@ pub(crate) struct Facts {
     /// The shards of which no node has lately known a leader.
     pub(crate) leaderless: BTreeSet<ShardId>,
     pub(crate) weights: Weights,
-    /// See [`super::Relief::costs`].
-    pub(crate) costs: BTreeMap<Address, u8>,
+    pub(crate) advice: Advice,
     /// The most that any node has found.
     pub(crate) contents: Contents,
 }
@@ -39,7 +39,7 @@ pub(crate) struct Usage {
     /// Whether its own `--join` leads to it.
     pub(crate) is_seed: bool,
     /// See [`super::relief`].
-    pub(crate) relief: u8,
+    pub(crate) relief: Relief,
 }
 
 impl Facts {
@@ -70,12 +70,14 @@ impl Facts {
         };
         (&self.stalled, &self.overdue, &self.leaderless, &self.weights)
             == (&other.stalled, &other.overdue, &other.leaderless, &other.weights)
-            && self.costs.len() == other.costs.len()
+            && self.advice.heirs == other.advice.heirs
+            && self.advice.busy.len() == other.advice.busy.len()
             && self
-                .costs
+                .advice
+                .busy
                 .values()
-                .zip(other.costs.values())
-                .all(|(a, b)| a.abs_diff(*b) < NOTICED_COST_PERCENT)
+                .zip(other.advice.busy.values())
+                .all(|(a, b)| a.abs_diff(*b) < NOTICED_BUSY_PERCENT)
             && self.up.keys().eq(other.up.keys())
             && self.up.iter().zip(other.up.values()).all(is_like)
     }

@@ -64,9 +64,15 @@ pub(super) fn assign(layout: &Layout, sets: &[Vec<usize>]) -> Vec<usize> {
         let cost = |it: &usize| (overlap(*it, set), layout.is_moving(*it), Reverse(layout.weight(*it)));
         shards.make_contiguous().sort_by_cached_key(cost);
     }
+    let is_relieving = layout.nodes.iter().any(|node| node.relief.is_share_cut());
     let mut givers: BinaryHeap<_> = (0..sets.len()).map(|set| (loads.level(set, 1), set)).collect();
     while let Some((_, giver)) = givers.pop() {
-        let taker = loads.emptiest();
+        let next = residents[giver].front().filter(|_| is_relieving);
+        let Some(taker) =
+            next.map_or(Some(loads.emptiest()), |shard| able_taker(layout, sets, &loads, *shard))
+        else {
+            continue;
+        };
         let narrows = |weight| {
             weight < loads.weights[giver] && loads.level(giver, weight) > loads.level_with(taker, weight)
         };
@@ -79,6 +85,27 @@ pub(super) fn assign(layout: &Layout, sets: &[Vec<usize>]) -> Vec<usize> {
         }
     }
     homes.into_iter().flatten().collect()
+}
+
+/// While some set is slow, the emptiest may be nearly so. This is the emptiest, and then the least busy, of those that have the time,
+/// the memory and the disk for one more shard.
+fn able_taker(layout: &Layout, sets: &[Vec<usize>], loads: &Loads, shard: usize) -> Option<usize> {
+    let able = loads.takers.iter().filter_map(|&(level, set)| {
+        let weight =
+            ((loads.weights[set] + layout.weight(shard)) * layout.replicas()).div_ceil(sets[set].len());
+        let has_room = |node: &&usize| {
+            layout.nodes[**node].is_usable()
+                && layout.nodes[**node].room.keeps_writers()
+                && layout.fits(shard, **node, room::AMPLE_PERCENT)
+                && layout.fits_disk(shard, **node)
+        };
+        let busy = sets[set].iter().filter_map(|node| layout.busy_percent_with(*node, weight)).max()?;
+        (busy <= 100 && sets[set].iter().filter(has_room).count() >= layout.replicas())
+            .then_some((level, busy, set))
+    });
+    let mut able = able.peekable();
+    let least_level = able.peek()?.0;
+    able.take_while(|(level, ..)| *level == least_level).min().map(|(.., set)| set)
 }
 
 /// The weight of each set's shards, beside what it can carry.

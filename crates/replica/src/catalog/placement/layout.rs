@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use embedps_protocol::peer::Relief;
 use embedps_protocol::{
     Address, Change, ClusterMap, Durability, Member, NodeState, Placement, ShardId, Tenure,
 };
 
 use super::pricing::{Extent, Pricing};
-use super::relief::relieved_size;
 use super::room::{self, FULL_SIZE, Room};
 use super::{Facts, Weights, Zones};
 
@@ -20,8 +20,9 @@ pub(super) struct Node<'a> {
     is_given_up: bool,
     is_overdue: bool,
     pub(super) is_seed: bool,
-    pub(super) relief: u8,
-    pub(super) cost: Option<u8>,
+    pub(super) relief: Relief,
+    /// See [`super::Advice::busy`].
+    pub(super) busy_percent: Option<u8>,
     /// Nodes that are alike in this go into one set.
     pub(super) memory_size: usize,
     /// Its share of the replicas follows this.
@@ -102,6 +103,8 @@ pub(super) struct Group {
     pub(super) stalled: Vec<usize>,
     /// Of its largest replica. The catalog is too small to count.
     pub(super) bytes: u64,
+    /// The node to which [relief](super::relief) would pass its lead.
+    pub(super) heir: Option<usize>,
 }
 
 /// Groups are numbered like shards, and the catalog is the last.
@@ -133,11 +136,11 @@ impl<'a> Layout<'a> {
         let limit_bytes_per_replica = facts.limit_bytes_per_replica(map);
         let node = |address: &'a Address, size| {
             let (info, usage) = (map.nodes.get(address), facts.up.get(address));
-            let relief = usage.map_or(0, |usage| usage.relief);
+            let relief = usage.map(|usage| usage.relief).unwrap_or_default();
             Node {
                 address,
                 relief,
-                cost: facts.costs.get(address).copied(),
+                busy_percent: facts.advice.busy.get(address).copied(),
                 state: info.map_or(NodeState::Dead, |info| info.state),
                 up: usage.is_some(),
                 stalled: info.is_some_and(|info| info.is_stalled()),
@@ -145,7 +148,7 @@ impl<'a> Layout<'a> {
                 is_overdue: facts.overdue.contains(address),
                 is_seed: usage.is_some_and(|usage| usage.is_seed),
                 memory_size: size,
-                size: relieved_size(size, relief),
+                size: (size as f64 * relief.share()).ceil() as usize,
                 room: Room {
                     limit_bytes: info.map_or(0, |info| info.limit_bytes),
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
@@ -196,6 +199,7 @@ impl<'a> Layout<'a> {
                 is_splitting: false,
                 stalled: Vec::new(),
                 bytes: 0,
+                heir: None,
             });
         }
         for tenure in map.ranges.tenures() {
@@ -209,6 +213,9 @@ impl<'a> Layout<'a> {
         for (shard, node) in &facts.stalled {
             let group = if *shard == ShardId::CATALOG { catalog } else { shard.0 as usize };
             groups.get_mut(group).into_iter().for_each(|group| group.stalled.extend(numbers.get(node)));
+        }
+        for (shard, node) in &facts.advice.heirs {
+            groups[shard.0 as usize].heir = numbers.get(node).copied();
         }
         for (number, node) in nodes.iter_mut().enumerate() {
             for &(ShardId(shard), bytes) in node.held.iter().filter(|(shard, _)| (shard.0 as usize) < catalog)
@@ -360,6 +367,13 @@ impl<'a> Layout<'a> {
                     && self.nodes[node].could_store(self.groups[group].bytes)
             }
         }
+    }
+
+    /// How busy the node would be if it held shards of this weight in all. It is known only while some node's share is cut.
+    pub(super) fn busy_percent_with(&self, node: usize, weight: usize) -> Option<usize> {
+        let held = self.nodes[node].held.iter().filter(|(shard, _)| (shard.0 as usize) < self.catalog());
+        let held_weight: usize = held.map(|(shard, _)| self.weight(shard.0 as usize)).sum();
+        Some((usize::from(self.nodes[node].busy_percent?) * weight).checked_div(held_weight).unwrap_or(0))
     }
 
     pub(super) fn fits_disk(&self, shard: usize, node: usize) -> bool {

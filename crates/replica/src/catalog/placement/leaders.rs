@@ -5,15 +5,14 @@
 //! or more, so the work ends, and an even placement is left as it is.
 //!
 //! A hot shard counts as several, and is in no chain. It moves only to get away from other hot shards. Nor is a node in any
-//! that has [relief](super::relief). It leads what it can carry.
+//! whose leads [go by its cost](super::relief). It leads what it can carry.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use embedps_protocol::NodeState;
 
 use super::heat::Scale;
-use super::layout::{Layout, Node};
-use super::relief::{is_worth_a_move, leading_factor};
+use super::layout::Layout;
 
 /// A node that is merely down keeps its leads, and a shard that is moving is not evened out.
 pub(super) fn choose(layout: &mut Layout) {
@@ -23,7 +22,12 @@ pub(super) fn choose(layout: &mut Layout) {
     for (group, target) in groups.iter().zip(targets.iter_mut()) {
         let is_leaving = |node: usize| nodes[node].state != NodeState::Active;
         let unfitness = |&node: &usize| {
-            (is_leaving(node), !nodes[node].is_usable(), !group.voters.contains(&node), nodes[node].relief)
+            (
+                is_leaving(node),
+                !nodes[node].is_usable(),
+                !group.voters.contains(&node),
+                nodes[node].relief.has_leads_by_cost(),
+            )
         };
         if let Some(fittest) = target.iter().copied().min_by_key(unfitness)
             && is_leaving(target[0])
@@ -31,44 +35,17 @@ pub(super) fn choose(layout: &mut Layout) {
             put_first(target, fittest);
         }
     }
-    if !weights.leaders.is_rising {
-        let targets = &mut targets[..settled.len()];
-        let may_lead = |shard: usize, node: usize| settled[shard] && nodes[node].is_usable();
-        relieve(targets, nodes, &weights.leaders, may_lead);
-        balance(targets, nodes.len(), &weights.leaders, |shard, node| {
-            may_lead(shard, node) && nodes[node].relief == 0
-        });
-    }
-}
-
-/// Passes the leads of busy nodes that have relief to whoever would then be least busy. Each move lowers the busier of the two.
-fn relieve(
-    targets: &mut [Vec<usize>],
-    nodes: &[Node],
-    weights: &Scale,
-    may_lead: impl Fn(usize, usize) -> bool,
-) {
-    let (mut led, mut held) = (vec![0.0; nodes.len()], vec![0.0; nodes.len()]);
-    for (shard, target) in targets.iter().enumerate() {
-        target.iter().take(1).for_each(|node| led[*node] += weights.of(shard) as f64);
-        target.iter().for_each(|node| held[*node] += weights.of(shard) as f64);
-    }
+    let targets = &mut targets[..settled.len()];
+    let may_lead = |shard: usize, node: usize| settled[shard] && nodes[node].is_usable();
     for (shard, target) in targets.iter_mut().enumerate() {
-        let busy_with = |node: usize, more: f64| {
-            let cost = nodes[node].cost.filter(|_| may_lead(shard, node))?;
-            Some((node, f64::from(cost) * leading_factor(led[node] + more, held[node])))
-        };
-        let weight = weights.of(shard) as f64;
-        let heirs = target.iter().skip(1).filter_map(|node| busy_with(*node, weight));
-        if let Some((heir, heir_busy)) = heirs.min_by(|a, b| a.1.total_cmp(&b.1))
-            && let Some((leader, busy)) = busy_with(target[0], 0.0)
-            && nodes[leader].relief > 0
-            && is_worth_a_move(busy, heir_busy)
-        {
-            led[leader] -= weight;
-            led[heir] += weight;
+        if let Some(heir) = groups[shard].heir.filter(|heir| may_lead(shard, *heir)) {
             put_first(target, heir);
         }
+    }
+    if !weights.leaders.is_rising {
+        balance(targets, nodes.len(), &weights.leaders, |shard, node| {
+            may_lead(shard, node) && !nodes[node].relief.has_leads_by_cost()
+        });
     }
 }
 

@@ -19,6 +19,7 @@ mod plan;
 mod planner;
 mod pricing;
 mod quarantine;
+mod readings;
 mod relief;
 mod room;
 mod search;
@@ -36,7 +37,7 @@ pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
 pub(crate) use planner::Planner;
 pub(crate) use quarantine::Quarantine;
-pub(crate) use relief::Relief;
+pub(crate) use relief::{Advice, Balancer};
 pub(crate) use room::{check_empty_replicas, is_overfull};
 use zones::Zones;
 

@@ -1,185 +1,270 @@
-//! Takes work from a node that has little time to spare while others have more, so that it does not set everybody's pace.
+//! Takes work from a node that cannot keep up while others have time to spare, so that it does not set everybody's pace.
 //!
-//! A node's *cost* is how busy it would be if it led nothing. Its *relief* is a number of steps. From the first on, its leads
-//! are no longer evened out by count, and [go by the costs](super::leaders). Each further one shrinks its share of the replicas.
-//! One damper governs both: a step is taken, or taken back, only after a long run of samples that call for it. The node itself
-//! keeps the number, so it outlasts the catalog's leader.
+//! The rule is to compare the rows that nodes get done with the time that this takes them, and to move work only for a clear
+//! gain that has lasted. Leads go first, since they need no copy: a strained node passes them to partners that would still be
+//! less busy. A node that stays *behind* has shown all that it can carry, whatever holds it back. Its share of the replicas is
+//! then cut, in one step, to that part of what the usual node could carry. So equal machines move nothing, however overloaded.
+//!
+//! Work comes back far later than it went, and twice as late after each relapse. Nothing is concluded about a replica set while a
+//! member is away, or for a while after its return. The node itself keeps its [`Relief`], which thus outlasts the catalog's leader.
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use embedps_protocol::peer::Announcement;
+use embedps_protocol::peer::{Announcement, Relief};
 use embedps_protocol::{Address, ClusterMap, ShardId};
 
-const MAX_STEPS: u8 = 4;
+use super::readings::{BACKLOG_RATIO, History, Readings, Record, median};
+
 /// Beyond this, a leader's slowest acknowledgements take several times the usual.
 const STRAINED_PERCENT: f64 = 80.0;
 /// A node that has been so strained passes leads on until it is less busy than this.
 const BUSY_PERCENT: f64 = 70.0;
-/// A smaller gain may be noise.
-const LEAST_GAIN_PERCENT: f64 = 5.0;
-/// Beyond this, a follower falls behind.
-const SATURATED_PERCENT: f64 = 90.0;
-/// Equal nodes differ by less than this factor.
-const TOLERANCE: f64 = 1.2;
-/// A cost is the moving mean of about so many samples, and it takes as many to call for a step.
-const RISE_SAMPLES: u32 = 10;
-/// Leadership moves for nothing, but a replica by a copy.
-const COPY_PATIENCE: u32 = 3;
-const FALL_SAMPLES: [u32; 2] = [120, 1200];
-/// Every node is busy now and then, as with a checkpoint. Such a sample undoes only so many of those.
-const SETBACK_SAMPLES: u32 = 10;
+/// An heir must be left no busier than this part of what the leader is. An election moves every worker.
+const HEIR_SHARE: f64 = 0.85;
+/// This will do once the node has been found slow, or where the move evens the leads out.
+const CLOSE_HEIR_SHARE: f64 = 0.95;
+/// Some work does not shrink with the rest, so a node without leads seems dearer than it is. It gets them back unless it seems this
+/// many times as dear as a partner.
+const RETURN_RATIO: f64 = 1.25;
+/// The same while a partner is behind, when a trial is worth more.
+const TRIAL_RATIO: f64 = 1.5;
+/// Equal nodes carry more than this part of each other's load.
+const EQUAL_SHARE: f64 = 0.8;
+/// A node that is left a little too much holds everybody up, and one that is left too little costs hardly anything.
+const SLACK: f64 = 0.85;
+/// A node that gets less than this part of the usual done is in an outage, which no move would end.
+const LEAST_SHARE: f64 = 0.1;
+/// Nodes that seem idler may be near a limit of their disks or links. So no more than twice their load is expected of them.
+const LEAST_USE: f64 = 0.5;
 
-/// What is left of a node's size.
-pub(super) fn relieved_size(size: usize, steps: u8) -> usize {
-    (1..steps.min(MAX_STEPS)).fold(size, |size, _| (size * 3).div_ceil(4))
-}
+const URGENT_LEAD_PATIENCE: Duration = Duration::from_secs(4);
+const LEAD_PATIENCE: Duration = Duration::from_secs(15);
+/// It outlasts a dip, and leaves time for the copy within a minute.
+const SHARE_PATIENCE: Duration = Duration::from_secs(33);
+const LEAD_HOLD: Duration = Duration::from_secs(60);
+const SHARE_HOLD: Duration = Duration::from_secs(600);
+const MAX_DOUBLINGS: u32 = 6;
+/// Every node is busy or idle now and then, as with a checkpoint. Such a moment undoes so many times its length.
+const SETBACK: u32 = 3;
 
-/// How many times its cost a node is busy, if it leads so much of what it holds. A leader has twice a follower's work.
-pub(super) fn leading_factor(led: f64, held: f64) -> f64 {
-    1.0 + led / held.max(1.0)
-}
-
-/// `heir_busy` is how busy the heir would be with the lead.
-pub(super) fn is_worth_a_move(leader_busy: f64, heir_busy: f64) -> bool {
-    leader_busy >= BUSY_PERCENT.max(heir_busy + LEAST_GAIN_PERCENT)
+/// What the planner is told.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Advice {
+    /// The shards whose leads should pass on, and to whom.
+    pub(super) heirs: BTreeMap<ShardId, Address>,
+    /// In percent, and 100 for a node that is behind. It is empty while no share is cut, so that it calls for no plans.
+    pub(super) busy: BTreeMap<Address, u8>,
 }
 
 #[derive(Default)]
-pub(crate) struct Relief(BTreeMap<Address, Samples>);
+pub(crate) struct Balancer {
+    history: History,
+    cases: BTreeMap<Address, Case>,
+    advice: Advice,
+}
 
 #[derive(Clone, Copy, Default)]
-struct Samples {
-    /// In percent.
-    cost: f64,
-    /// It leads the shards that it should, and no others.
-    leads_as_planned: bool,
-    /// How many have called for more relief and for less, since the node has had these steps.
-    steps: u8,
-    slow: u32,
-    calm: u32,
+struct Case {
+    leads: Damper,
+    share: Damper,
+    /// Its cost when it last passed a lead on. As a follower it may look better than it would lead.
+    proven_cost: f64,
 }
 
-struct Reading<'a> {
-    node: &'a Address,
-    said: &'a Announcement,
-    /// The load of its shards, and of those that it leads.
-    held: f64,
-    led: f64,
-    cost: f64,
+/// For how long the samples have called for less work, and for more.
+#[derive(Clone, Copy, Default)]
+struct Damper {
+    less: Duration,
+    more: Duration,
+    /// How often work has come back.
+    returns: u32,
 }
 
-impl Reading<'_> {
-    /// If it led so much more.
-    fn busy_with(&self, load: f64) -> f64 {
-        self.cost * leading_factor(self.led + load, self.held)
+impl Damper {
+    fn count(&mut self, span: Duration, less: bool, more: bool) {
+        let weigh =
+            |time: Duration, is_so| if is_so { time + span } else { time.saturating_sub(span * SETBACK) };
+        (self.less, self.more) = (weigh(self.less, less), weigh(self.more, more));
     }
 
-    fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.said.sizes.iter().map(|(shard, _)| *shard).filter(|shard| *shard != ShardId::CATALOG)
+    /// Says whether it is time to give work back, and counts that.
+    fn returns_after(&mut self, hold: Duration) -> bool {
+        let is_due = self.more >= hold * (1 << self.returns.min(MAX_DOUBLINGS));
+        if is_due {
+            *self = Self { returns: self.returns + 1, ..Self::default() };
+        }
+        is_due
     }
 }
 
-impl Relief {
-    /// In percent. There are none while no node has any relief, so that they call for no plans. Nor has a node one while
-    /// a handover is under way or a group has overruled the catalog, since a plan would then misjudge how busy it is.
-    pub(crate) fn costs(&self) -> BTreeMap<Address, u8> {
-        let are_needed = self.0.values().any(|it| it.steps > 0);
-        self.0
-            .iter()
-            .filter(|(_, it)| are_needed && it.leads_as_planned)
-            .map(|(node, it)| (node.clone(), it.cost.round() as u8))
-            .collect()
+impl Balancer {
+    pub(crate) fn advice(&self) -> Advice {
+        self.advice.clone()
     }
 
-    /// Takes what the nodes that are up have said, and each shard's load. Returns those whose relief is to change.
+    /// Takes what the nodes that are up have said, `span` after the last sample. Returns those whose relief is to change.
     pub(crate) fn sample<'a>(
         &mut self,
         map: &ClusterMap,
         nodes: impl Iterator<Item = (&'a Address, &'a Announcement)>,
-        loads: &[u64],
-    ) -> Vec<(&'a Address, u8)> {
-        let nodes = Vec::from_iter(nodes.map(|(node, said)| self.read(node, said, loads)));
-        let working = || nodes.iter().filter(|it| it.held > 0.0);
-        let usual_cost = median(working().map(|it| it.cost).collect());
-        let usual_row_cost = median(working().map(|it| it.cost / it.held).collect());
-        let mut holders = BTreeMap::<ShardId, Vec<&Reading>>::new();
-        for reading in working() {
-            reading.shards().for_each(|shard| holders.entry(shard).or_default().push(reading));
-        }
-        let mut planned = BTreeMap::<&Address, Vec<ShardId>>::new();
-        for shard in map.shard_ids() {
-            let leader = map.placement(shard).and_then(|it| it.target.first());
-            leader.into_iter().for_each(|node| planned.entry(node).or_default().push(shard));
-        }
-        let even_factor = leading_factor(1.0, map.settings.replicas.into());
-        // Copies are work too, and the last step has yet to show its effect.
-        let moving = LazyCell::new(|| moving_nodes(map));
-
-        let (earlier, mut changes) = (std::mem::take(&mut self.0), Vec::new());
-        for reading @ &Reading { node, said, held, cost, .. } in &nodes {
-            let (steps, busy) = (said.relief, reading.busy_with(0.0));
-            let partners = |shard| holders.get(&shard).into_iter().flatten().filter(|it| it.node != node);
-            let should_lead_less = busy >= STRAINED_PERCENT
-                && said.leading.iter().any(|shard| {
-                    partners(*shard).any(|heir| is_worth_a_move(busy, heir.busy_with(load(loads, *shard))))
-                });
-            let should_hold_less =
-                busy >= SATURATED_PERCENT && cost >= usual_cost.max(held * usual_row_cost) * TOLERANCE;
-            let is_slow = held > 0.0 && (should_hold_less || (steps == 0 && should_lead_less));
-            // Some work does not shrink with the rest, so a node that has shed some seems dearer than it is.
-            let can_lead_again = || {
-                let cheapest = reading.shards().flat_map(partners).min_by(|a, b| a.cost.total_cmp(&b.cost));
-                cost * even_factor < BUSY_PERCENT
-                    || cheapest.is_none_or(|it| cost <= it.cost || busy * TOLERANCE <= it.busy_with(0.0))
-            };
-            let is_calm = if steps == 1 { can_lead_again() } else { cost <= usual_cost * even_factor };
-
-            let before = earlier.get(node).copied().filter(|it| it.steps == steps).unwrap_or_default();
-            let rises = steps < MAX_STEPS && is_slow && !moving.contains(node);
-            let slow = if rises { before.slow.saturating_add(1) } else { 0 };
-            let calm = match is_calm || held == 0.0 {
-                true => before.calm.saturating_add(1),
-                false => before.calm.saturating_sub(SETBACK_SAMPLES),
-            };
-            let leading = said.leading.iter().filter(|shard| **shard != ShardId::CATALOG);
-            let leads_as_planned = leading.eq(planned.get(node).into_iter().flatten());
-            self.0.insert(node.clone(), Samples { cost, leads_as_planned, steps, slow, calm });
-            if slow >= RISE_SAMPLES * if steps == 0 { 1 } else { COPY_PATIENCE } {
-                changes.push((node, steps + 1));
-            } else if steps > 0 && calm >= FALL_SAMPLES[usize::from(steps > 1)] {
-                changes.push((node, steps - 1));
+        span: Duration,
+    ) -> Vec<(&'a Address, Relief)> {
+        let mut readings = Readings::new(map, nodes, &mut self.history, span);
+        self.cases.retain(|node, _| map.nodes.contains_key(node));
+        let (usual, mut changes) = (Usual::of(&readings), Vec::new());
+        self.advice = Advice::default();
+        for node in 0..readings.nodes.len() {
+            let (address, before) = (readings.nodes[node].address, readings.nodes[node].said.relief);
+            let mut case = self.cases.get(address).copied().unwrap_or_default();
+            let mut relief = before;
+            if readings.is_settled(node) {
+                relief = relief.with_leads_by_cost(self.judge_leads(&mut readings, node, &mut case, span));
+                relief = relief.with_share(judge_share(&readings, node, usual, &mut case.share, span));
+            } else {
+                (case.leads.less, case.share.less) = Default::default();
             }
+            self.cases.insert(address.clone(), case);
+            changes.extend((relief != before).then_some((address, relief)));
+        }
+        if readings.nodes.iter().any(|it| it.said.relief.is_share_cut()) || !changes.is_empty() {
+            let busy =
+                readings.nodes.iter().map(|it| (it.address.clone(), (100.0 * it.record.usage()) as u8));
+            self.advice.busy = busy.collect();
         }
         changes
     }
 
-    fn read<'a>(&self, node: &'a Address, said: &'a Announcement, loads: &[u64]) -> Reading<'a> {
-        let held = said.sizes.iter().map(|(shard, _)| load(loads, *shard)).sum();
-        let led = said.leading.iter().map(|shard| load(loads, *shard)).sum();
-        let latest = f64::from(said.busy_percent) / leading_factor(led, held);
-        let before = self.0.get(node).map_or(latest, |it| it.cost);
-        Reading { node, said, held, led, cost: before + (latest - before) * 2.0 / f64::from(RISE_SAMPLES) }
-    }
-}
-
-fn load(loads: &[u64], shard: ShardId) -> f64 {
-    loads.get(shard.0 as usize).map_or(0.0, |load| *load as f64)
-}
-
-fn median(mut values: Vec<f64>) -> f64 {
-    values.sort_unstable_by(f64::total_cmp);
-    values.get(values.len() / 2).copied().unwrap_or(0.0)
-}
-
-fn moving_nodes(map: &ClusterMap) -> BTreeSet<&Address> {
-    let mut nodes = BTreeSet::new();
-    for placement in &map.shards {
-        let voters = || placement.members.voters.iter().map(|voter| &voter.node);
-        if voters().count() != placement.target.len() || voters().any(|node| !placement.target.contains(node))
-        {
-            nodes.extend(voters().chain(&placement.target));
+    /// Returns whether the node's leads go by its cost from now on, and are not evened out by count.
+    fn judge_leads(&mut self, readings: &mut Readings, node: usize, case: &mut Case, span: Duration) -> bool {
+        let it = &readings.nodes[node];
+        let is_spared = it.said.relief.has_leads_by_cost();
+        // An election moves every worker. So there is no hurry unless workers wait, or the group has voted the node out already.
+        let is_urgent =
+            it.record.is_behind() || it.planned.iter().any(|shard| !it.said.leading.contains(shard));
+        let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(2 * span);
+        let is_found_slow = is_spared && !case.leads.less.is_zero();
+        let bar = if is_found_slow { BUSY_PERCENT } else { STRAINED_PERCENT };
+        let best = self.best_heir(readings, node, is_found_slow).filter(|_| it.busy_with(0.0) >= bar);
+        let partners = || it.partners.iter().map(|other| &readings.nodes[*other].record);
+        let ratio = if partners().any(Record::is_behind) { TRIAL_RATIO } else { RETURN_RATIO };
+        let could_lead = it.record.cost() * readings.even_factor < BUSY_PERCENT
+            || partners().all(|other| it.record.cost() <= other.cost() * ratio);
+        case.leads.count(span, best.is_some(), is_spared && best.is_none() && could_lead);
+        case.leads.less = case.leads.less.min(LEAD_PATIENCE + 3 * span);
+        match best.filter(|_| case.leads.less >= patience) {
+            // Until the node says that it has its relief, the planner would even its leads out again.
+            Some((shard, heir)) if is_spared => {
+                (case.proven_cost, case.share.less) = (it.record.cost(), Duration::ZERO);
+                self.advice.heirs.insert(shard, readings.nodes[heir].address.clone());
+                readings.pass_lead(shard, node, heir);
+                true
+            }
+            Some(_) => true,
+            None => is_spared && !case.leads.returns_after(LEAD_HOLD),
         }
     }
-    nodes
+
+    /// A shard that the node is to lead, and the partner that should have it. One that leads it already spares an election.
+    fn best_heir(&self, readings: &Readings, node: usize, is_found_slow: bool) -> Option<(ShardId, usize)> {
+        let most = |heir: usize| {
+            let evens_out = readings.nodes[heir].planned.len() + 2 <= readings.nodes[node].planned.len();
+            readings.nodes[node].busy_with(0.0)
+                * if is_found_slow || evens_out { CLOSE_HEIR_SHARE } else { HEIR_SHARE }
+        };
+        let moves = readings.nodes[node].planned.iter().flat_map(|shard| {
+            readings.holders(*shard).iter().filter(|heir| **heir != node).map(|heir| (*shard, *heir))
+        });
+        let busy = |&(shard, heir): &(ShardId, usize)| {
+            let it = &readings.nodes[heir];
+            let case = self.cases.get(it.address).filter(|_| it.said.relief.has_leads_by_cost());
+            it.record.cost().max(case.map_or(0.0, |it| it.proven_cost))
+                * it.factor_with(readings.pushed(shard))
+        };
+        let needs_election =
+            |&(shard, heir): &(ShardId, usize)| !readings.nodes[heir].said.leading.contains(&shard);
+        // Under overload the node with the longest line wastes the most, and would pass the lead round and round.
+        let can_take =
+            |it: &(ShardId, usize)| !needs_election(it) || !readings.nodes[it.1].record.is_far_behind();
+        let helps =
+            |it: &(ShardId, usize)| readings.pushed(it.0) >= 1.0 && busy(it) <= most(it.1) && can_take(it);
+        moves
+            .filter(helps)
+            .min_by(|a, b| needs_election(a).cmp(&needs_election(b)).then(busy(a).total_cmp(&busy(b))))
+    }
+}
+
+/// The medians of the nodes that have work and keep up with it, unless those are the fewer.
+#[derive(Clone, Copy)]
+struct Usual {
+    backlog_s: f64,
+    rows_per_s: f64,
+    /// The rows a second that would take all of its time.
+    speed: f64,
+    /// Those that it can be trusted to carry, if the cores are not what holds others back.
+    capacity: f64,
+}
+
+impl Usual {
+    fn of(readings: &Readings) -> Option<Self> {
+        let working =
+            || (0..readings.nodes.len()).filter(|node| readings.nodes[*node].record.rows_per_s > 0.0);
+        let is_usual = |node: &usize| {
+            !readings.nodes[*node].record.is_behind() && !readings.nodes[*node].said.relief.is_share_cut()
+        };
+        let usual = Vec::from_iter(working().filter(is_usual));
+        let median = |of: &dyn Fn(usize, &Record) -> f64| {
+            median(usual.iter().map(|node| of(*node, &readings.nodes[*node].record)).collect())
+        };
+        let at_usage = |node, it: &Record, least: f64| {
+            let expected = it.rows_per_s / readings.usage_around(node).max(least);
+            it.most_while_behind.map_or(expected, |most| expected.min(most.max(it.rows_per_s)))
+        };
+        (!usual.is_empty() && 2 * usual.len() >= working().count()).then(|| Self {
+            backlog_s: median(&|_, it| it.backlog_s),
+            rows_per_s: median(&|_, it| it.rows_per_s),
+            speed: median(&|node, it| at_usage(node, it, 0.0)),
+            capacity: median(&|node, it| at_usage(node, it, LEAST_USE)),
+        })
+    }
+}
+
+/// Returns the node's share of the replicas from now on, as a part of a full one.
+fn judge_share(
+    readings: &Readings,
+    node: usize,
+    usual: Option<Usual>,
+    damper: &mut Damper,
+    span: Duration,
+) -> f64 {
+    let (it, share) = (&readings.nodes[node].record, readings.nodes[node].said.relief.share());
+    let Some(usual) = usual.filter(|_| it.rows_per_s > 0.0) else {
+        damper.less = Duration::ZERO;
+        return share;
+    };
+    let by_cores = it.is_busy().then(|| it.rows_per_s / it.busy_share() / usual.speed);
+    let by_backlog = it.is_far_behind().then(|| it.rows_per_s / usual.capacity);
+    let carried = by_cores.into_iter().chain(by_backlog).fold(1.0, f64::min);
+    let is_slow = it.is_behind()
+        && it.backlog_s >= BACKLOG_RATIO * usual.backlog_s
+        && it.rows_per_s >= LEAST_SHARE * usual.rows_per_s
+        && carried < EQUAL_SHARE.min(share);
+    let speed = it.rows_per_s / readings.usage_around(node) / usual.speed;
+    damper.count(span, is_slow, share < 1.0 && (speed * EQUAL_SHARE >= share || speed >= SLACK));
+    if damper.less >= SHARE_PATIENCE.max(3 * span) {
+        (damper.less, damper.more) = Default::default();
+        let (busy, usual_busy) = (it.busy_share(), usual.rows_per_s / usual.speed);
+        tracing::warn!(
+            node = %readings.nodes[node].address,
+            "a node stays behind, and its share is cut: its requests wait {:.2} s (usual: {:.2}), and it is {:.0}% busy (usual: {:.0}%)",
+            it.backlog_s, usual.backlog_s, 100.0 * busy, 100.0 * usual_busy
+        );
+        carried * SLACK
+    } else if damper.returns_after(SHARE_HOLD) {
+        // It is no relapse if a share comes back in several steps.
+        damper.returns -= u32::from(speed < EQUAL_SHARE);
+        if speed < EQUAL_SHARE { speed } else { 1.0 }
+    } else {
+        share
+    }
 }

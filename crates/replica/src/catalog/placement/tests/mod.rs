@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::plan::MAX_INBOUND_COPIES;
-use super::{Facts, Planner, Usage, Weights, initial};
+use super::{Advice, Facts, Planner, Usage, Weights, initial};
 
 fn address(node: usize) -> Address {
     format!("n{node:03}:7400").as_str().into()
@@ -42,8 +42,8 @@ struct Cluster {
     shard_bytes: u64,
     planner: Planner,
     seeds: BTreeSet<Address>,
-    reliefs: BTreeMap<Address, u8>,
-    costs: BTreeMap<Address, u8>,
+    reliefs: BTreeMap<Address, peer::Relief>,
+    advice: Advice,
 }
 
 impl Cluster {
@@ -84,7 +84,7 @@ impl Cluster {
             planner: Planner::default(),
             seeds: BTreeSet::new(),
             reliefs: BTreeMap::new(),
-            costs: BTreeMap::new(),
+            advice: Advice::default(),
         }
     }
 
@@ -100,9 +100,9 @@ impl Cluster {
         }
         for (node, usage) in &mut up {
             usage.is_seed = self.seeds.contains(node);
-            usage.relief = self.reliefs.get(node).copied().unwrap_or(0);
+            usage.relief = self.reliefs.get(node).copied().unwrap_or_default();
         }
-        Facts { up, weights: self.weights.clone(), costs: self.costs.clone(), ..Facts::default() }
+        Facts { up, weights: self.weights.clone(), advice: self.advice.clone(), ..Facts::default() }
     }
 
     fn set_limit(&mut self, node: usize, limit_bytes: u64) {

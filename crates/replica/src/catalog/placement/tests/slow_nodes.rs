@@ -1,83 +1,194 @@
-//! Nodes of unequal speed, whose time follows the replicas that they hold and lead.
+//! Nodes of unequal speed, whose time follows the replicas that they hold and lead. Workers go at the pace of the slowest.
+
+use std::time::Duration;
 
 use embedps_protocol::peer::Announcement;
 
-use super::super::Relief;
+use super::super::Balancer;
 use super::*;
 
-impl Cluster {
-    /// A replica keeps a node busy for `percent(node)`, and a leader for half as much again. Returns how busy the nodes
-    /// are after so many samples, and how often a relief has changed.
-    fn work(&mut self, samples: usize, percent: impl Fn(usize) -> f64) -> (Vec<u8>, usize) {
-        let (mut relief, mut busy, mut changes) = (Relief::default(), Vec::new(), 0);
-        for _ in 0..samples {
-            let announce = |(number, (node, usage)): (usize, (Address, Usage))| {
-                let leads = |shard: &ShardId| self.map.shards[shard.0 as usize].target[0] == node;
-                let leading = Vec::from_iter(self.map.shard_ids().filter(leads));
-                let work = usage.sizes.len() as f64 + leading.len() as f64 / 2.0;
-                let (busy_percent, relief) = ((work * percent(number)).min(100.0) as u8, usage.relief);
-                (
-                    node,
-                    Announcement { sizes: usage.sizes, leading, busy_percent, relief, ..Default::default() },
-                )
-            };
-            let said = BTreeMap::from_iter(self.facts().up.into_iter().enumerate().map(announce));
-            busy = said.values().map(|it| it.busy_percent).collect();
-            for (node, steps) in relief.sample(&self.map, said.iter(), &vec![1000; self.map.shards.len()]) {
-                self.reliefs.insert(node.clone(), steps);
+const ROWS_PER_S: f64 = 1000.0;
+
+/// A cluster under load.
+struct Bench {
+    cluster: Cluster,
+    balancer: Balancer,
+    period: Duration,
+    /// The CPU shows only this part of the work. The rest is a disk's or a link's.
+    seen_share: f64,
+    /// Of the offered load, in the last sample.
+    pace: f64,
+    busy: Vec<u8>,
+}
+
+impl Bench {
+    fn new(nodes: usize, shards: u32) -> Self {
+        let (cluster, period) = (Cluster::new(&vec![""; nodes], shards, 3), Duration::from_millis(500));
+        Self { cluster, balancer: Balancer::default(), period, seen_share: 1.0, pace: 1.0, busy: Vec::new() }
+    }
+
+    /// A replica keeps a node busy for `percent(node)`, and a leader for half as much again. Returns how often a relief has changed.
+    fn work(&mut self, seconds: u64, percent: impl Fn(usize) -> f64) -> usize {
+        let mut changes = 0;
+        for _ in 0..Duration::from_secs(seconds).div_duration_f64(self.period) as usize {
+            let said = self.announcements(&percent);
+            self.busy = said.values().map(|it| it.busy_percent).collect();
+            for (node, relief) in self.balancer.sample(&self.cluster.map, said.iter(), self.period) {
+                self.cluster.reliefs.insert(node.clone(), relief);
                 changes += 1;
             }
-            self.costs = relief.costs();
-            self.finish_moves();
-            self.plan();
+            self.cluster.advice = self.balancer.advice();
+            self.cluster.finish_moves();
+            self.cluster.plan();
         }
-        (busy, changes)
+        changes
     }
+
+    fn announcements(&mut self, percent: impl Fn(usize) -> f64) -> BTreeMap<Address, Announcement> {
+        let map = &self.cluster.map;
+        let nodes = Vec::from_iter(self.cluster.facts().up.into_iter().map(|(node, usage)| {
+            let leading =
+                Vec::from_iter(map.shard_ids().filter(|it| map.shards[it.0 as usize].target[0] == node));
+            let number = map.nodes.keys().position(|it| *it == node).unwrap();
+            let demand = (usage.sizes.len() as f64 + leading.len() as f64 / 2.0) * percent(number);
+            (node, usage, leading, demand)
+        }));
+        let most = nodes.iter().map(|(.., demand)| *demand).fold(100.0, f64::max);
+        self.pace = 100.0 / most;
+        let rows = ROWS_PER_S * self.pace;
+        let announce = |(node, usage, leading, demand): (Address, Usage, Vec<ShardId>, f64)| {
+            let load = |shard| (rows / 3.0 + if leading.contains(shard) { rows } else { 0.0 }) as u32;
+            let said = Announcement {
+                loads: usage.sizes.iter().map(|(shard, _)| (*shard, load(shard))).collect(),
+                pushes: leading.iter().map(|shard| (*shard, rows as u32)).collect(),
+                busy_percent: (demand * self.pace * self.seen_share) as u8,
+                backlog: Duration::from_millis(if demand >= most { 5000 } else { 20 }),
+                sizes: usage.sizes.clone(),
+                leading: leading.clone(),
+                relief: usage.relief,
+                ..Default::default()
+            };
+            (node, said)
+        };
+        nodes.into_iter().map(announce).collect()
+    }
+
+    /// The numbers of the nodes that hold the first shard.
+    fn first_set(&self) -> Vec<usize> {
+        let target = &self.cluster.map.shards[0].target;
+        (0..self.cluster.map.nodes.len()).filter(|node| target.contains(&address(*node))).collect()
+    }
+}
+
+fn slowed(nodes: &[usize], factor: f64, usual: f64) -> impl Fn(usize) -> f64 {
+    move |node| if nodes.contains(&node) { usual * factor } else { usual }
 }
 
 #[test]
 fn a_slow_node_gives_up_its_leads_and_then_replicas_and_gets_them_back_once_it_is_quick() {
     for (slowdown, loses_replicas) in [(1.35, false), (2.0, true)] {
-        let mut cluster = Cluster::new(&[""; 12], 48, 3);
-        let percent = |node| if node == 5 { 4.6 * slowdown } else { 4.6 };
-        let (busy, _) = cluster.work(150, percent);
+        let mut bench = Bench::new(12, 48);
+        let percent = slowed(&[5], slowdown, 4.6);
+        bench.work(75, &percent);
+        let (cluster, busy) = (&bench.cluster, bench.busy.clone());
         assert!(busy.iter().all(|percent| *percent < 83), "{busy:?}");
         assert_eq!((cluster.leads()[5], cluster.copies > 0, cluster.most_partners()), (0, loses_replicas, 2));
-        assert_eq!(cluster.work(2500, percent), (busy, 0), "the work goes to and fro");
+        assert_eq!((bench.work(1250, &percent), &bench.busy), (0, &busy), "the work goes to and fro");
 
-        cluster.work(4000, |_| 4.6);
-        assert_eq!((cluster.replicas(), cluster.leads()), (vec![12; 12], vec![4; 12]));
+        bench.work(2000, |_| 4.6);
+        assert_eq!((bench.cluster.replicas(), bench.cluster.leads()), (vec![12; 12], vec![4; 12]));
     }
 }
 
 #[test]
 fn leads_go_to_the_partner_that_has_time_for_as_long_as_it_has() {
     // The first set has one quick node, and the second none that could lead two shards.
-    let mut cluster = Cluster::new(&[""; 9], 9, 3);
+    let mut bench = Bench::new(9, 9);
     let percent = |node: usize| [24.0, 27.0, 13.0, 25.0, 23.0, 20.5, 23.0, 23.0, 23.0][node];
-    let (busy, _) = cluster.work(150, percent);
-    assert_eq!((cluster.leads(), cluster.copies), (vec![0, 0, 3, 1, 1, 1, 1, 1, 1], 0));
-    assert_eq!(cluster.work(2500, percent), (busy, 0), "the work goes to and fro");
+    bench.work(75, percent);
+    assert_eq!((bench.cluster.leads(), bench.cluster.copies), (vec![0, 0, 3, 1, 1, 1, 1, 1, 1], 0));
+    let busy = bench.busy.clone();
+    assert_eq!((bench.work(1250, percent), &bench.busy), (0, &busy), "the work goes to and fro");
 
     // The quick one's neighbours wake up. With all the leads, it still seems to cost less than its partners.
-    cluster.work(40, |node| if node < 3 { 21.0 } else { percent(node) });
-    assert!(cluster.leads()[2] < 3);
+    bench.work(30, |node| if node < 3 { 21.0 } else { percent(node) });
+    assert!(bench.cluster.leads()[2] < 3);
 }
 
 #[test]
 fn nobody_is_relieved_if_all_are_busy_or_none_or_only_the_one_that_leads() {
-    assert_eq!(Cluster::new(&[""; 6], 12, 3).work(100, |node| 12.5 + node as f64).1, 0);
-    assert_eq!(Cluster::new(&[""; 6], 12, 3).work(100, |node| 1.0 + node as f64).1, 0);
-    assert_eq!(Cluster::new(&[""; 3], 1, 3).work(100, |_| 60.0).1, 0);
+    assert_eq!(Bench::new(6, 12).work(50, |node| 12.5 + node as f64 / 2.0), 0);
+    assert_eq!(Bench::new(6, 12).work(50, |node| 1.0 + node as f64), 0);
+    assert_eq!(Bench::new(3, 1).work(50, |_| 60.0), 0);
 }
 
 #[test]
 fn a_node_that_is_quick_again_gets_its_work_back_though_it_is_busy_now_and_then() {
-    let mut cluster = Cluster::new(&[""; 12], 48, 3);
-    cluster.work(150, |node| if node == 5 { 9.2 } else { 4.6 });
-    assert_eq!(cluster.leads()[5], 0);
+    let mut bench = Bench::new(12, 48);
+    bench.work(75, slowed(&[5], 2.0, 4.6));
+    assert_eq!(bench.cluster.leads()[5], 0);
     let samples = std::cell::Cell::new(0_u32);
     let writes_checkpoint = || samples.replace(samples.get() + 1).is_multiple_of(100);
-    cluster.work(5000, |node| if node == 5 && writes_checkpoint() { 20.0 } else { 4.6 });
-    assert_eq!((cluster.replicas(), cluster.leads()), (vec![12; 12], vec![4; 12]));
+    bench.work(2500, |node| if node == 5 && writes_checkpoint() { 20.0 } else { 4.6 });
+    assert_eq!((bench.cluster.replicas(), bench.cluster.leads()), (vec![12; 12], vec![4; 12]));
+}
+
+#[test]
+fn a_set_at_half_speed_sheds_shards_in_one_step_within_a_minute_however_little_its_cpu_shows() {
+    for (nodes, shards, period_ms, seen_share) in
+        [(12, 48, 500, 1.0), (12, 48, 500, 0.6), (513, 2052, 5000, 0.7)]
+    {
+        let mut bench =
+            Bench { period: Duration::from_millis(period_ms), seen_share, ..Bench::new(nodes, shards) };
+        let (set, full) = (bench.first_set(), 100.0 / (3.5 * f64::from(shards) / nodes as f64));
+        assert_eq!(bench.work(55, slowed(&set, 2.0, 0.8 * full)), 3, "one step for each member");
+        assert!(bench.pace > 0.95, "{} of the load among {nodes} nodes", bench.pace);
+        let copies = bench.cluster.copies;
+        bench.work(100, slowed(&set, 2.0, 0.8 * full));
+        assert_eq!((bench.cluster.copies, bench.cluster.most_partners()), (copies, 2));
+    }
+}
+
+#[test]
+fn nothing_is_copied_among_equal_sets_however_overloaded_or_through_a_dip() {
+    // The backlog gathers at whichever node has a few percent more work.
+    let mut bench = Bench::new(12, 48);
+    bench.work(600, |node| 20.0 + node as f64 / 10.0);
+    let set = bench.first_set();
+    for _ in 0..5 {
+        bench.work(20, slowed(&set, 2.0, 6.0));
+        bench.work(30, |_| 6.0);
+    }
+    assert_eq!(bench.cluster.copies, 0);
+}
+
+#[test]
+fn sets_that_have_all_been_behind_at_this_load_are_not_taken_for_quicker_because_their_cores_are_idle() {
+    let mut bench = Bench { seen_share: 0.3, ..Bench::new(12, 48) };
+    bench.work(10, |_| 20.0);
+    let set = bench.first_set();
+    bench.work(600, slowed(&set, 1.03, 20.0));
+    assert_eq!(bench.cluster.copies, 0);
+}
+
+#[test]
+fn a_set_whose_member_has_just_returned_keeps_its_shards_and_leads() {
+    let mut bench = Bench::new(12, 48);
+    let set = bench.first_set();
+    bench.cluster.set(set[0], NodeState::Active, false);
+    let mut changes = bench.work(60, slowed(&set, 2.0, 6.0));
+    bench.cluster.set(set[0], NodeState::Active, true);
+    changes += bench.work(60, slowed(&set, 2.0, 6.0));
+    assert_eq!((changes, bench.cluster.copies), (0, 0));
+}
+
+#[test]
+fn a_slow_sets_shards_go_only_to_sets_that_have_the_time_and_the_memory() {
+    let mut bench = Bench::new(15, 15);
+    bench.cluster.shard_bytes = 100;
+    let sets = Vec::from_iter((0..5).map(|set| Vec::from_iter(3 * set..3 * set + 3)));
+    (0..15).for_each(|node| bench.cluster.set_limit(node, if sets[2].contains(&node) { 480 } else { 560 }));
+    bench.work(120, |node| [60.0, 50.0, 20.0, 22.0, 25.0][node / 3]);
+    let held = bench.cluster.replicas();
+    assert!(held[0] < 3 && held[3] <= 3 && held[6] == 3 && held[9] == 4, "{held:?}");
 }

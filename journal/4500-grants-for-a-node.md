@@ -46,8 +46,9 @@ which sent over twice the bytes that `test_a_node_gains_on_a_burst_of_three_thou
 A node that is not saturated granted 32 MiB for each shard, took each late push for a dead worker, and granted more. The window now also holds for any node with a crowd.
 Grants age slowly while granted pushes keep arriving, and a push that comes after its grant has lapsed stops the doubting of offers for a while, as a spurious timeout does in TCP.
 
-**That did not cure the rig's link of 200 Mbit/s:** 37% was saved and 1,387 steps failed, before pulls had a line. The link's queue holds nine pushes, while three windows of at least eight clients each let in far more.
-That it then loses packets until connections time out is our guess. A window that shrinks with the time from a grant to its push would have to tell a full link from slow workers, and was not built.
+By itself that did not cure the rig's link of 200 Mbit/s: 37% was saved and 1,387 steps failed. With the line for pulls as well, no step failed, and 50% was saved of the 66% that the link allows.
+The link's queue holds nine pushes, while three windows of at least eight clients each let in far more, and 10,413 packets were sent again in 50 s.
+A window that shrinks with the time from a grant to its push would have to tell a full link from slow workers, and was not built.
 
 ## Failover
 
@@ -56,6 +57,7 @@ Without that news, as on nodes of 0.4.0, the leaders of a dead node's shards are
 On the rig at 60%, pushes waited at most 0.54 s after a kill and 0.65 s after a pause. Both runs also had waits of 1.5 to 2 s about four seconds later, whose cause we did not find.
 
 At 200% the rig saved 43% in the first 30 s, while the workers pulled ahead, and 81% in the next 60 s, with no election. A crowd then asked who leads after 0.5, 6 and 18 s, and we have since dropped the third question.
+After 20 s at half speed under 80% load, no step had failed and the backlog was gone in 49 s.
 
 ## Not built
 

@@ -176,6 +176,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [2401: The first real level](2401-the-first-real-level.md)
 - [3190: Two layouts of a message's head](3190-two-layouts-of-a-head.md)
 - [4383: The program of level 3 still speaks level 1](4383-level-3-keeps-level-1.md)
+- [4520: Pulls wait in line, and a job's start costs half the handshakes](4520-admission-of-pulls.md)
 - [4590: One price for a replica, and a split that is played through first](4590-one-price-for-a-replica.md)
 - [4591: A child sweeps before it is split, and a folder keeps its port](4591-sweeps-and-ports.md)
 

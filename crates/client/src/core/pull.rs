@@ -99,8 +99,8 @@ struct Part {
     rotation: usize,
     started: Time,
     deadline: Time,
-    /// See [`PullPlan::waits_in_line`].
-    waits_in_line: bool,
+    /// Its timeout, if that [begins anew](PullPlan::waits_in_line) with each notice.
+    renewed_timeout: Option<Duration>,
     /// Sent and not answered, oldest first.
     copies: Vec<Sent>,
     first_asked: Option<Address>,
@@ -173,7 +173,7 @@ impl Pulls {
                 rotation,
                 started: cx.now,
                 deadline,
-                waits_in_line: plan.waits_in_line,
+                renewed_timeout: plan.waits_in_line.then(|| deadline - cx.now),
                 copies: Vec::new(),
                 first_asked: None,
                 attempts: 0,

@@ -77,6 +77,21 @@ fn after_a_late_notice_the_next_pull_waits_as_long_for_its_own() {
 }
 
 #[test]
+fn a_timeout_that_nobody_chose_begins_anew_with_each_notice() {
+    let mut story = Story::new(1, Limits::default());
+    let first = pull(&mut story, true, 30_000);
+    story.reply(&first, queued(5000));
+    for _ in 0..10 {
+        story.wait_ms(4000);
+        story.reply(&first, queued(5000));
+    }
+    story.wait_ms(29_990);
+    assert!(story.ended.is_empty());
+    story.wait_ms(20);
+    assert_eq!(story.ended.len(), 1);
+}
+
+#[test]
 fn it_ends_at_a_chosen_timeout_and_outlasts_another_only_while_it_is_in_line() {
     for waits_in_line in [false, true] {
         let mut story = Story::new(1, Limits::default());

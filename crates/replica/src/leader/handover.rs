@@ -40,7 +40,8 @@ impl Leader {
         let order = |voter: &&Member| {
             let rank = rank(&voter.node);
             let unreached = view.prospects_of(voter.id).unreached;
-            (rank == usize::MAX, !view.wants_lead(voter.id), voters.is_slow(voter.id), unreached, rank)
+            let is_slow = voters.is_slow(voter.id) && !is_needed(view, delays, voter);
+            (rank == usize::MAX, !view.wants_lead(voter.id), is_slow, unreached, rank)
         };
         let best = view.fit_voters().min_by_key(order)?;
         if view.env.stopping {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embedps_sim::{Host, Plan, World, ms};
 
 use crate::crowds::{WORKERS, count, crowd, saved};
-use crate::{SHARD, cast, tell, terms_led_by};
+use crate::{SHARD, cast, elections, tell, terms_led_by};
 
 const REDIRECT: &str = "a strained node redirects a pull";
 
@@ -124,6 +124,36 @@ fn a_slow_member_gives_up_its_lead_once_and_gets_it_back_when_it_is_quick() {
         world.slow_down(slow, 20);
         // A new leader of the catalog begins the minute anew.
         assert!(world.run_until(ms(150_000), |world| terms_led_by(world, slow).len() == 1));
+    });
+}
+
+#[test]
+fn a_member_that_returns_to_a_saturated_set_soon_leads_its_share_again() {
+    // These entries are tiny. With the usual bound, all that it has missed would wait at its rows and count as applied.
+    let stage = |plan: &mut Plan| {
+        crowd(plan);
+        plan.limits.apply_bytes = 4 << 10;
+    };
+    tell(stage, |world| {
+        slow_all(world, 40);
+        let [away, ..] = cast(world);
+        let cut = world.isolate(&[away]);
+        world.run_for(ms(30_000));
+        // All its clients connect anew, which leaves it a long delay to remember.
+        world.slow_down(away, 200);
+        world.mend(cut);
+        world.run_for(ms(5000));
+        world.slow_down(away, 40);
+        let serves = |world: &World| {
+            world.shards().iter().all(|it| world.replica(away, *it).is_some_and(|it| it.fresh))
+        };
+        assert!(world.run_until(ms(60_000), serves), "the member does not catch up");
+        let is_even = |world: &World| (0..3).all(|node| terms_led_by(world, node).len() == 1);
+        assert!(world.run_until(ms(15_000), is_even), "the leads stay uneven");
+        world.run_for(ms(5000));
+        let before = elections(world);
+        world.run_for(ms(30_000));
+        assert_eq!(elections(world), before);
     });
 }
 

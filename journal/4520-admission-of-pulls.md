@@ -79,3 +79,8 @@ Not measured: a few dozen workers against 0.4.0, and real machines. 600 workers 
 - A connection was told of all its pulls again whenever one joined, which the simulator showed as five notices for each answer.
 - We sized pulls by the shard's last read permit. An idle replica has none, so a burst after a pause would have passed the line.
 - A part that timed out in line lived on as its shard's canary, and was not cancelled.
+
+## A story that fails
+
+[This story](patches/4520-pulls-leave-a-stopped-nodes-line.patch) stops a node while pulls wait in line behind a narrow link, and expects none to fail. With seed 0, two of shard 0's do, at a timeout of 5 s.
+With the simulator's usual timeouts of 0.5 to 2 s it was 41. We have not found the cause. Our guess is a pull that goes to the stopped node afterwards, gets no notice, and finds the crowd's retry budget spent.

@@ -4,7 +4,8 @@
 //! requests name it, and a map of another cluster is ignored.
 //!
 //! A parent tells of its split before the catalog does. The client holds on to that until a newer map no longer has the child
-//! pending. So it goes back to a wider range only for a map that `embedps recover` has made.
+//! pending. It goes back to a wider range only for a map that `embedps recover` has made. A catalog that was rolled back also
+//! makes maps without the child, but the child's pushes are not lost until the operator has chosen that line.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -72,6 +73,15 @@ impl MapState {
         let Some(map) = &self.current else { return };
         let is_open = |claim: &Claim| matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted);
         self.claims.retain(|it| it.claim == map.claim() || is_open(&it.claim));
+    }
+
+    /// Whether `new` is from a catalog that was rolled back to before a split. The client's claim halts that catalog.
+    fn is_rival_that_lacks_a_shard(&self, new: &WorkerMap) -> bool {
+        self.current.as_ref().is_some_and(|map| {
+            new.claim().history == map.claim().history
+                && new.judge(&map.claim()) == Verdict::Contradicted
+                && map.shard_ids().any(|it| new.ranges.of(it).is_none() && new.ranges.parent_of(it).is_none())
+        })
     }
 
     /// A fetch that was put off lapses when any connection ends, and the next call asks for it again. Otherwise a client that has no
@@ -225,7 +235,9 @@ impl Context {
     pub(super) fn update_map(&mut self, update: &WorkerMapUpdate) -> bool {
         let updated = update.apply(self.map.received.as_ref());
         self.map.broken = updated.is_none();
-        let Some(map) = updated else { return false };
+        let Some(map) = updated.filter(|map| !self.map.is_rival_that_lacks_a_shard(map)) else {
+            return false;
+        };
         if map.claim().history
             != self.map.received.as_ref().map_or(HistoryId::default(), |old| old.claim().history)
         {

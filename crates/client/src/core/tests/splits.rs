@@ -1,6 +1,6 @@
 //! A sole shard is split while calls are under way.
 
-use embedps_protocol::{Epoch, Ownership, Ranges, Refusal, Tenure};
+use embedps_protocol::{Epoch, History, Lineage, Ownership, Ranges, Refusal, Tenure};
 use embedps_table::batch;
 
 use super::pushes::{SAVED, saved, session, tag};
@@ -171,6 +171,29 @@ fn when_a_split_is_undone_sent_halves_are_in_doubt_and_the_rest_get_a_new_sessio
     assert_eq!((tag(&high).sequence, ids_of(&low).len() + ids_of(&high).len()), (0, IDS.count()));
     story.reply(&high, saved());
     assert_eq!(story.report().shards, [(ShardId(0), Outcome::InDoubt)]);
+}
+
+#[test]
+fn a_map_without_a_child_reports_its_pushes_lost_only_if_recover_has_made_it() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.reply(&first, saved());
+    let rolled_back = story.map.clone();
+    story.split(0);
+    story.map.lineage = Lineage::starting_at(Position { term: 2, index: 8, reign: Reign(1) });
+    story.send_map();
+    story.ended.clear();
+
+    story.map = ClusterMap { version: story.map.version + 1, ..rolled_back };
+    story.map.lineage = Lineage::starting_at(Position { term: 3, index: 9, reign: Reign(2) });
+    story.send_map();
+    assert!(story.ended.is_empty(), "the operator may yet keep the child");
+
+    let history = History::after(HistoryId(1), 9, [HistoryId(0)]);
+    story.map.lineage = Lineage::starting_at(history.first_position());
+    (story.map.version, story.map.catalog.members.history) = (history.first_index, history);
+    story.send_map();
+    assert!(matches!(story.ended[..], [Output::Lost(ShardId(0))]));
 }
 
 #[test]

@@ -37,8 +37,9 @@ impl<'a> Spread<'a> {
     fn has_safe_step(&self) -> bool {
         let Self { voters, target, .. } = self;
         let joining = target.iter().filter(|node| !voters.contains(node));
-        let leaving =
-            (0..voters.len()).filter(|at| voters.len() > target.len() && !target.contains(&voters[*at]));
+        // Of two voters on one node, the earlier is lost.
+        let is_spare = |at: usize| !target.contains(&voters[at]) || voters[at + 1..].contains(&voters[at]);
+        let leaving = (0..voters.len()).filter(|at| voters.len() > target.len() && is_spare(*at));
         (joining.map(|node| [voters, &[*node][..]].concat()))
             .chain(leaving.map(|at| [&voters[..at], &voters[at + 1..]].concat()))
             .any(|next| self.is_safe(&next))
@@ -47,4 +48,30 @@ impl<'a> Spread<'a> {
 
 fn voters(members: &Membership) -> Vec<&Address> {
     members.voters.iter().map(|voter| &voter.node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{Member, NodeInfo, ReplicaId};
+
+    use super::*;
+    use crate::testing::Scene;
+
+    fn members(nodes: &[&str]) -> Membership {
+        let voters = (1..).zip(nodes).map(|(id, node)| Member { id: ReplicaId(id), node: (*node).into() });
+        Membership { voters: voters.collect(), ..Membership::default() }
+    }
+
+    #[test]
+    fn a_lost_voter_beside_its_successor_leaves_before_their_zone_gets_a_majority() {
+        let mut map = Scene::new().map_mut().clone();
+        let target = ["a1", "a2", "a3", "b1", "b2"].map(Address::from);
+        for node in &target {
+            map.nodes.insert(node.clone(), NodeInfo::new(node.as_str()[..1].into(), u64::MAX));
+        }
+        let now = members(&["b1", "a1", "a2", "a3", "b2", "b1"]);
+        let spread = Spread::new(&map, &now, &target);
+        assert!(!spread.allows(&members(&["b1", "a1", "a2", "b2", "b1"])));
+        assert!(spread.allows(&members(&["a1", "a2", "a3", "b2", "b1"])));
+    }
 }

@@ -58,7 +58,11 @@ impl Contents {
             Origin::Checkpoint(origin) | Origin::Retiring(origin) => update.unwrap_or(origin),
         };
         let claim = meta.proof_of_pushes(outlines);
-        let saved = match update.and(claim) {
+        // Where the reign's first entries are cut off, only the checkpoint may show that one of them was committed.
+        let is_in_reign = |it: &Position| last.covers(*it) && it.index <= meta.commit;
+        let cut_off =
+            if let Origin::Checkpoint(it) = meta.origin { Some(it).filter(is_in_reign) } else { None };
+        let saved = match update.and(claim.or(cut_off)) {
             Some(start) if last.index > meta.commit => {
                 Position { index: start.index.max(meta.commit), ..last }
             }
@@ -143,4 +147,26 @@ fn opens(entry: &Entry) -> bool {
 fn filling<'a>(tenancy: Option<Tenancy>, later: impl IntoIterator<Item = &'a Entry>) -> Option<HashRange> {
     let Some(Tenancy::Filling { range, .. }) = tenancy else { return None };
     (!later.into_iter().any(opens)).then_some(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::SessionId;
+
+    use super::*;
+    use crate::testing::{Scene, position, tag};
+
+    #[test]
+    fn a_deposed_leaders_last_push_needs_no_proof_even_if_its_log_is_trimmed_to_the_commit() {
+        let meta = Meta { commit: 15, origin: Origin::Checkpoint(position(15)), ..Scene::new().meta };
+        let push = tag(SessionId { index: 2, key: 1 }, 0);
+        let outlines =
+            [(16, Command::Record(Vec::new())), (17, Command::Push(push))].map(|(index, command)| Entry {
+                position: position(index),
+                command,
+                payload: Default::default(),
+            });
+        let known = Contents::of_record(&meta, &outlines, None).0.unwrap();
+        assert_eq!((known.saved, known.last), (position(15), position(17)));
+    }
 }

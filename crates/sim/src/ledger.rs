@@ -246,8 +246,10 @@ impl Ledger {
     /// Holds every pull so far to the promises.
     pub(crate) fn judge(&self) {
         let history = self.narrowed();
-        // A rollback can undo a push that was read but never acknowledged, and its retry may then be refused.
-        let is_undone = |push: &Push| push.outcome == Outcome::Refused && self.was_applied(push);
+        // A rollback can undo a push that was read but never acknowledged, and its retry may then be refused, or end in doubt.
+        let is_undone = |push: &Push| {
+            matches!(push.outcome, Outcome::Refused | Outcome::InDoubt) && self.was_applied(push)
+        };
         let (mut pushes, mut own_pulls) = (history.pushes.clone(), self.own_pulls.clone());
         for (number, _, at) in self.open_at_rollback.iter().rev() {
             if is_undone(&pushes[*number]) {

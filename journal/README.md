@@ -358,3 +358,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4603: One command drains a node for its reboot](4603-a-drain-for-a-reboot.md)
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)
 - [4650: A rolled-back catalog's map is no proof of a loss](4650-a-rival-map-is-no-loss.md)
+- [4651: What the reshuffled seeds found](4651-what-new-seeds-found.md)

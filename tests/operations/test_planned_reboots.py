@@ -42,6 +42,24 @@ def test_a_crash_beside_a_planned_reboot_needs_no_operator_in_memory_mode(
     load.finish()
 
 
+def test_the_command_may_know_only_the_node_that_it_reboots(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    node = (cluster := start_cluster(4)).nodes[3]
+    go, down = tmp_path / "go", tmp_path / "down"
+    reboot = f"touch {go}; until [ -e {down} ]; do sleep 0.05; done"
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(
+            cluster.run, "drain", node.address, "--reboot", "--with", reboot, "--address", node.address
+        )
+        eventually(go.exists, "the node to be empty")
+        node.power_off()
+        down.touch()
+        elapse(3, "the command must find nobody at its address")
+        node.start()
+        assert "takes its share again" in command.result(PATIENCE_S).stdout
+
+
 def test_a_drain_that_is_called_off_ends_the_wait_for_the_reboot(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -21,7 +21,16 @@ impl Admin {
         progress: impl FnMut(&str),
     ) -> Result<(), Error> {
         let mut progress = without_repeats(progress);
-        let mut map = self.any_map().await?;
+        // The given addresses may all be those of the nodes that reboot.
+        let mut map = loop {
+            match self.any_map().await {
+                Err(Error::Unreachable(_)) => {
+                    progress(&format!("waiting for {} to restart", Address::name_all(nodes)))
+                }
+                outcome => break outcome?,
+            }
+            sleep(DRAIN_POLL).await;
+        };
         loop {
             // Read before the survey, so that a slow answer of the old process cannot pass for a new one's.
             let since_drain = drained_at.elapsed();
@@ -42,7 +51,7 @@ impl Admin {
             );
             if awaited.is_empty() {
                 match self.undo_drain(nodes).await {
-                    Err(error @ (Error::Invalid(_) | Error::TimedOut { .. })) => {
+                    Err(error @ (Error::Invalid(_) | Error::TimedOut { .. } | Error::Unreachable(_))) => {
                         progress(&format!("trying again: {error}"))
                     }
                     outcome => return outcome,

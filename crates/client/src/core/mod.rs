@@ -200,6 +200,11 @@ impl Core {
         self.pushes.awaits_turn(&self.cx)
     }
 
+    /// Whether that is so at each of these shards. A shard without a leader has no line.
+    pub(crate) fn awaits_turn_at(&self, outages: &[Outage]) -> bool {
+        outages.iter().all(|it| self.pushes.awaits_turn_at(&self.cx, it.shard))
+    }
+
     /// Stands for a push that could not be made. If that was a batch, no later one overtakes it.
     pub(crate) fn give_up(&mut self, now: Time, batch: Option<&Batch>) -> CallId {
         self.pushes.writer.iter_mut().zip(batch).for_each(|(writer, batch)| writer.pushed(batch));

@@ -200,6 +200,10 @@ impl Pushes {
         self.windows.values().any(|window| window.awaits_turn(cx))
     }
 
+    pub(super) fn awaits_turn_at(&self, cx: &Context, shard: ShardId) -> bool {
+        cx.knows_live_leader(shard) && self.windows.get(&shard).is_some_and(|window| window.awaits_turn(cx))
+    }
+
     pub(super) fn unanswered(&self, cx: &Context, up_to: CallId) -> Vec<Outage> {
         let owing =
             self.windows.iter().filter(|(_, window)| window.oldest().is_some_and(|call| call <= up_to));

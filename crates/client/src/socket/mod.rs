@@ -454,10 +454,17 @@ impl Client {
             plan.tables.iter().for_each(|it| state.failures.note_origin(it));
             Ok((ack, skipped))
         };
+        // Since when a shard has held the push up without having a line. The timeout bounds that, whatever the other shards do.
+        let mut stranded_since = None;
         let admit_if_open = |state: &mut State, now, is_late: bool| {
+            let is_stranded = stranded_since.is_some_and(|since| now - since >= timeout);
             // A crowd's turns take longer than a timeout. If each worker gave up and pulled on, little would be saved.
-            let is_late = is_late && (skip_when_late != Skip::Nothing || !state.core.awaits_turn(now));
+            let is_late =
+                is_late && (skip_when_late != Skip::Nothing || is_stranded || !state.core.awaits_turn(now));
             let result = if state.is_closing { Err(Error::Closed) } else { admit(state, now, is_late) };
+            if let Err(Error::Unavailable(full)) = &result {
+                stranded_since = (!state.core.awaits_turn_at(full)).then(|| stranded_since.unwrap_or(now));
+            }
             Some(result).filter(|it| is_late || !matches!(it, Err(Error::Unavailable(_))))
         };
         self.driver().wait_until(timeout, admit_if_open).await

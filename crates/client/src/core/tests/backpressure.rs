@@ -119,6 +119,18 @@ fn a_push_that_waits_its_turn_in_a_crowd_costs_two_questions_and_the_next_ones_n
 }
 
 #[test]
+fn a_shard_whose_busy_leader_is_gone_has_no_turns_to_wait_for() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    story.clients = 3000;
+    let [push] = story.expect();
+    story.reply(&push, Err(Decline::Busy));
+    let shard = [story.core.cx.outage(ShardId(0))];
+    assert!(story.core.awaits_turn_at(&shard));
+    story.core.cx.route(ShardId(0)).leader = None;
+    assert!(!story.core.awaits_turn_at(&shard));
+}
+
+#[test]
 fn a_crowd_rides_out_a_leaders_silence_with_its_whole_window() {
     let (mut story, _) = Story::pushing(1, Limits::default());
     story.clients = 3000;

@@ -89,4 +89,7 @@ PROMISES = {
     74: "restores in parts, and many tables in a file",
     75: "nothing of a level before or below it",
     76: "bfloat16 state",
+    77: "a large cluster gives up only its dead nodes",
+    78: "drain --reboot",
+    79: "a crowd of workers",
 }

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
-EARLIER_COMMIT = "b4c82adb"  # release 0.3.0
+EARLIER_COMMIT = "41a38813"  # release 0.4.0
 
 
 class Release(NamedTuple):

@@ -346,6 +346,13 @@ class Worker:
             self.pull("sum", self.keys("sum", self.large, self.rng, evenly=True))
             time.sleep(self.pause)
 
+    def bystander(self) -> None:
+        """One of a crowd. It has a train token, so that the nodes count it, and pulls at the same moments as
+        the others."""
+        while self.going():
+            self.pull("sum", self.keys("sum", self.rows, self.rng))
+            time.sleep(self.pause - now() % self.pause)
+
     def timed(self) -> None:
         """As in `embedps bench`, a step waits from when it is due until it has its rows, and in `push`."""
         table, due = self.client.table("model"), now()

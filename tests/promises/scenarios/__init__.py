@@ -11,6 +11,7 @@ from . import (  # noqa: F401
     backups,
     checkpoints,
     clocks,
+    crowds,
     entries,
     evictions,
     faults,
@@ -23,6 +24,7 @@ from . import (  # noqa: F401
     models,
     names,
     old_disks,
+    reboots,
     recovering,
     refusals,
     security,
@@ -30,6 +32,7 @@ from . import (  # noqa: F401
     teams,
     tickets,
     transfers,
+    trees,
     upgrades,
     zones,
 )

@@ -26,7 +26,7 @@ def recover(run, **options):
     grow again."""
     cluster = run.begin(shards=3, **options)
     run.worker(role="changes", pause=1)
-    run.worker(writer="w", tables=["sum"], timeout=5)
+    writer = run.worker(writer="w", tables=["sum"], timeout=5)
     ballast(run, lambda status: status["nodes"][0]["row_bytes"] > 10 << 20)
     for _ in rounds(40):
         survivor, *doomed = run.rng.sample(cluster.nodes, len(cluster.nodes))
@@ -46,6 +46,11 @@ def recover(run, **options):
         command.kill()
         if not cluster.wait(lambda status: status["healthy"], 8):  # it was interrupted
             cluster.command("recover", "--yes", limit=SERVE_S)
+        # `recover` fences it, and it then ends. Its successor must resume without a gap or a double.
+        has_ended = cluster.wait(lambda _, old=writer: old.process.poll() is not None, SERVE_S)
+        run.fact([25, 28], has_ended, f"{writer} goes on after `recover`")
+        writer.kill()
+        writer = run.worker(**writer.settings)
         if not (run.must_serve("recover") and run.must_heal("recover")):
             break
     run.finish()

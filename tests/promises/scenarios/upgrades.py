@@ -13,7 +13,7 @@ from run import SERVE_S, Run
 from workers import STATEFUL
 
 from .common import each, harm, rounds, scenario
-from .mixtures import LOSES, MIXED, cloning, everything, harm_zone, losing_shards
+from .mixtures import LOSES, MIXED, cloning, everything, harm_zone, losing_shards, split
 
 # Its eps drowns the sums of squares. So this Adagrad adds as SGD does, and the oracle can judge it.
 NARROW = {"optimizer": embedps.Adagrad(lr=2.0**80, eps=2.0**80, decay=0.99), "state": "bfloat16"}
@@ -60,14 +60,8 @@ def must_be_too_early(run: Run) -> None:
     if len({node.release.program for node in cluster.nodes}) > 1:
         said = cluster.command("upgrade", "finalize", release=CURRENT).stdout
         run.fact([75], "old release still runs" in said, f"beside an old node, `finalize` says: {said}")
-    said = cluster.command("split", "--shards", str(len(cluster.shards) + 1), release=CURRENT).stdout
-    run.fact([75], "upgrade finalize" in said, f"before `finalize`, `split` says: {said[-400:]}")
-    with embedps.connect(cluster.address, timeout=SERVE_S) as client:
-        try:
-            got = client.table("narrow", 16, **NARROW, timeout=SERVE_S)
-        except (embedps.Error, ValueError) as error:
-            got = error
-        run.fact([75], "upgrade finalize" in str(got), f"before `finalize`, bfloat16 state gives {got!r}")
+    said = cluster.command("tables", "confirm", "sum", release=CURRENT).stdout
+    run.fact([75], "upgrade finalize" in said, f"before `finalize`, `tables confirm` says: {said[-400:]}")
 
 
 def must_turn_the_old_release_away(run: Run, node: Node, old_disk) -> None:
@@ -108,7 +102,7 @@ def must_turn_the_old_release_away(run: Run, node: Node, old_disk) -> None:
 
 @contextlib.contextmanager
 def training_narrow_state(run: Run):
-    """Workers of both releases train tables that only the new level has. One is cloned to float32 state."""
+    """Workers of both releases train tables that the new level has made. One is cloned to float32 state."""
     with embedps.connect(run.cluster.address, timeout=SERVE_S) as client:
         client.table("narrow", 16, **NARROW)
         for prefix, release in ("old.", EARLIER), ("new.", CURRENT):
@@ -129,7 +123,7 @@ def training_narrow_state(run: Run):
 def upgrade(run: Run, **options) -> None:
     """An upgrade, a rollback, the upgrade again and `finalize`, under the load of `mixed-splits` from the old
     release's workers, gateway and follower. Zones fail while the releases are mixed, and again once tables
-    have bfloat16 state. Nothing is split, since those workers would need a restart."""
+    have bfloat16 state. Shards are split while the releases are mixed, and after `finalize`."""
     with everything(run, shards=3, **options) as zones:
         cluster, absentee = run.cluster, run.rng.choice(run.cluster.nodes)
         old_disk = absentee.copy_disk()
@@ -145,12 +139,15 @@ def upgrade(run: Run, **options) -> None:
             cluster.release = run.rng.choice([CURRENT, EARLIER])
             must_be_too_early(run)
             harm_zone(run, zones)
+            if release is EARLIER:
+                split(run, zones, 4)
             roll(run, order[first:], release, stop)
             must_be_too_early(run)
         finalize(run, lambda: harm_zone(run, zones, run.rng.choice(cluster.nodes)))
         with training_narrow_state(run):
             must_turn_the_old_release_away(run, absentee, old_disk)
             harm_zone(run, zones)
+            split(run, zones, 6)
             harm(run, run.rng.choice(zones), ["wipe"])
 
 

@@ -50,7 +50,8 @@ def crowd_no_majority(run: Run) -> None:
         sound = [it for it in cluster.shards if it not in lost]
         assert sound, "all shards have those two nodes"
         spared = run.worker(shards=sound, **HEAVY)
-        run.must_serve("a worker started")
+        # No table can be opened once the catalog has lost its majority too.
+        run.must_serve("a worker started", shards=sound, workers=[*run.trainers, spared])
         each(two, kind)
         with run.without_majority(lost):
             run.sleep(12)

@@ -438,6 +438,8 @@ def no_majority(run):
         sound = [s for s in cluster.shards if s not in lost]
         extra = [run.worker(shards=sound), run.worker(role="read", only=holders, timeout=0.5)]
         run.must_serve("a worker started")
+        # No table can be opened once the catalog has lost its majority too.
+        run.must_serve("a worker started", shards=sound, workers=extra[:1])
         for node in two:
             if kind == "cut":
                 run.network.cut([node], cluster.others(node))

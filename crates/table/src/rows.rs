@@ -251,9 +251,8 @@ impl Rows {
             let mut finger = Finger::default();
             for section in sections(batch.as_ref()).flatten().filter(|it| it.action.creates_rows()) {
                 if let Some(table) = self.tables.find_mut(&mut finger, section.table) {
-                    table.prepare_for(section.ids.len(), self.striping, || {
-                        unread(&self.frozen, section.table)
-                    });
+                    table
+                        .prepare_for_push(section.ids, self.striping, || unread(&self.frozen, section.table));
                 }
             }
         }
@@ -519,7 +518,7 @@ impl Rows {
             BadPiece::unless(store.spec().has_layout_of(spec), "its rows do not have their table's shape")?;
             self.first_stamps.extend(is_first.then_some((table, piece.stamp)));
             store.set_owned(owned);
-            store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping, Vec::new);
+            store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping);
             store.whole().insert_encoded(&piece.rows);
             store.set_tally(piece.tally, piece.stamp.saturating_add(1));
         }

@@ -2,8 +2,11 @@
 //!
 //! A table starts as one store, and is divided once, when it has grown. So stripes add nothing to what a small table
 //! costs. How a table is divided shows in no result: replicas with different numbers of threads stay identical.
+//!
+//! Dividing copies the table, so it cannot be left until its shard is busy. All shards of a table get that large together.
+//! While one is being divided, the others go on undivided and try again at their next push.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 
 use crate::cut::Unread;
 use crate::hash::Order;
@@ -13,8 +16,14 @@ use crate::{TableSpec, Tally, Usage};
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
 const USUAL_ROW_BYTES: usize = 256;
 const ROWS_COPIED_AT_ONCE: usize = 1024;
+/// So many of a push's IDs are looked up, to estimate how many are new.
+const SAMPLED_IDS: usize = 16;
+/// A smaller table is divided at once, even while another one is.
+const MIN_QUEUED_BYTES: usize = 2 << 20;
+/// A table that has grown to so many times its bound waits for [`DIVIDING`], or its copy could be of any size.
+const MAX_OVERGROWTH: usize = 2;
 
-/// A table is there twice for the milliseconds in which it is divided, and like tables get there together on all threads.
+/// A table is there twice for the milliseconds in which it is divided, so a process divides one at a time.
 static DIVIDING: Mutex<()> = Mutex::new(());
 
 /// How a shard's tables are divided.
@@ -153,33 +162,67 @@ impl Stripes {
         self.division.map_or(u32::MAX, |division| division.bits)
     }
 
-    /// Divides the table if so many more rows would make it large. That is before they come, or all would be copied.
-    #[inline]
-    pub(crate) fn prepare_for(
-        &mut self,
-        rows: usize,
-        striping: Striping,
-        cuts: impl FnOnce() -> Vec<Unread>,
-    ) {
-        self.spare_rows = self.spare_rows.saturating_sub(rows);
-        if self.spare_rows == 0 && self.count() == 1 && striping.divides() && self.max_bits() > 0 {
-            self.divide_if_large(rows, striping, &cuts());
+    /// Divides the table if so many new rows would make it large. That is before they come, or all would be copied.
+    pub(crate) fn prepare_for(&mut self, rows: usize, striping: Striping) {
+        if self.may_get_large(rows, striping) {
+            self.divide_if_large(rows, rows, striping, Vec::new);
         }
     }
 
-    fn divide_if_large(&mut self, rows: usize, striping: Striping, cuts: &[Unread]) {
-        let row_bytes = (self.spec.whole_row_floats() as usize * size_of::<f32>()).max(USUAL_ROW_BYTES);
-        let max_bytes = striping.min_rows.saturating_mul(USUAL_ROW_BYTES);
-        self.spare_rows = max_bytes.div_ceil(row_bytes).saturating_sub(self.len() + rows);
-        if self.spare_rows == 0 || self.memory_bytes() >= max_bytes {
-            self.restripe(striping.bits().min(self.max_bits()), cuts);
+    /// Likewise for a push, of whose IDs only those without a row count.
+    #[inline]
+    pub(crate) fn prepare_for_push(
+        &mut self,
+        ids: &[[u8; 8]],
+        striping: Striping,
+        cuts: impl FnOnce() -> Vec<Unread>,
+    ) {
+        if self.may_get_large(ids.len(), striping) {
+            self.divide_if_large(self.estimate_new(ids), ids.len(), striping, cuts);
         }
+    }
+
+    #[inline]
+    fn may_get_large(&mut self, rows: usize, striping: Striping) -> bool {
+        self.spare_rows = self.spare_rows.saturating_sub(rows);
+        self.spare_rows == 0 && self.count() == 1 && striping.divides() && self.max_bits() > 0
+    }
+
+    fn estimate_new(&self, ids: &[[u8; 8]]) -> usize {
+        let (whole, sample) = (self.whole(), ids.iter().step_by(ids.len().div_ceil(SAMPLED_IDS).max(1)));
+        let sampled = sample.len().max(1);
+        ids.len() * sample.filter(|id| !whole.has_row(u64::from_le_bytes(**id))).count() / sampled
+    }
+
+    /// About `new_rows` are to come, and `most_new_rows` at most.
+    fn divide_if_large(
+        &mut self,
+        new_rows: usize,
+        most_new_rows: usize,
+        striping: Striping,
+        cuts: impl FnOnce() -> Vec<Unread>,
+    ) {
+        let row_bytes = (self.spec.whole_row_floats() as usize * size_of::<f32>()).max(USUAL_ROW_BYTES);
+        let (rows, max_bytes) = (self.len(), striping.min_rows.saturating_mul(USUAL_ROW_BYTES));
+        // What it takes beside its rows, such as counts for admission, is copied too.
+        let memory_bytes = self.memory_bytes();
+        let bytes = ((rows + new_rows) * row_bytes).max(memory_bytes.saturating_sub(rows * row_bytes));
+        if bytes < max_bytes {
+            self.spare_rows = max_bytes.div_ceil(row_bytes).saturating_sub(rows + most_new_rows);
+            return;
+        }
+        let _alone = match DIVIDING.try_lock() {
+            Err(TryLockError::WouldBlock) if memory_bytes < MIN_QUEUED_BYTES => None,
+            Err(TryLockError::WouldBlock) if bytes / MAX_OVERGROWTH < max_bytes => return,
+            Err(TryLockError::WouldBlock) => DIVIDING.lock().ok(),
+            free => free.ok(),
+        };
+        self.restripe(striping.bits().min(self.max_bits()), &cuts());
     }
 
     fn restripe(&mut self, bits: u32, cuts: &[Unread]) {
         let mut clocks = vec![Default::default(); cuts.len()];
         self.all().for_each(|mut store| store.preserve_all(cuts, &mut clocks));
-        let _alone = DIVIDING.lock();
         let new = Self::with_bits(self.spec, self.division, self.order, bits);
         new.set_owned(self.store(0).owned());
         let mut from_hash = Some(0).filter(|_| !self.is_empty());
@@ -265,5 +308,53 @@ impl Stripes {
             (usage.tally, crowd) = (usage.tally + store.tally, store.largest_crowd(node_bytes).max(crowd));
         }
         (usage, crowd)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+    use crate::batch::Action;
+    use crate::{Init, Optimizer, Rows, Table, TableId, TableSet};
+
+    const DIM: u32 = 64;
+
+    /// It is divided at 16,384 rows.
+    fn shard() -> Rows {
+        let spec = TableSpec::new(DIM, Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 }, Init::Zeros, 0);
+        let mut rows = Rows::new(7).striped(Striping::for_threads(4));
+        rows.set_tables(&TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] });
+        rows
+    }
+
+    /// Returns whether the push found its table divided.
+    fn push(rows: &mut Rows, index: u64, ids: Range<u64>) -> bool {
+        let count = ids.clone().count();
+        let mut batch = Action::Update.header(TableId(1), DIM, count as u32).to_vec();
+        batch.extend(ids.flat_map(u64::to_le_bytes));
+        batch.extend(1f32.to_le_bytes().repeat(count * DIM as usize));
+        let pass = rows.begin_apply(index, &batch);
+        let is_divided = pass.unvisited() != 0;
+        pass.finish();
+        is_divided
+    }
+
+    #[test]
+    fn pushes_to_existing_rows_do_not_divide_a_table() {
+        let mut rows = shard();
+        assert!(!push(&mut rows, 1, 0..15_625));
+        assert!((2..10).all(|index| !push(&mut rows, index, 0..5000)));
+        assert!(push(&mut rows, 10, 15_625..40_000));
+    }
+
+    #[test]
+    fn a_table_grows_on_while_another_is_being_divided() {
+        let (mut rows, other) = (shard(), DIVIDING.lock());
+        assert!(!push(&mut rows, 1, 0..15_000) && !push(&mut rows, 2, 15_000..20_000));
+        drop(other);
+        assert!(push(&mut rows, 3, 20_000..40_000));
+        assert_eq!(rows.row_counts(), [(TableId(1), 40_000)]);
     }
 }

@@ -217,7 +217,7 @@ impl Rows {
         while let Some(chunk) = Chunk::read(&mut payload) {
             let table = self.tables.range_mut(chunk.table..=chunk.table).next();
             let Some((_, table)) = table.filter(|_| chunk.table <= self.live_to.table) else { continue };
-            table.prepare_for(chunk.piece.len() / encoded_row_bytes(table.spec()), self.striping, Vec::new);
+            table.prepare_for(chunk.piece.len() / encoded_row_bytes(table.spec()), self.striping);
             let below =
                 if chunk.table == self.live_to.table { self.live_to.hash.into() } else { 1 << u32::BITS };
             table.whole().take_in(&chunk, below);

@@ -93,7 +93,7 @@ pub(crate) struct RunOptions {
     /// full-step, real-step: 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) workers: Option<u32>,
-    /// The length of the timed window [default: 60; with --capacity 200, which holds a round of checkpoints]
+    /// The length of the timed window [default: 60; with --capacity 200, which holds a round of checkpoints unless the rows far outweigh its pushes]
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     #[arg(default_value_if("capacity", "true", "200"), hide_default_value = true)]
     pub(crate) seconds: u32,

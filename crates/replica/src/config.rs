@@ -141,6 +141,7 @@ pub struct Limits {
     /// Log smaller than this is never a reason for a checkpoint.
     pub min_checkpoint_log_bytes: u64,
     /// A shard that has changed is checkpointed about this often, or sooner if the log calls for it.
+    /// On disk, it first waits until the log has grown by nearly the size of the node's rows.
     pub checkpoint_period: Duration,
     /// The rows in one piece of a checkpoint or a copy.
     pub piece_bytes: usize,

@@ -1,6 +1,6 @@
 //! Keeps the replica on the disk: its log through the [storage](crate::storage), and its rows in [checkpoints](Checkpoints).
 
-use embedps_protocol::{Command, Entry, Position};
+use embedps_protocol::{Command, Entry, Position, ShardId};
 
 use super::Replica;
 use crate::context::Context;
@@ -17,6 +17,8 @@ const MANY_TABLES: usize = 8;
 const MAX_REPLAY_WINDOWS: usize = 4;
 /// Fewer entries than this are not worth freeing before the tick.
 const WARM_CACHE_BYTES: usize = 128 << 10;
+/// However little has changed, a checkpoint is replaced after so many periods, which is a day. Deleted values go with it.
+const MAX_CHECKPOINT_PERIODS: u32 = 480;
 
 impl Replica {
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
@@ -259,17 +261,28 @@ impl Replica {
     }
 
     /// If a checkpoint is due, the log it would free and how long ago the last was begun.
+    ///
+    /// A replica with a log waits for `paying_log_bytes` of it, since until then a checkpoint would only shorten a restart.
     pub(crate) fn checkpoint_due(
         &self,
         cx: &Context,
         due_log_bytes: u64,
+        paying_log_bytes: u64,
     ) -> Option<(u64, std::time::Duration)> {
         let (covered, age) = (self.checkpoints.covered(), self.checkpoints.age(cx.now));
         let log_bytes = self.uncovered_log_bytes(cx);
         // Other shards may get the room that its log leads through. This much, in each replica, fits beside them.
         let has_shrunk = self.shrunken_bytes() > cx.limits.overdraft_bytes / cx.replicas.max(1) as u64;
+        let pays = log_bytes >= paying_log_bytes
+            || !self.is_durable()
+            || self.shard == ShardId::CATALOG
+            || covered == 0
+            || self.checkpoints.is_owed()
+            || self.shrunken_bytes() > self.row_bytes() / 8
+            || age >= cx.limits.checkpoint_period * MAX_CHECKPOINT_PERIODS;
         let due = has_shrunk
             || (self.machine.applied() > covered
+                && pays
                 && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8));
         ((due || self.owes_checkpoint(cx))
             && self.is_established()

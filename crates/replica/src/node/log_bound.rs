@@ -133,6 +133,14 @@ pub(super) fn wanted_log_bytes(row_bytes: u64) -> u64 {
     MINUTE_OF_REPLAY_BYTES.clamp(row_bytes * LEAST_LOG_PER_ROW_BYTE, row_bytes * USUAL_LOG_PER_ROW_BYTE)
 }
 
+/// How much the log must have grown before a shard is checkpointed again. So checkpoints write at most 8/7 of the log's bytes.
+///
+/// Nothing is awaited for rows so few that they wear no disk, or if the rest of the span would be too short for a round.
+pub(super) fn paying_log_bytes(limits: &Limits, row_bytes: u64, span_bytes: u64) -> u64 {
+    let bytes = row_bytes / 8 * 7;
+    if row_bytes > limits.min_checkpoint_log_bytes / 16 && bytes <= span_bytes / 2 { bytes } else { 0 }
+}
+
 /// The limit, or less if the log would take the room of the checkpoints that free it.
 pub(super) fn log_bound(limits: &Limits, disk: DiskRoom, usage: &Usage) -> u64 {
     let Usage { all, checkpoint_bytes, .. } = *usage;

@@ -9,7 +9,7 @@ use embedps_protocol::{Price, ShardId};
 use embedps_table::{SpoolBounds, Spools};
 
 use super::Node;
-use super::log_bound::{Usage, kept_from_spools, log_bound, wanted_log_bytes};
+use super::log_bound::{Usage, kept_from_spools, log_bound, paying_log_bytes, wanted_log_bytes};
 use crate::context::Context;
 use crate::grants::Need;
 use crate::group::Replica;
@@ -314,6 +314,7 @@ impl Node {
         // A pass over the shards that starts late has to hurry. Small ones cost little either way.
         self.start_checkpoints(
             (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4),
+            paying_log_bytes(&self.cx.limits, row_bytes, span_bytes),
         );
     }
 
@@ -400,7 +401,7 @@ impl Node {
 
     /// Checkpoints go one after the other, the most useful first, unless their shards are so small that
     /// one a tick would not keep up with the log.
-    fn start_checkpoints(&mut self, due_log_bytes: u64) {
+    fn start_checkpoints(&mut self, due_log_bytes: u64, paying_log_bytes: u64) {
         let cost_bytes = |replica: &Replica| replica.row_bytes().max(self.cx.limits.piece_bytes as u64);
         let mut room_bytes = 8 * self.cx.limits.piece_bytes as u64;
         // Each holds two pieces at most. Half of the room for pieces is left to urgent checkpoints.
@@ -410,7 +411,7 @@ impl Node {
             if replica.checkpoints().is_under_way() {
                 free_bytes = free_bytes.saturating_sub(held_bytes(replica));
                 room_bytes = room_bytes.saturating_sub(cost_bytes(replica));
-            } else if let Some(urgency) = replica.checkpoint_due(&self.cx, due_log_bytes) {
+            } else if let Some(urgency) = replica.checkpoint_due(&self.cx, due_log_bytes, paying_log_bytes) {
                 due.push((urgency, *shard, cost_bytes(replica), held_bytes(replica)));
             }
         }

@@ -28,6 +28,8 @@ pub struct Image {
     pub(crate) serial: u64,
     /// All that was ever written to the log.
     written_bytes: u64,
+    /// Likewise, the rows of checkpoints.
+    pub(crate) checkpointed_bytes: u64,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pledge: Option<Pledge>,
     pub(crate) levels: FolderLevels,
@@ -131,6 +133,11 @@ impl Image {
                 .get(&shard)
                 .is_some_and(|it| it.head.replica == id && it.head.position >= origin),
         })
+    }
+
+    /// All that was ever written to the log, and to checkpoints.
+    pub fn wear_bytes(&self) -> [u64; 2] {
+        [self.written_bytes, self.checkpointed_bytes]
     }
 
     /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.

@@ -226,6 +226,7 @@ impl Disk {
             CheckpointOp::Add { ticket, piece } => {
                 let Some(draft) = self.drafts.get_mut(&shard) else { no_draft() };
                 draft.take_if(|_| !has_room);
+                self.image.checkpointed_bytes += piece.rows.len() as u64;
                 if let Some(draft) = draft {
                     assert!(
                         piece.from == draft.end() && piece.stamp >= draft.head.position.index,

@@ -359,3 +359,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)
 - [4650: A rolled-back catalog's map is no proof of a loss](4650-a-rival-map-is-no-loss.md)
 - [4651: What the reshuffled seeds found](4651-what-new-seeds-found.md)
+- [4630: Tables divide into stripes without stopping the node](4630-stripes-without-a-stall.md)
+- [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md)
+- [4632: Checkpoints only as fast as the log grows](4632-checkpoints-as-fast-as-the-log.md)

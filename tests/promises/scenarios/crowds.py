@@ -37,14 +37,15 @@ def crowd(run: Run, **options) -> None:
     run.finish()
 
 
-@scenario(safe=[79], live=[4, 79])
-def crowd_no_majority(run: Run) -> None:
+@scenario("crowd-no-majority", {"kinds": ["kill", "freeze"]}, safe=[79], live=[4, 79])
+@scenario("crowd-dead-majority", {"kinds": ["kill", "kill"]}, safe=[79], live=[4, 79])
+def crowd_no_majority(run: Run, kinds: list[str]) -> None:
     """Under the load of `crowd`, two of a shard's nodes are killed or paused. Calls that need it must raise
     in time, and the other shards must serve."""
     cluster = begin(run, shards=10)
     lenient = run.worker(available=True, **HEAVY)
     run.worker(pulls=False, window=2, rows=30)
-    for shard, kind in (0, "kill"), (1, "freeze"):
+    for shard, kind in enumerate(kinds):
         two, status = cluster.holders(shard)[1:], cluster.status()
         lost = [it["id"] for it in status["shards"] if {node.address for node in two} <= set(it["replicas"])]
         sound = [it for it in cluster.shards if it not in lost]

@@ -299,6 +299,11 @@ impl ShardLog {
         Ok(entries)
     }
 
+    pub(crate) fn damage_entry_at(&mut self, index: u64) {
+        assert!(self.entries.iter().any(|it| it.index() == index), "the log lacks entry {index}");
+        self.damaged = Some(index);
+    }
+
     /// Does nothing if there are no entries.
     pub(crate) fn damage_an_entry(&mut self, dice: &mut Dice) {
         if !self.entries.is_empty() {

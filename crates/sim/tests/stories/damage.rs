@@ -12,9 +12,12 @@ fn a_damaged_entry_does_not_cost_the_rows_that_have_it() {
         |plan| plan.limits.log_cache_bytes = 1 << 10,
         |world| {
             let [a, b, away] = cast(world);
+            let end_of_log = |world: &World| world.replica(a, SHARD).unwrap().applied;
+            let before = end_of_log(world);
             world.crash(away);
             world.run_for(ms(20_000));
-            [a, b].into_iter().for_each(|node| world.damage_entry(node, SHARD));
+            let missed = before.midpoint(end_of_log(world));
+            [a, b].into_iter().for_each(|node| world.damage_entry_at(node, SHARD, missed));
             let ids = [a, b].map(|node| world.replica(node, SHARD).unwrap().id);
             world.start(away);
             world.settle();

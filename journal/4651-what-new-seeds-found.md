@@ -22,3 +22,12 @@ the shards on old disks, the retry can end in doubt instead. The checker then re
 In the latter, the rows equalled the sum of the acknowledged pushes exactly (288 pushes with checksum 17,541).
 
 The checker now treats both outcomes alike, and only for pushes that had no answer at the rollback. The other option was to excuse all losses of a shard that `recover` restarts, which would have hidden real ones.
+
+## Two stories that were wrong
+
+- `a_damaged_entry_does_not_cost_the_rows_that_have_it` damaged a random entry. On 3 of 24 seeds nobody read that entry, so the story's own check that the damage was found failed.
+  It now damages an entry that the absent replica lacks, and the same one on both disks.
+- `a_node_that_loses_half_its_cpu_near_the_limit_loses_its_shards` allowed no election for 15 s after the slow node was voted out, and failed on 15 of 24 seeds under the new rule of relief.
+  In the trace, one follower wins both shards, and leads four of six at full load. The catalog now adopts those leads after 8 s, and then evens them out to three each. That is its job,
+  and putting it off would only have moved it out of the story's window. The story now allows only an election that takes a lead from the node with the most, and never one for the slow node.
+  The first guess was that relief itself deposed the successor. A rule against that changed no seed's outcome, and was dropped.

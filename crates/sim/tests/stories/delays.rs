@@ -163,19 +163,25 @@ fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_keeps_up_or_loses_its_shards
     });
 }
 
-/// As above, but so near the limit that half a core is too little.
+/// As above, but so near the limit that half a core is too little. If one follower has won both of its shards, the catalog may even that out.
 #[test]
 fn a_node_that_loses_half_its_cpu_near_the_limit_loses_its_shards() {
     tell(busy(6), |world| {
         world.running().into_iter().for_each(|node| world.slow_down(node, 14));
         world.run_for(ms(3000));
-        let [robbed, ..] = cast(world);
+        let [robbed, others @ ..] = cast(world);
         world.slow_down(robbed, 28);
         assert!(world.run_until(ms(2000), |world| terms_led_by(world, robbed).is_empty()));
         world.run_for(ms(1000));
-        let before = elections(world);
-        world.run_for(ms(15_000));
-        assert_eq!(elections(world), before);
+        let most_leads =
+            |world: &World| others.iter().map(|it| terms_led_by(world, *it).len()).max().unwrap() as u64;
+        let (before, most_before) = (elections(world), most_leads(world));
+        assert!(!world.run_until(ms(15_000), |world| !terms_led_by(world, robbed).is_empty()));
+        assert_eq!(
+            elections(world) - before + most_leads(world),
+            most_before,
+            "an election has evened nothing out"
+        );
     });
 }
 

@@ -357,6 +357,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4602: A tree between the nodes and the catalog](4602-a-tree-to-the-catalog.md)
 - [4603: One command drains a node for its reboot](4603-a-drain-for-a-reboot.md)
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)
+- [4621: Three failures that were the checks' own](4621-three-failures-of-checks.md)
 - [4650: A rolled-back catalog's map is no proof of a loss](4650-a-rival-map-is-no-loss.md)
 - [4651: What the reshuffled seeds found](4651-what-new-seeds-found.md)
 - [4630: Tables divide into stripes without stopping the node](4630-stripes-without-a-stall.md)

@@ -29,6 +29,8 @@ pub(crate) struct Erasures {
     pub(crate) recovered: BTreeSet<ShardId>,
     /// Where a fault has damaged a checkpoint's head. Only the replica's log can then tell what it held, and that may be gone too.
     pub(crate) headless: BTreeSet<(usize, ShardId)>,
+    /// Where a fault has damaged the seal of a checkpoint that spans an election. Only the seal named its last entry's leader.
+    pub(crate) unsealed: BTreeSet<(usize, ShardId)>,
 }
 
 /// A checkpoint, a log, or both.
@@ -176,7 +178,9 @@ impl World {
     fn expects_alarm(&self, node: usize, alarm: &SetAside) -> bool {
         let erasures = &self.referee.erasures;
         let is_headless = alarm.shard.is_some_and(|shard| erasures.headless.contains(&(node, shard)));
+        let is_unsealed = alarm.shard.is_some_and(|shard| erasures.unsealed.contains(&(node, shard)));
         self.may_raise_alarm(alarm.shard)
+            || (alarm.doubt == Doubt::Unconfirmed && is_unsealed)
             || alarm.doubt == Doubt::DamagedLog
             || (alarm.doubt == Doubt::Unreadable && is_headless)
     }

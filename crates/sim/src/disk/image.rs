@@ -97,7 +97,7 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub(super) fn head_with_end(&self) -> CheckpointHead {
+    pub(crate) fn head_with_end(&self) -> CheckpointHead {
         self.head.clone().ending_with(self.pieces.iter().flatten().next_back())
     }
 }

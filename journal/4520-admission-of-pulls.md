@@ -84,3 +84,9 @@ Not measured: a few dozen workers against 0.4.0, and real machines. 600 workers 
 
 [This story](patches/4520-pulls-leave-a-stopped-nodes-line.patch) stops a node while pulls wait in line behind a narrow link, and expects none to fail. With seed 0, two of shard 0's do, at a timeout of 5 s.
 With the simulator's usual timeouts of 0.5 to 2 s it was 41. We have not found the cause. Our guess is a pull that goes to the stopped node afterwards, gets no notice, and finds the crowd's retry budget spent.
+
+## Unread bytes do not count as the node's memory
+
+At first they did. In `test_a_node_gains_on_a_burst_of_three_thousand_workers`, a node of 256 MiB with 7 MB of rows then reported for 11 s that it was at its limit, and it declined 7.6% of all parts.
+Only reading frees those bytes, and a declined push comes again. So only unsent bytes count, which the node can hold back. The test then declined nothing in two runs, and took under a minute.
+Three runs beside them without the change had not got through a twelfth of the backlog after two minutes.

@@ -4,7 +4,7 @@
 the other voter lost its log. That is the documented pair of faults that needs `recover`. The simulator means to leave it out, but learned of a change of members only from messages.
 It now also sees the write. A loss that falls between a trial and the proposal can still be dealt.
 
-**An alarm for a damaged seal.** In seed 1549, a checkpoint was begun at entry 3.33, and sealed at 4.34 after an election. The seal was then damaged.
+**An alarm for a damaged seal.** In seed 1549, and likewise in 171 of `--writers`, a checkpoint was begun at entry 3.33, and sealed at 4.34 after an election. The seal was then damaged.
 Other pieces have only an index, so the node asked the members for entry 3.34, which never existed, and raised the alarm.
 We could take the term from the log beside the checkpoint. But after a rollback that log may be of another line, and a wrong guess would erase pushes, where this one costs a `purge`.
 So the product stays, and the simulator expects an alarm where its own fault has changed what a checkpoint says of its last leader.

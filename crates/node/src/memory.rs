@@ -2,7 +2,8 @@
 //!
 //! The node counts its rows and bounds its buffers. But the allocator keeps what was freed, huge pages round
 //! everything up, and each thread and each replica takes a little that nothing counts. Only the kernel knows the sum.
-//! What lies in sockets comes on top, as far as it is more than the slack keeps for it, since a control group is charged for that too.
+//! Unsent bytes in sockets come on top, as far as they are more than the slack keeps for them, since a control group is charged for those too.
+//! Unread bytes do not: only reading frees them, and a push that is refused for their sake comes again.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -136,7 +137,7 @@ pub(crate) struct Gate {
     large_bytes: u64,
     /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
-    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for both.
+    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for the former.
     buffered_bytes: [AtomicU64; 2],
     kept_buffer_bytes: u64,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
@@ -239,8 +240,7 @@ impl Gate {
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);
         let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        let SocketMemory { send_bytes, receive_bytes } = self.socket_memory();
-        let excess_bytes = (send_bytes + receive_bytes).saturating_sub(self.kept_buffer_bytes);
+        let excess_bytes = self.socket_memory().send_bytes.saturating_sub(self.kept_buffer_bytes);
         Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64 + excess_bytes)
     }
 }

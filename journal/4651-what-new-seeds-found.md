@@ -15,6 +15,11 @@ So the node asked for 18, which nobody had. The record's origin names entry 15, 
 
 The first guess was wrong: that the new rule for a checkpoint's end had guessed the wrong leader for a damaged seal.
 
+## A checkpoint that the node never heard of (seed 1592 of `--lasting`)
+
+In memory mode, a replica was dismissed just after it had asked the disk to finish its first checkpoint. The disk's answer found no replica, so the node did not know of the file, and never erased it.
+A node that knows of no checkpoint of a removed replica now orders a delete, which the disk does after that finish. A dismissal a moment sooner would have abandoned the same draft.
+
 ## The checker blamed a right answer (two stories of `tables`)
 
 A worker read its own push before the acknowledgement came, and then a rollback of most disks undid that push. The checker allowed this if the retry was refused. Since `recover` also restarts

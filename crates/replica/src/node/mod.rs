@@ -191,7 +191,9 @@ impl Node {
     fn bury(&mut self, shard: ShardId) {
         let Some(fate) = self.replicas.get(&shard).and_then(Replica::fate) else { return };
         self.replicas.remove(&shard);
-        if fate == Fate::Removed && !self.cx.is_in_memory(shard) {
+        // The disk may still finish a first checkpoint, of which the node would never hear.
+        let has_no_file = !self.checkpoints.contains_key(&shard) && !self.cx.given_up.has_unknown_file(shard);
+        if fate == Fate::Removed && (has_no_file || !self.cx.is_in_memory(shard)) {
             self.erase_checkpoint(shard, Proof::Members);
         }
     }

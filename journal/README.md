@@ -364,3 +364,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md)
 - [4632: Checkpoints only as fast as the log grows](4632-checkpoints-as-fast-as-the-log.md)
 - [4640: Breaking the tree, the grants and the upgrade](4640-breaking-the-tree-the-grants-and-the-upgrade.md)
+- [4670: A second reading of the line of pulls, the grants and the tree](4670-a-second-reading-of-the-line-the-grants-and-the-tree.md)

@@ -10,3 +10,4 @@ Its network has no queue and no loss, and its costs are a model. So only separat
 2. Once the rig passes, does one real set hold at 110%, 200% and 1,000%, through a dip and a member's absence, and when all workers start at once?
 
 The smallest cluster is three servers of one core and one machine of eight for the workers. `benchmarks/crowd/apart.py` runs the rig's scenarios on it.
+Question 2 has eight scenarios, and machines differ by up to a factor of two, so each scenario runs on three different sets. Eight such sets run side by side, which takes as many core-hours as one set 24 times.

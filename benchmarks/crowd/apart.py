@@ -26,18 +26,17 @@ import meeting
 import usage
 from figures import Run
 from rig import SCRAPE_PERIOD_S, SERVE, SERVERS, Rig, options_parser, tell
-from servers import PAGE_BYTES, metrics_of, shell
+from servers import PAGE_BYTES, metrics_of, shell, socket_queues, tcp_counters
 
 
 def kernel_counters(interface: str) -> dict[str, float]:
     """Of this whole machine."""
-    names, values = (it.split() for it in Path("/proc/net/netstat").read_text().splitlines()[:2])
     socket_pages = Path("/proc/net/sockstat").read_text().split(" mem ")[1].split()[0]
     used = usage.counters(interface)
-    return {
+    return tcp_counters(os.getpid()) | {
         "busy_s": used["busy"] / 100,
+        "stolen_s": used["stolen"] / 100,
         "packets": used["packets"],
-        "zero_window_probes": int(values[names.index("TCPWinProbe")]),
         "machine_socket_bytes": int(socket_pages) * PAGE_BYTES,
     }
 
@@ -49,6 +48,7 @@ class OwnServer:
         self.options, self.cleanup = options, cleanup
         self.number: int = options.servers.index(options.host)
         self.metrics: dict[str, float] = {}
+        self.queues: dict[str, float] = {}
         self.fault = cleanup.enter_context(contextlib.ExitStack())
         data = cleanup.enter_context(tempfile.TemporaryDirectory(dir=options.data))
         serve = SERVE.format(seeds=seeds, log_limit=options.log_limit)
@@ -66,6 +66,7 @@ class OwnServer:
         self.process.wait()
 
     def scrape(self) -> None:
+        self.queues = socket_queues(os.getpid())
         with contextlib.suppress(OSError):
             self.metrics = metrics_of(self.options.host)
 
@@ -96,7 +97,7 @@ class OwnServer:
             if second % SCRAPE_PERIOD_S == 0:
                 threading.Thread(target=self.scrape, daemon=True).start()
             time.sleep(max(0, (opens_ms + ahead_ms) / 1e3 + second - time.time()))
-            samples.append(self.metrics | kernel_counters(options.interface))
+            samples.append(self.metrics | self.queues | kernel_counters(options.interface))
             if second == options.after:
                 self.begin_fault()
             elif second == options.after + options.lasts:
@@ -142,8 +143,7 @@ def main() -> None:
         run = run_workers(rig)
     misses = run.misses(options.load, tell(run, options), may_elect=options.scenario != "steady")
     sockets_mb = max(it["machine_socket_bytes"] for sample in run.samples for it in sample) / 1e6
-    probes = sum(run.growth("zero_window_probes", range(run.seconds)))
-    print(f"a machine's most socket memory: {sockets_mb:.0f} MB; zero-window probes: {probes:.0f}")
+    print(f"a machine's most socket memory: {sockets_mb:.0f} MB")
     print(f"FAIL: {'; '.join(misses)}" if misses else "PASS: it holds")
     sys.exit(bool(misses))
 

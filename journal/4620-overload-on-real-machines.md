@@ -11,3 +11,6 @@ Its network has no queue and no loss, and its costs are a model. So only separat
 
 The smallest cluster is three servers of one core and one machine of eight for the workers. `benchmarks/crowd/apart.py` runs the rig's scenarios on it.
 Question 2 has eight scenarios, and machines differ by up to a factor of two, so each scenario runs on three different sets. Eight such sets run side by side, which takes as many core-hours as one set 24 times.
+
+3. (Written after two rounds, before its own.) In 90 s of overload the three shards together save nearly as many parts as with 30 workers, but one falls behind, and a step counts only once all its parts are saved.
+   The quicker shards can run ahead only until the workers' windows are full. Does the goodput reach 90% after that? Runs of 330 s tell, with the capacity measured before and after.

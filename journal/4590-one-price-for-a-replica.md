@@ -46,3 +46,9 @@ A stress test of splits found four outages, each from a check that priced a shar
 ## Still open
 
 A restore prices rows by their least and greatest size, which its own rules need, and gives `Price` the sum. Repairs and drains do not ask whether writers keep their room, since a lost replica matters more.
+
+## The edge is still too close
+
+A node of 64 MiB accepts a split from 620 to 670 shards. In two runs of nine, it then refused the first push to a new table; in the one whose log we have, its gauge had found the process at its limit.
+Just before that push, eight runs held 33 to 36 MiB, and the failing one no more than the others. So a peak during the push is the likely cause, but that is unproved.
+Raising the fixed price would also refuse an `init` with 700 shards on that node, which has to work. The case is an expected failure, with its limits unchanged.

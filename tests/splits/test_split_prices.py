@@ -94,14 +94,25 @@ def test_the_smallest_node_of_a_set_decides(start_cluster: StartCluster) -> None
     split(cluster, 24)
 
 
-@pytest.mark.heavy
-def test_a_replica_has_a_cost_of_its_own(start_cluster: StartCluster) -> None:
+def tiny_node_with_many_shards(start_cluster: StartCluster) -> Cluster:
     cluster = start_cluster(1, init_arguments=None, serve_arguments=["--memory-limit", "64MiB"])
     too_many = cluster.run("init", "--nodes", "1", "--replicas", "1", "--shards", "4096", check=False)
     assert too_many.returncode == 1 and "ask for fewer --shards" in too_many.stderr, too_many.stderr
     cluster.init(shards=620, replicas=1)
     with cluster.connect() as client:
         client.table("t", 4, timeout=PATIENCE_S)
+    return cluster
+
+
+@pytest.mark.heavy
+def test_a_replica_has_a_cost_of_its_own(start_cluster: StartCluster) -> None:
+    assert 620 < most_shards(refusal(tiny_node_with_many_shards(start_cluster), 1400)) < 850
+
+
+@pytest.mark.heavy
+@pytest.mark.open_bug("A tiny node can refuse new rows after the largest split that it accepts", always=False)
+def test_the_most_shards_that_a_tiny_node_accepts_leave_room_for_rows(start_cluster: StartCluster) -> None:
+    cluster = tiny_node_with_many_shards(start_cluster)
     split(cluster, most_shards(refusal(cluster, 1400)))
 
 

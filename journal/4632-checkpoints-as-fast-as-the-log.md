@@ -25,4 +25,4 @@ By calculation the example's writes fall to about 50 TB a day. The gain grows wi
 - **`recover` from checkpoints alone,** after every log of a shard is damaged, may now go back a day, where it went back minutes.
 - **`bench --capacity`** runs for 200 s, which holds a round only if it logs about as much as the rows. Its report counts the replicas that completed one.
 
-A restart replays up to about as many bytes as it loads. That is within the target if a byte of log takes at most twice as long as a byte of checkpoint. **It has not been timed,** and small entries replay more slowly.
+A restart replays up to about as many bytes as it loads. That is within the target if a byte of log takes at most twice as long as a byte of checkpoint. Small entries replay more slowly. [4660](4660-the-overload-targets-measured.md) has two timings.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs each scenario that has a target once, side by side on two cores each. Needs root, 24 cores and 100 GB.
+# Runs each scenario that has a target once, six at a time on two cores each. Needs root, 12 cores and 60 GB.
 #     benchmarks/crowd/targets.sh target/release/embedps [OPTION of rig.py...]
 set -u
 scenarios=(
@@ -19,7 +19,10 @@ out=$(mktemp -d)
 trap 'rm -r "$out"' EXIT
 for number in "${!scenarios[@]}"; do
     read -ra scenario <<<"${scenarios[number]}"
-    taskset -c "$((2 * number)),$((2 * number + 1))" \
+    # Each has 3,000 threads, and all together would pass the usual limit of 32,768 process IDs.
+    place=$((number % 6))
+    ((place)) || wait
+    taskset -c "$((2 * place)),$((2 * place + 1))" \
         python3 "$(dirname "$0")/rig.py" "$1" "${scenario[@]}" "${@:2}" >"$out/$number" 2>&1 &
 done
 wait

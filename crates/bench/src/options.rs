@@ -133,7 +133,7 @@ pub(crate) struct RunOptions {
     #[arg(long, conflicts_with_all = ["part", "capacity", "no_pause"], help_heading = "The job")]
     pub(crate) underway: bool,
     /// Start all workers at once when the window opens: each connects, opens its tables, and takes a step with no pause in it
-    #[arg(long, conflicts_with_all = ["part", "capacity", "no_pause", "underway", "prime", "surge"], help_heading = "The job")]
+    #[arg(long, conflicts_with_all = ["capacity", "no_pause", "underway", "prime", "surge"], help_heading = "The job")]
     pub(crate) cold: bool,
     /// On hot-shard: how many times its share that shard gets; 1 gives the run to compare with
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]

@@ -366,3 +366,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4640: Breaking the tree, the grants and the upgrade](4640-breaking-the-tree-the-grants-and-the-upgrade.md)
 - [4670: A second reading of the line of pulls, the grants and the tree](4670-a-second-reading-of-the-line-the-grants-and-the-tree.md)
 - [4660: The overload targets, measured](4660-the-overload-targets-measured.md)
+- [4820: Two of the three unnoticed loops now raise](4820-two-of-the-three-unnoticed-loops.md)

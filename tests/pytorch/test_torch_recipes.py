@@ -124,6 +124,11 @@ LEAVES: dict[str, Callable[[nn.Module], list[nn.Module]]] = {
     "children": lambda model: [it for it in model.modules() if not list(it.children())],
     "modules": lambda model: [it for it in model.modules() if len(list(it.modules())) == 1],
     "_modules": lambda model: [it for _, it in model.named_modules() if not it._modules],
+    "names": lambda model: [
+        it
+        for key, it in model.named_modules()
+        if not any(other.startswith(key) and other != key for other, _ in model.named_modules())
+    ],
     "only _modules": lambda model: (
         [leaf for it in model._modules.values() for leaf in LEAVES["only _modules"](it)] or [model]
     ),
@@ -162,7 +167,7 @@ def test_a_walk_that_only_passes_a_collection_leaves_its_clipping_alone(
 ) -> None:
     both = EmbeddingCollection(tables := {key: sums(client, name + key) for key in "ab"})
     model = nn.Sequential(both, nn.Linear(1, 1))
-    for layer in *model.modules(), *model.children(), *dict(model.named_modules()).values():
+    for layer in *model.modules(), *model.children():
         if isinstance(layer, nn.Linear):
             nn.init.zeros_(layer.bias)
     assert "Linear" in repr(model.train().apply(lambda _: None))

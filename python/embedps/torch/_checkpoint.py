@@ -181,7 +181,7 @@ def load(
     for connection, (*_, saved) in notes.items():
         connection.batches.note_load({table: it.position for table, it in saved.items()})
     ranks.together(lambda: model.follow(restored, timeout))
-    note_load(state_dict.values())
+    note_load(model.stand_ins)
     return json.loads(metadata)
 
 

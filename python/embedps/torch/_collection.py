@@ -95,9 +95,11 @@ class Collection(RemoteModule):
         yield from super().named_children()
 
     def named_modules(self, memo: Any = None, *args: Any, **options: Any) -> Iterator[tuple[str, nn.Module]]:
-        # A parent's walk has one.
         if memo is None:
             self._children.note_question()
+        else:
+            # A parent's walk. Its names show that no child follows, but `modules()` does not.
+            self._children.note_question(("named_modules",))
         yield from super().named_modules(memo, *args, **options)
 
     def extra_repr(self) -> str:

@@ -23,7 +23,8 @@ from embedps._errors import SnapshotError
 from embedps.torch._new_optimizers import expect_saved_state
 from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
-from embedps.torch._state_dict import is_stand_in, keep_rows
+from embedps.torch._stand_in import is_stand_in
+from embedps.torch._state_dict import keep_rows
 from embedps.torch._undo import Undo
 from embedps.torch._unpickling import read_metadata, read_plain
 

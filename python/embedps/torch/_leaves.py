@@ -1,7 +1,8 @@
 """A collection has no children, where TorchRec's has one for each table.
 
 So a loop over a model's childless modules comes to the collection, but means each table by itself. Such a
-loop must ask for the collection's children, and this notes that. A walk that only passes it does not count.
+loop must ask for the collection's children, or for the names of the model's modules, and this notes both. A
+walk without names that only passes it does not count.
 """
 
 import sys

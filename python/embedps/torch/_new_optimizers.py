@@ -5,7 +5,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from embedps.torch._state_dict import is_stand_in
+from embedps.torch._stand_in import is_stand_in
 
 
 def expect_saved_state(optimizer: torch.optim.Optimizer, key: str, own: Any, metadata: Any) -> None:

@@ -20,7 +20,7 @@ from embedps._snapshots import names_of, origins_of
 from embedps._table import Table, renew
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
-from embedps.torch._state_dict import is_stand_in
+from embedps.torch._stand_in import is_stand_in
 from embedps.torch._torchrec import hand_over
 
 # In a checkpoint's note of the frozen tables, in place of the cluster.
@@ -38,8 +38,8 @@ class ModelTables:
         self._client, living = client, living_modules()
         # A module is known by the memory of its stand-in. A copy of that could be any module's.
         tensors = dict(_tensors(state))
-        stand_ins = {key: it for key, it in tensors.items() if is_stand_in(key)}
-        places = {it.data_ptr() for it in stand_ins.values()}
+        self.stand_ins = [it for key, it in tensors.items() if is_stand_in(key)]
+        places = {it.data_ptr() for it in self.stand_ins}
         self._certain = [it for it in living if it.stand_in.data_ptr() in places]
         has_copies = places != {it.stand_in.data_ptr() for it in self._certain}
         of_client = [it for it in living if it._link.connection is client._connection]

@@ -2,23 +2,32 @@
 
 The rows must be of that step too, or else a writer must skip what they have had. Otherwise its first step
 raises, since those batches would count twice, and the dense layers would learn from leaked labels. A
-trainer's checkpoint does not name its rows, but it has the same dense parameters as their folder.
+trainer's checkpoint does not name its rows, but it has the same dense parameters as their folder. A model in
+which none can be compared is refused too.
 """
 
+import sys
+import traceback
 import weakref
 import zlib
 from collections.abc import Iterable, Iterator, MutableMapping
 from contextlib import contextmanager
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from threading import Thread, current_thread
 from typing import Any
 
 import torch
-from torch import nn
+from torch import Tensor, nn
 
 from embedps import _callers
-from embedps.torch._stand_in import StandIn
+from embedps.torch._stand_in import is_stand_in
+from embedps.torch._undo import local_parts
+
+# A parameter's name in its layer, the shapes of this rank's parts of it, and a dtype.
+_Key = tuple[str, tuple[torch.Size, ...], torch.dtype]
+# A trainer may cast the model between the two loads.
+_CASTS = torch.float32, torch.bfloat16, torch.float16
 
 
 @dataclass
@@ -28,17 +37,32 @@ class Block:
     # How many pushes its thread had made before.
     pushes: int
     has_new_batches: bool
-    has_loaded: bool = False
+    # The models that it has loaded, and whether each has the dense parameters of the thread's last restore.
+    # That is None until they have been compared.
+    loaded: dict[nn.Module | None, bool | None] = field(default_factory=dict)
 
 
 class _Restore:
     """A `load` that has taken the rows back."""
 
-    def __init__(self, pushes: int, models: list[nn.Module]) -> None:
+    def __init__(self, pushes: int, models: Iterable[nn.Module]) -> None:
         self.pushes = pushes
-        self.checksums = weakref.WeakKeyDictionary({it: _checksums(it) for it in models})
-        # The models that have since loaded other dense parameters.
-        self.replaced = weakref.WeakSet[nn.Module]()
+        self._checksums = weakref.WeakKeyDictionary[nn.Module, dict[_Key, int]]()
+        for layer, name, parameter in (it for model in models for it in _dense_parameters(model)):
+            dtypes = {parameter.dtype, *_CASTS} if parameter.is_floating_point() else {parameter.dtype}
+            own = self._checksums.setdefault(layer, {})
+            own.update({_key(name, parameter, it): _checksum(parameter, it) for it in dtypes})
+
+    def is_in(self, model: nn.Module | None) -> bool:
+        """A frozen parameter is the same at every step, so it proves nothing."""
+        is_proved = False
+        for layer, name, parameter in () if model is None else _dense_parameters(model):
+            restored = self._checksums.get(layer, {}).get(_key(name, parameter, parameter.dtype))
+            if restored is not None:
+                if restored != _checksum(parameter, parameter.dtype):
+                    return False
+                is_proved |= parameter.requires_grad
+        return is_proved
 
 
 block = ContextVar[Block | None]("keeps_rows", default=None)
@@ -57,26 +81,36 @@ def within(new: Block) -> Iterator[None]:
         _blocks[current_thread()] = block.get()
 
 
-def note_restore(pushes: int, loaded: Iterable[Any]) -> None:
-    # A trainer may load the model without a wrapper that `load` was given.
-    modules = (it for each in loaded if isinstance(each, nn.Module) for it in each.modules())
-    models = [it for it in modules if any(isinstance(each, StandIn) for each in it.parameters())]
-    for model in models:
-        if _compare_with_restore not in model._load_state_dict_post_hooks.values():
-            model.register_load_state_dict_post_hook(_compare_with_restore)
+def outermost(method: str) -> nn.Module | None:
+    """The module whose method of this name has led here. PyTorch tells a layer nothing of its model."""
+    frames = (it for it, _ in traceback.walk_stack(sys._getframe(1)) if it.f_code.co_name == method)
+    modules = [it for frame in frames if isinstance(it := frame.f_locals.get("self"), nn.Module)]
+    return modules[-1] if modules else None
+
+
+def note_restore(pushes: int, models: Iterable[nn.Module]) -> None:
     _restores[current_thread()] = _Restore(pushes, models)
 
 
-def note_dense_load() -> None:
+def note_dense_load(model: nn.Module | None) -> None:
+    """The load may still be under way. One that writes in place has no end, and is compared at the push."""
     if (own := block.get()) is not None:
-        own.has_loaded = True
+        own.loaded[model] = None
+        if model is not None and _compare not in model._load_state_dict_post_hooks.values():
+            model.register_load_state_dict_post_hook(_compare)
+
+
+def _compare(model: nn.Module, _: Any) -> None:
+    own, restore = block.get(), _restores.get(current_thread())
+    if own is not None and restore is not None and model in own.loaded:
+        own.loaded[model] = restore.is_in(model)
 
 
 def refuse_replay() -> None:
     """For a push without a number."""
     for thread in _callers.threads():
         own, restore = _blocks.get(thread), _restores.get(thread)
-        if own is None or own.has_new_batches or not own.has_loaded:
+        if own is None or own.has_new_batches or not own.loaded:
             continue
         if restore is None or restore.pushes != own.pushes:
             raise RuntimeError(
@@ -85,28 +119,31 @@ def refuse_replay() -> None:
                 "embedps.torch.load on that step's folder before the block. If the data go on with new "
                 "batches, train after the block, or use keep_rows(new_batches=True)"
             )
-        if restore.replaced:
+        own.loaded.update({it: restore.is_in(it) for it, is_same in own.loaded.items() if is_same is None})
+        if not all(own.loaded.values()):
             raise RuntimeError(
                 "nothing was pushed, because the dense layers that were loaded in this block of keep_rows() "
-                "are not those of the folder that embedps.torch.load took the rows from. Give it and the "
-                "trainer checkpoints of the same step. If they may differ, use keep_rows(new_batches=True)"
+                "differ from those that embedps.torch.load took back with the rows, or none that trains can "
+                "be compared. Give it and the trainer the same model, and checkpoints of the same step. If "
+                "they may differ, use keep_rows(new_batches=True)"
             )
 
 
-def _checksums(model: nn.Module) -> dict[tuple[str, torch.dtype], int]:
-    """Leaves out stand-ins, and parameters that are sharded or have no values yet."""
-    return {
-        (name, it.dtype): zlib.crc32(it.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy())
-        for name, it in model.named_parameters()
-        if type(it) is nn.Parameter and it.layout == torch.strided and it.numel() and not it.is_meta
-    }
+def _dense_parameters(model: nn.Module) -> Iterator[tuple[nn.Module, str, Tensor]]:
+    """Each with its layer and its name there. Those without values are left out."""
+    for layer in model.modules():
+        for name, it in layer.named_parameters(recurse=False):
+            if not (is_stand_in(name) or nn.parameter.is_lazy(it) or it.is_meta):
+                yield layer, name, it
 
 
-def _compare_with_restore(model: nn.Module, _: Any) -> None:
-    if (restore := _restores.get(current_thread())) is None or model not in restore.checksums:
-        return
-    restored = restore.checksums[model]
-    if all(restored.get(key, it) == it for key, it in _checksums(model).items()):
-        restore.replaced.discard(model)
-    else:
-        restore.replaced.add(model)
+def _key(name: str, parameter: Tensor, dtype: torch.dtype) -> _Key:
+    return name, tuple(it.shape for it in local_parts(parameter)), dtype
+
+
+def _checksum(parameter: Tensor, dtype: torch.dtype) -> int:
+    checksum = 0
+    for part in local_parts(parameter):
+        flat = part.detach().to_dense().to("cpu", dtype).contiguous().view(-1)
+        checksum = zlib.crc32(flat.view(torch.uint8).numpy(), checksum) if len(flat) else checksum
+    return checksum

@@ -136,6 +136,10 @@ def _is_being_faked() -> bool:
     return bool(is_compiling and (caller("from_real_tensor") or caller("wrap_listlike")))
 
 
+def is_stand_in(key: object) -> bool:
+    return str(key).rpartition(".")[2] == "stand_in"
+
+
 def memory_of(stand_in: Any) -> Tensor:
     """A plain tensor that shares it."""
     return (stand_in.memory if type(stand_in) is StandIn else stand_in).detach()

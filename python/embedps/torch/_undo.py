@@ -6,7 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from embedps.torch._state_dict import is_stand_in
+from embedps.torch._stand_in import is_stand_in
 
 
 class Undo:
@@ -20,7 +20,7 @@ class Undo:
     def _note(self, value: Any) -> None:
         if isinstance(value, Tensor):
             self._tensors += [
-                (it, it.detach().to("cpu", copy=True)) for it in _local(value) if not it.is_meta
+                (it, it.detach().to("cpu", copy=True)) for it in local_parts(value) if not it.is_meta
             ]
         elif isinstance(value, Mapping):
             if isinstance(value, MutableMapping):
@@ -43,8 +43,8 @@ class Undo:
                 tensor.copy_(copy)
 
 
-def _local(tensor: Any) -> list[Tensor]:
+def local_parts(tensor: Any) -> list[Tensor]:
     """This rank's parts of a `ShardedTensor` or a `DTensor`."""
     if hasattr(tensor, "local_shards"):
         return [getattr(it, "tensor", it) for it in tensor.local_shards()]
-    return _local(tensor.detach().to_local()) if hasattr(tensor, "to_local") else [tensor]
+    return local_parts(tensor.detach().to_local()) if hasattr(tensor, "to_local") else [tensor]

@@ -490,6 +490,7 @@ class Client:
         tables: Iterable[Table | str] | None = None,
         part: tuple[int, int] = (0, 1),
         drop_first: bool = False,
+        prefix: str = "",
     ) -> Any:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
@@ -510,11 +511,13 @@ class Client:
                 the tables are in place. One that fails can be made again while the others wait.
             drop_first: If there is no memory for both, the old tables are dropped once every file has been
                 checked. Their pulls and pushes then fail, and they must be opened again afterwards.
+            prefix: It goes before the name of each table and writer, so the tables that the rows were taken
+                from stay as they are. `tables` are names in the snapshot.
 
         Raises:
             SnapshotError: The snapshot is unfinished or damaged, lacks a named table, or could not be loaded.
         """
-        return restore(self._connection, path, as_seconds(timeout), tables, part, drop_first)
+        return restore(self._connection, path, as_seconds(timeout), tables, part, drop_first, prefix=prefix)
 
     def stats(self) -> dict[str, Any]:
         """Returns how this client has fared since it connected, ready for `json.dumps`.

@@ -159,17 +159,20 @@ def restore(
     part: tuple[int, int],
     drop_first: bool,
     meant: Iterable[tuple[str, int]] = (),
+    prefix: str = "",
 ) -> Any:
-    """It fails if a name in `meant`, or that of a table object, has gone to another table."""
+    """Without a prefix, it fails if a name in `meant`, or a table object's, has gone to another table."""
     index, count = map(operator.index, part)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
     location, names = os.fspath(path), None if given is None else names_of(given, timeout)
     objects = {it.name: it._was_renamed for it in given or () if isinstance(it, Table)}
     origins = origins_of(connection, given).union(it for it in meant if names is None or it[0] in names)
+    if prefix:
+        objects, origins = {}, set()
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), drop_first, timeout
+    arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), drop_first, prefix, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:

@@ -5,7 +5,7 @@ import warnings
 import weakref
 from collections.abc import Mapping
 from dataclasses import replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -38,6 +38,10 @@ from embedps._definitions import (
 )
 from embedps._errors import HugeGradient, TableNotFound
 from embedps._handles import Handle
+from embedps._scans import arrow_batches
+
+if TYPE_CHECKING:
+    import pyarrow
 
 # What `load` sends in one call.
 LOAD_CHUNK_BYTES = 4 << 20
@@ -353,6 +357,24 @@ class Table:
         if changes.begun or changes.finished:
             self._connection.changes.add(weakref.ref(changes, self._connection.changes.discard))
         return changes
+
+    def scan(self, timeout: float = DEFAULT_TIMEOUT_S) -> "pyarrow.RecordBatchReader":
+        """Flushes, and returns every row once, in Arrow record batches of a few megabytes and in no order.
+
+        Their columns are `id`, uint64, and `vector`, a list of `dim` float32. They hold every push that was
+        acknowledged before the call, and maybe later ones. Only a few batches are read ahead, so the table
+        may be far larger than this machine's memory. It needs PyArrow, and a read token is enough.
+
+        Raises:
+            ShardUnavailable: A shard did not answer within `timeout` seconds.
+            TableNotFound: The table was dropped, or replaced by a restore, before the last batch.
+        """
+
+        def begin() -> _native.Scan:
+            self._connection.flush(as_seconds(timeout))
+            return self._connection.native.scan(self._native, as_seconds(timeout))
+
+        return arrow_batches(self.dim, begin)
 
     def stats(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, int]:
         """Returns the table's size and totals, with every push that was acknowledged before the call.

@@ -11,6 +11,7 @@ use embedps_export::{
     ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, RestoreOptions, Restored,
     Schedule,
 };
+use embedps_protocol::Prefix;
 
 use crate::options::{Cluster, duration};
 use crate::output::{Outcome, show, tell};
@@ -103,6 +104,9 @@ pub(crate) struct Restore {
     /// Restore only this table; repeat it for several [default: all that the snapshot holds]
     #[arg(long = "table", value_name = "NAME")]
     tables: Option<Vec<String>>,
+    /// Put this before the name of each table and writer, and leave the tables that the rows were taken from alone
+    #[arg(long)]
+    prefix: Option<Prefix>,
 }
 
 #[derive(Args)]
@@ -185,8 +189,9 @@ async fn keep_series(job: &Job<'_>, contents: &Contents, schedule: &Schedule) ->
     }
 }
 
-pub(crate) async fn restore(Restore { share, drop_first, transfer, tables }: Restore) -> Outcome {
-    let options = RestoreOptions { tables, drop_first, ..RestoreOptions::default() };
+pub(crate) async fn restore(Restore { share, drop_first, transfer, tables, prefix }: Restore) -> Outcome {
+    let prefix = prefix.map(|it| it.to_string()).unwrap_or_default();
+    let options = RestoreOptions { tables, drop_first, prefix, ..RestoreOptions::default() };
     let report = |Restored { metadata, tables, rows, warnings }| {
         warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));

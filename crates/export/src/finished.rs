@@ -150,8 +150,17 @@ impl Finished {
 
     /// Of the positions in the tables with these names, for that cluster.
     pub(crate) fn dealer<'a>(&self, cluster: ClusterId, names: impl Iterator<Item = &'a str>) -> Dealer {
+        self.dealer_of(cluster, self.positions_in(names))
+    }
+
+    pub(crate) fn positions_in<'a>(&self, tables: impl Iterator<Item = &'a str>) -> ShardPositions {
         let mut positions = self.positions();
-        positions.keep_tables(&names.collect());
+        positions.keep_tables(&tables.collect());
+        positions
+    }
+
+    /// Of some of its positions, under whatever names.
+    pub(crate) fn dealer_of(&self, cluster: ClusterId, positions: ShardPositions) -> Dealer {
         Dealer::new(positions, self.is_of(cluster).then(|| self.ranges()))
     }
 }

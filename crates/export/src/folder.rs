@@ -175,8 +175,9 @@ impl Folder {
         }
     }
 
-    /// Writes a file, unless there is one of that name. Of two that try at once, one has its way.
-    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
+    /// Writes a file, unless there is one of that name. Of two that try at once, one has its way. Returns `false` if it has
+    /// found one, which may be that of its own earlier try.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let path = self.child(name)?;
         let put = async |store: &dyn ObjectStore| {
             self.backoff().run(|| store.put_opts(&path, bytes.clone().into(), PutMode::Create.into())).await
@@ -187,8 +188,8 @@ impl Folder {
         };
         match written {
             // The library says the same of a conflict with a write that may yet fail.
-            Err(error @ Error::AlreadyExists { .. }) if !may_pass(&error) => Ok(()),
-            other => other.map(drop).with_context(|| format!("cannot write {name} in {}", self.location)),
+            Err(error @ Error::AlreadyExists { .. }) if !may_pass(&error) => Ok(false),
+            other => other.map(|_| true).with_context(|| format!("cannot write {name} in {}", self.location)),
         }
     }
 
@@ -252,6 +253,19 @@ impl Folder {
     /// In S3, a folder goes with its last file.
     pub(crate) fn remove_if_empty(&self) {
         self.local.iter().for_each(|path| drop(std::fs::remove_dir(path)));
+    }
+
+    /// Says whether it was one. What it leads to stays.
+    pub(crate) fn remove_if_link(&self) -> Result<bool> {
+        let Some(link) = self.local.as_ref().filter(|_| self.is_link()) else { return Ok(false) };
+        std::fs::remove_file(link).map(|()| true).with_context(|| format!("cannot delete {}", self.location))
+    }
+
+    pub(crate) async fn read_if_present(&self, name: &str) -> Result<Option<File>> {
+        match self.read(name).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound { .. })) => Ok(None),
+            other => other.map(Some),
+        }
     }
 
     /// A remote file is downloaded to a temporary one, since it may be larger than the memory.

@@ -60,6 +60,14 @@ pub(crate) fn is_manifest(name: &str) -> bool {
     name.starts_with(MANIFEST_PREFIX) && name.split_once('.').is_some_and(|(_, ending)| ending == "json")
 }
 
+/// Whether this listing has a manifest for each part. It says nothing of their contents.
+pub(crate) fn are_all_parts_in(present: &BTreeMap<String, u64>) -> bool {
+    let count = present.keys().filter(|name| is_manifest(name)).find_map(|it| count_in(MANIFEST_PREFIX, it));
+    count.is_some_and(|count| {
+        (0..count).all(|index| present.contains_key(&Part { index, count }.manifest_name()))
+    })
+}
+
 impl Part {
     pub(crate) fn manifest_name(self) -> String {
         format!("{MANIFEST_PREFIX}{}-of-{}.json", self.index, self.count)

@@ -7,7 +7,8 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Batch, HashRange, ShardId, WriterState};
+use anyhow::{Result, anyhow};
+use embedps_protocol::{Batch, HashRange, ShardId, WriterState, check_writer_name};
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +109,29 @@ impl ShardPositions {
                 .flatten()
                 .for_each(|it| it.tables.retain(|table| tables.contains(&**table)));
         }
+    }
+
+    /// With this before the name of each table and writer.
+    pub(crate) fn prefixed(self, prefix: &str) -> Result<Self> {
+        if prefix.is_empty() {
+            return Ok(self);
+        }
+        let mut all = Self::default();
+        for alike in &self.0 {
+            let mut positions = Positions::new();
+            for (table, writers) in self.positions_of(alike) {
+                let renamed = positions.entry(format!("{prefix}{table}")).or_default();
+                for (writer, position) in writers {
+                    let name =
+                        if writer == WriterState::UNLISTED { writer } else { format!("{prefix}{writer}") };
+                    check_writer_name(&name)
+                        .map_err(|why| anyhow!("the prefix makes the name {name:?}, but {why}"))?;
+                    renamed.insert(name, position);
+                }
+            }
+            all.insert(alike.shards.clone(), positions);
+        }
+        Ok(all)
     }
 
     fn insert(&mut self, shards: Vec<u32>, positions: Positions) {

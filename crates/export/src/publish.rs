@@ -60,7 +60,7 @@ impl<'a> Publisher<'a> {
 
     /// Its name must have this run's [prefix](Self::rows_prefix), and may be [hidden](crate::manifest::HIDDEN).
     pub(crate) async fn draft(&self, file: &Listed, bytes: Bytes) -> Result<()> {
-        self.folder.create(&self.draft_name(file), bytes).await
+        self.folder.create(&self.draft_name(file), bytes).await.map(drop)
     }
 
     /// Makes the drafts of this manifest the part. If that or the drafting has failed, it deletes them.

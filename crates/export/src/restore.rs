@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
+use embedps_protocol::WorkerMap;
 use embedps_table::{Table, TableId, TableSet, TableSpec};
 use indicatif::ProgressBar;
 
@@ -52,9 +53,31 @@ pub struct RestoreOptions {
     /// If there is no room for both, the old tables are dropped once every file has been read and found sound. It is off by default
     /// because their pulls and pushes fail until the restore ends, and a failure then leaves neither. See journal 2162.
     pub drop_first: bool,
+    /// It goes before the name of each table and writer. The tables that the rows were taken from then stay as they are.
+    pub prefix: String,
 }
 
 impl RestoreOptions {
+    /// What a table of the snapshot is to be called.
+    fn name_of(&self, held: &Described) -> String {
+        format!("{}{}", self.prefix, held.table)
+    }
+
+    /// Fails if a prefix leads back to one of the `chosen` tables, by its name then or now.
+    fn check_prefix(&self, snapshot: &Finished, chosen: &[&Described], map: &WorkerMap) -> Result<()> {
+        let origins = snapshot.origins(map.cluster);
+        let names = BTreeSet::from_iter(chosen.iter().map(|it| &it.table));
+        let sources = BTreeSet::from_iter(names.iter().filter_map(|name| origins.get(name)));
+        for name in chosen.iter().filter(|_| !self.prefix.is_empty()).map(|it| self.name_of(it)) {
+            ensure!(
+                !names.contains(&name)
+                    && map.tables.named(&name).is_none_or(|it| !sources.contains(&it.origin)),
+                "the prefix would replace table {name:?}, which the rows come from; choose another prefix, or name the tables to restore"
+            );
+        }
+        Ok(())
+    }
+
     /// A table that has been dropped is still put back, unless another has taken its name.
     fn check_origins(&self, tables: &TableSet) -> Result<()> {
         let names = BTreeMap::from_iter(tables.visible().map(|table| (table.origin, &table.name)));
@@ -89,25 +112,32 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     let objects =
         before.tables.visible().filter_map(|table| Some((table, *options.objects.get(&table.name)?)));
     snapshot.check_identities(&before, objects).context(NOTHING_RESTORED)?;
-    let (names, counts) = (chosen.iter().map(|it| &*it.table), snapshot.count_rows());
-    let rows = |table: &Table| counts.get(&*table.name).copied().unwrap_or(0);
+    options.check_prefix(snapshot, &chosen, &before).context(NOTHING_RESTORED)?;
+    let (prefix, counts) = (&*options.prefix, snapshot.count_rows());
+    let rows =
+        |table: &Table| table.name.strip_prefix(prefix).and_then(|it| counts.get(it)).copied().unwrap_or(0);
+    let positions = snapshot
+        .positions_in(chosen.iter().map(|it| &*it.table))
+        .prefixed(prefix)
+        .context(NOTHING_RESTORED)?;
     let staging = Staging {
         job,
         purpose: Purpose::Restore,
-        is_own: snapshot.had_room_in(&before),
-        positions: &snapshot.dealer(before.cluster, names.clone()),
+        is_own: prefix.is_empty() && snapshot.had_room_in(&before),
+        positions: &snapshot.dealer_of(before.cluster, positions),
         rows: &rows,
         lowers_capacity: false,
         evicted: 0.into(),
         has_dropped: false.into(),
     };
-    let tables = chosen.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
+    let tables = chosen.iter().map(|it| (options.name_of(it), it.definition, it.rate())).collect();
     let (restoring, first) =
         (Restoring { job, snapshot, options, before: &before.tables }, &snapshot.parts[0]);
     let (tables, mut warnings) = if job.part == Part::WHOLE {
         staging.run(tables, &restoring).await?
     } else {
-        let subject = (&first.source, first.part.count, Vec::from_iter(names), options.drop_first);
+        let names = Vec::from_iter(chosen.iter().map(|it| options.name_of(it)));
+        let subject = (&first.source, first.part.count, names, options.drop_first);
         run_part(&staging, tables, &serde_json::to_string(&(subject, &first.files))?, &restoring).await?
     };
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));
@@ -123,8 +153,9 @@ impl Restoring<'_> {
     /// Where the rows go, and this part's files in the groups that are loaded one after another.
     fn work(&self, tables: &[Table], verb: &'static str) -> (Targets, Vec<Vec<Source>>, ProgressBar) {
         let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
-        let target =
-            |it: &Described| (Widths::whole(&it.definition), by_name.get(&it.table).copied().cloned());
+        let target = |it: &Described| {
+            (Widths::whole(&it.definition), by_name.get(&self.options.name_of(it)).copied().cloned())
+        };
         let tables = Vec::from_iter(self.snapshot.tables().iter().map(target));
         let mut groups = self.snapshot.sources(|nth| tables[nth].1.is_some(), |_| true);
         // Format 1 has files for each table, however many there are.

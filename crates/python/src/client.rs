@@ -257,6 +257,15 @@ impl Client {
         Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
     }
 
+    /// Of the table that a pull would read now.
+    fn scan(&self, py: Python, table: &Table, timeout: f64) -> PyResult<crate::scans::Scan> {
+        let (client, patience) = (self.client.get()?, seconds(timeout).min(crate::loads::MAX_PATIENCE));
+        let table = block_on(py, client.present_table(&table.0, patience))?.map_err(exception)?;
+        let admin = crate::snapshots::admin(&self.home.config())
+            .map_err(|error| crate::errors::unavailable(format!("{error:#}")))?;
+        crate::scans::Scan::new(py, (client.clone(), admin), table, patience)
+    }
+
     fn heirs(&self, cursor: &[u8], shards: Vec<u32>) -> PyResult<Vec<u32>> {
         self.reader()?.heirs(cursor, &shards).map_err(exception)
     }
@@ -526,6 +535,7 @@ impl Client {
         part: &str,
         choice: Choice,
         drop_first: bool,
+        prefix: String,
         timeout: f64,
     ) -> PyResult<Transfer> {
         let source = (location, part.parse().map_err(PyValueError::new_err)?);
@@ -534,7 +544,7 @@ impl Client {
         Transfer::restore(
             self.home.config(),
             source,
-            embedps_export::RestoreOptions { tables, objects, origins, drop_first },
+            embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix },
             seconds(timeout),
         )
     }

@@ -18,7 +18,9 @@ mod losses;
 mod matrices;
 mod process;
 mod pulling;
+mod scans;
 mod snapshots;
+mod store;
 mod sums;
 mod table;
 mod table_stats;
@@ -45,7 +47,11 @@ mod _native {
     #[pymodule_export]
     use crate::process::{note_fork, this_process};
     #[pymodule_export]
+    use crate::scans::Scan;
+    #[pymodule_export]
     use crate::snapshots::{SavedTable, Transfer, check_location, snapshot_notes};
+    #[pymodule_export]
+    use crate::store::Store;
     #[pymodule_export]
     use crate::sums::sum_rows;
     #[pymodule_export]

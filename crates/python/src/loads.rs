@@ -11,7 +11,7 @@ use pyo3::PyResult;
 use crate::errors::{exception, unavailable};
 
 /// A scan adds its patience to the time.
-const MAX_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
+pub(crate) const MAX_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// It goes by the table's present definition, which another client may have altered.
 pub(crate) async fn check(

@@ -242,7 +242,7 @@ pub(crate) fn check_location(location: &str) -> PyResult<()> {
 }
 
 /// It has no addresses of its own, so it can reach only the nodes in its job's map.
-fn admin(config: &Config) -> Result<Admin> {
+pub(crate) fn admin(config: &Config) -> Result<Admin> {
     Ok(Admin::new(Vec::new(), Credentials::new(config.credentials.clone())?))
 }
 

@@ -23,7 +23,7 @@ const MIN_QUEUED_BYTES: usize = 2 << 20;
 /// A table that has grown to so many times its bound waits for [`DIVIDING`], or its copy could be of any size.
 const MAX_OVERGROWTH: usize = 2;
 
-/// A table is there twice for the milliseconds in which it is divided, so a process divides one at a time.
+/// A table is there twice for the milliseconds in which it is divided or joined, so a process copies one at a time.
 static DIVIDING: Mutex<()> = Mutex::new(());
 
 /// How a shard's tables are divided.
@@ -111,6 +111,7 @@ impl Stripes {
                 && self.max_bits() != old_max_bits
                 && self.max_bits().min(old_max_bits) < Striping::MAX_STRIPES.ilog2()
             {
+                let _alone = DIVIDING.lock();
                 self.restripe(0, at.1);
                 self.store(0).change_lifetime((spec, division), (0, 0), true, at, trim);
             }

@@ -1,7 +1,7 @@
 //! The cluster under test: a given one, or one started here with each node on cores of its own.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,16 +11,24 @@ use embedps_local::{Launch, LocalCluster};
 use embedps_net::Credentials;
 use embedps_net::signals::Signals;
 use embedps_protocol::{Address, Durability, Settings};
+use rustix::fs::statvfs;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
+use crate::job::Job;
 use crate::options::{self, ClusterOptions, FaultKind, Workload};
 
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 const HEALTH_POLL: Duration = Duration::from_millis(50);
 const QUOTED_LOG_LINES: usize = 12;
+
+/// In memory mode rows have no log. Without a limit, the nodes would keep room on the disk for one of twice their size.
+const UNUSED_LOG_LIMIT: &str = "16GiB";
+/// What they then need for their checkpoints, at most, which is with one shard on a node.
+const DISK_PER_ROW_BYTE_IN_MEMORY: u64 = 3;
+const SHARED_MEMORY: &str = "/dev/shm";
 
 /// Nodes get cores of their own only if that leaves this many for the workers.
 const MIN_WORKER_CORES: usize = 2;
@@ -81,9 +89,10 @@ impl Cluster {
     pub(crate) fn start(
         this: &[OsString],
         options: &ClusterOptions,
-        workload: Workload,
+        job: &Job,
         fault: Option<FaultKind>,
     ) -> Result<(Cluster, Processes)> {
+        let workload = job.workload;
         let (nodes, shards, threads) = match workload {
             Workload::HotShard => (12, 96, 1),
             Workload::RealStep => (3, 512, 1),
@@ -101,7 +110,7 @@ impl Cluster {
             },
             grace: Settings::DEFAULT_GRACE,
         };
-        let root = options.data.clone().unwrap_or_else(std::env::temp_dir);
+        let root = options.data.clone().unwrap_or_else(|| default_folder(job, &settings));
         let folder =
             std::fs::create_dir_all(&root).and_then(|()| TempDir::with_prefix_in("embedps-bench-", &root));
         let folder = folder.with_context(|| format!("cannot create a folder in {}", root.display()))?;
@@ -109,6 +118,9 @@ impl Cluster {
         launch.data = Some(folder.path().to_owned());
         launch.threads = Some(threads);
         launch.log_to_files = true;
+        if settings.durability == Durability::Memory {
+            launch.serve_args = ["--log-limit", UNUSED_LOG_LIMIT].map(Into::into).into();
+        }
         launch.own_groups = fault.is_some_and(FaultKind::cuts);
         if !options.no_pin {
             launch.cpus = reserve_cores(nodes as usize, threads)?;
@@ -198,6 +210,21 @@ impl Processes {
         let last_words = lines[lines.len().saturating_sub(QUOTED_LOG_LINES)..].join("\n");
         bail!("node {} ended by itself ({status}). Its log ends:\n{last_words}", self.nodes.addresses()[node])
     }
+}
+
+/// The temporary one, unless only shared memory has the room that nodes in memory mode keep for a stop. Here they never make one.
+fn default_folder(job: &Job, settings: &Settings) -> PathBuf {
+    let row_bytes: u64 = job.tables().iter().map(|it| it.spec.likely_memory_bytes(it.rows)).sum();
+    let needed_bytes = row_bytes.saturating_mul(u64::from(settings.replicas) * DISK_PER_ROW_BYTE_IN_MEMORY);
+    let free_bytes = |folder: &Path| statvfs(folder).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize));
+    let (temporary, shared) = (std::env::temp_dir(), PathBuf::from(SHARED_MEMORY));
+    let is_short =
+        free_bytes(&temporary).is_some_and(|it| it < needed_bytes && Some(it) < free_bytes(&shared));
+    if settings.durability == Durability::Disk || !is_short {
+        return temporary;
+    }
+    eprintln!("{} has too little room for checkpoints, so they go to {SHARED_MEMORY}", temporary.display());
+    shared
 }
 
 /// The nodes end with this process by themselves, but would leave gigabytes behind.

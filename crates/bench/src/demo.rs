@@ -26,7 +26,7 @@ pub fn demo(this: &[OsString]) -> Result<bool> {
         job.workers, job.ids_per_step
     );
     let options = ClusterOptions { no_pin: true, ..ClusterOptions::default() };
-    let (cluster, processes) = Cluster::start(this, &options, job.workload, Some(FAULT.kind))?;
+    let (cluster, processes) = Cluster::start(this, &options, &job, Some(FAULT.kind))?;
     preload(&cluster, job.workload, job.model, job.rows, job.wire, Part::WHOLE)?;
     let mut rig = Rig {
         cluster,

@@ -15,6 +15,7 @@ mod fault;
 mod figures;
 mod floor;
 mod job;
+mod lag;
 mod meter;
 mod options;
 mod oracle;
@@ -135,7 +136,7 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
 
 fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
     let (cluster, processes) = match &options.cluster.address[..] {
-        [] => Cluster::start(this, &options.cluster, job.workload, options.fault)
+        [] => Cluster::start(this, &options.cluster, job, options.fault)
             .map(|(cluster, local)| (cluster, Some(local)))?,
         addresses => (Cluster::given(addresses)?, None),
     };

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::job::Job;
+use crate::lag::{Applied, Lag};
 
 /// Counters die with their process, so they are also read on the way: this often in a small cluster, and
 /// less often the more nodes there are to ask.
@@ -39,6 +40,8 @@ pub(crate) struct ServerUse {
     pub(crate) partly_read_nodes: usize,
     /// The most that any reading found.
     pub(crate) peak_log_bytes: u64,
+    /// Of each replica.
+    pub(crate) lags: Vec<Lag>,
     /// At each reading, of the nodes that answered.
     pub(crate) resident_mb_readings: Vec<u64>,
     /// This and the rest are as of the end.
@@ -72,20 +75,22 @@ struct Node {
 /// Returns when the window has closed.
 pub(crate) fn measure(cluster: &Cluster, job: &Job, clock: &Clock) -> ServerUse {
     let mut meter = Meter::default();
-    let mut next = job.opens();
+    let (mut next, mut at_start) = (job.opens(), Applied::default());
     loop {
         clock.sleep_until(next);
         // A reading that fails on the way loses nothing: the next one covers its time too.
-        let mut answered = BTreeSet::new();
+        let (mut answered, mut applied) = (BTreeSet::new(), Applied::default());
         if let Ok(survey) = cluster.runtime.block_on(cluster.admin.survey()) {
             meter.known.extend(survey.map.nodes.keys().cloned());
             answered.extend(survey.reports.keys().cloned());
+            applied = Applied::read(&survey.reports);
             meter.read(survey.reports);
         }
         if next == job.opens() {
-            meter.wholly_read = answered;
+            (meter.wholly_read, at_start) = (answered, applied);
         } else if next == job.closes() {
             meter.wholly_read.retain(|node| answered.contains(node));
+            meter.total.lags = at_start.lags_until(&applied, job.closes() - job.opens());
             return meter.finish();
         }
         next = clock.now() + MIN_READING_PERIOD.max(READING_PERIOD_PER_NODE * meter.nodes.len() as u32);

@@ -23,7 +23,7 @@ use crate::meter::ServerUse;
 use crate::options::Part;
 
 /// Opens a file, and gives the version of its format.
-const MAGIC: &[u8] = b"embedps bench 7\n";
+const MAGIC: &[u8] = b"embedps bench 8\n";
 
 /// The most error messages kept. Failed steps are all counted.
 const MAX_ERROR_MESSAGES: usize = 5;

@@ -11,6 +11,7 @@ use crate::cluster::{Comparison, Layout};
 use crate::figures::{self, FaultFigures, Latency, MAX_ACK_MS, MAX_STEP_WAIT_MS, Spread};
 use crate::floor::{Floor, Limit};
 use crate::job::Job;
+use crate::lag::{self, Lag};
 use crate::meter::ServerUse;
 use crate::options::Workload;
 use crate::record::{Record, Trace};
@@ -59,6 +60,8 @@ pub(crate) struct Speed {
     pub(crate) backlog_grows: bool,
     /// See [`figures::backlog_growth`].
     pub(crate) backlog_growth: f64,
+    /// The replica that fell furthest behind, if any did without a fault. The cluster cannot keep this rate then.
+    pub(crate) growing_lag: Option<Lag>,
     /// Empty if this load is within capacity.
     pub(crate) missed_targets: Vec<&'static str>,
     pub(crate) per_row: PerRow,
@@ -184,11 +187,13 @@ impl Speed {
         let counts = |due| due >= job.opens() && !disturbed(due);
         let (latency, bystander) = (Latency::of(steps, counts), Latency::of(&run.trace.bystander, counts));
         let backlog_grows = figures::backlog_grows(steps, job);
+        let growing_lag = lag::growing(&servers.lags, job.closes() - job.opens()).filter(|_| fault.is_none());
         let targets = [
             (latency.step_wait_ms.p99 <= MAX_STEP_WAIT_MS, "p99 step wait within 50 ms"),
             (latency.ack_ms.p99 <= MAX_ACK_MS, "p99 acknowledgement within 200 ms"),
             (failed_steps == 0, "no error or skipped step"),
             (!backlog_grows, "no growing backlog"),
+            (growing_lag.is_none(), "no replica falls behind"),
         ];
         let (completed, rows) = figures::completed(steps, job);
         let per_row = |total: u64| total as f64 / rows as f64;
@@ -213,6 +218,7 @@ impl Speed {
             }),
             backlog_grows,
             backlog_growth: figures::backlog_growth(steps, job),
+            growing_lag: growing_lag.cloned(),
             missed_targets: targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect(),
             per_row: PerRow {
                 server_cpu_ns: per_row(servers.cpu_ns.iter().sum()),

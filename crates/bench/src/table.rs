@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use embedps_protocol::Durability;
 
 use crate::figures::{FaultFigures, Latency, Spread};
+use crate::lag::Lag;
 use crate::options::FaultKind;
 use crate::options::name;
 use crate::report::{Report, Speed, Trial};
@@ -84,12 +85,13 @@ impl Display for Report {
             .chain(self.fault_run.iter().flat_map(|run| &run.speed).flat_map(|speed| &speed.fault));
         let at_fault: String =
             at_fault.map(|fault| format!(", longest wait around the fault {}", Ms(longest(fault)))).collect();
+        let caveat = if speed.growing_lag.is_some() { ", NOT SUSTAINED: a replica fell behind" } else { "" };
         let is_capacity = self.capacity_trials.is_some() && self.meets_targets();
         row!(
             f,
             if is_capacity { "capacity" } else { "result" },
             "{rows_per_s:.0} rows/s, p99 step wait {}, p99 acknowledgement {}, \
-             {:.0} server ns/row, {} workers{at_fault}",
+             {:.0} server ns/row, {} workers{at_fault}{caveat}",
             Ms(latency.step_wait_ms.p99),
             Ms(latency.ack_ms.p99),
             per_row.server_cpu_ns,
@@ -149,6 +151,7 @@ impl Report {
         row!(f, "  in pull", "{}", latency.in_pull_ms)?;
         row!(f, "  in push", "{}", latency.in_push_ms)?;
         row!(f, "acknowledgement", "{}{apart}", latency.ack_ms)?;
+        self.write_lags(f, speed)?;
         if let Some(wait) = speed.other_shards_pull_ms {
             row!(f, "other shards", "pulls that avoid the hot shard: {wait}{apart}")?;
         }
@@ -169,6 +172,16 @@ impl Report {
             [] => row!(f, "targets", "met{apart}"),
             missed => row!(f, "targets", "missed: {}", missed.join("; ")),
         }
+    }
+
+    fn write_lags(&self, f: &mut Formatter<'_>, speed: &Speed) -> fmt::Result {
+        let lags = &self.servers.lags;
+        let longest = |ms: fn(&Lag) -> f64| Ms(lags.iter().map(ms).fold(0.0, f64::max));
+        let (at_start, at_end) = (longest(|lag| lag.at_start_ms), longest(|lag| lag.at_end_ms));
+        row!(f, "replica lag", "at most {at_start} at the start, and {at_end} at the end")?;
+        let Some(Lag { shard, node, at_start_ms, at_end_ms }) = &speed.growing_lag else { return Ok(()) };
+        row!(f, "", "that of shard {shard} on {node} grew from {} to {}", Ms(*at_start_ms), Ms(*at_end_ms))?;
+        row!(f, "", "so the rate is too high to last, and the servers' costs are too low")
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>, speed: &Speed) -> fmt::Result {

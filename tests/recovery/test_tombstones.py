@@ -10,6 +10,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from handles import carried_over
 from test_recover_plans import counts
+from test_rollbacks import reboot_onto, save
 from test_writers_after_loss import as_writer, held, push
 from waiting import elapse
 
@@ -85,6 +86,20 @@ def test_a_reused_name_skips_no_batch_after_all_shards_are_loaded_from_a_snapsho
     cluster.run("recover", "--yes", "--from", str(tmp_path / "snapshot"), "--same-table", "counts")
     cluster.wait_healthy()
     assert_only_w_is_stopped(cluster)
+
+
+def test_a_reused_name_skips_no_batch_after_all_shards_return_to_before_the_call(
+    start_cluster: StartCluster,
+) -> None:
+    """The shard dies at once, so the catalog has hardly ever recorded the progress that would halt it."""
+    cluster = start_cluster(4, shards=1, replicas=1)
+    (holder,) = cluster.replicas(0)
+    train(cluster, "w", 5)
+    old_disk = save([holder])
+    forget(cluster, "w")
+    reboot_onto(old_disk)
+    with pytest.raises(embedps.Error, match=r"forget_writer|rolled back"):
+        position(cluster, "w")
 
 
 def test_one_call_does_not_forget_the_names_next_job(start_cluster: StartCluster) -> None:

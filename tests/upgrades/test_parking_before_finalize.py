@@ -10,7 +10,7 @@ from old.make_sample import TRAINED, at_ports
 from test_old_releases import open_folders, unpack
 from test_parked_tables import parked
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
-from test_recovered_definitions import fill, fork
+from test_recovered_definitions import fill, fork, keep
 from test_rollbacks import save
 
 
@@ -57,7 +57,7 @@ def test_a_recover_that_parks_ends_the_way_back_for_all_nodes(
 
 
 @pytest.mark.isolated
-def test_a_shard_that_parks_on_its_return_ends_the_way_back_for_its_nodes(
+def test_the_catalog_is_not_recovered_until_a_shard_that_is_away_has_returned(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     sound = shard_apart_from_the_catalog(cluster := at_level_2(start_cluster, tmp_path))
@@ -70,13 +70,15 @@ def test_a_shard_that_parks_on_its_return_ends_the_way_back_for_its_nodes(
         node.kill()
     reboot_onto(old_disks)
     eventually(lambda: cluster.status()["catalog"]["healthy"], "the old disks to serve")
-    plan = cluster.run("recover", "--yes", "--force", "catalog", check=False).stdout
-    assert "LEFT CLOSED" in plan and "NO WAY BACK" not in plan
+    refused = cluster.run("recover", "--yes", "--force", "catalog", check=False)
+    assert refused.returncode == 1 and "could return" in refused.stderr
     assert not one_way_nodes(cluster)
-    for node in others:
-        node.start()
-    cluster.wait_healthy()
     with cluster.connect() as client:
         client.table("new", 1, timeout=PATIENCE_S)
+    for node in others:
+        node.start()
+    eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
+    eventually(lambda: cluster.status()["shards"][sound]["healthy"], "the sound shard")
+    cluster.run("recover", "--yes", keep(next(iter(old_disks))))
     eventually(lambda: parked(cluster).get("lost"), "the shard to park the table")
     eventually(lambda: one_way_nodes(cluster) >= {node.address for node in others}, "the shard's floors")

@@ -11,6 +11,7 @@ use embedps_protocol::{
 };
 
 use crate::Reports;
+use crate::releases::is_outdated;
 
 /// All that is known of one group.
 pub(crate) struct Group<'a> {
@@ -28,6 +29,8 @@ pub(crate) struct Group<'a> {
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
     /// The nodes of those replicas that lack the newest map.
     outdated: Vec<&'a Address>,
+    /// The nodes of those replicas that run release 0.4.0, if the others ignore them for the sake of a table in doubt.
+    pub(crate) barred: Vec<&'a Address>,
 }
 
 pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<ShardId, Group<'a>> {
@@ -42,19 +45,34 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
         let settings = map.settings;
-        let (replicas, relics, outdated) = Default::default();
+        let (replicas, relics, outdated, barred) = Default::default();
         let ceding = map.ranges.child_of(id).map(|(_, range)| range);
         let kept_range = map.ranges.of(id).map(|own| ceding.and_then(|it| own.without(it)).unwrap_or(own));
         groups.insert(
             id,
-            Group { id, map, members, target, kept_range, wanted, settings, replicas, relics, outdated },
+            Group {
+                id,
+                map,
+                members,
+                target,
+                kept_range,
+                wanted,
+                settings,
+                replicas,
+                relics,
+                outdated,
+                barred,
+            },
         );
     }
+    let has_doubts = reports.values().flat_map(|it| &it.stray_tables).any(|(_, it)| it.doubt().is_some());
     for (node, report) in reports {
         for replica in &report.replicas {
             if let Some(group) = groups.get_mut(&replica.shard) {
                 group.replicas.push((node, replica));
                 group.outdated.extend((report.map_version < map.version).then_some(node));
+                let is_barred = has_doubts && is_outdated(report) && replica.shard != ShardId::CATALOG;
+                group.barred.extend(is_barred.then_some(node));
                 if replica.members.is_newer_than(group.members) {
                     group.members = &replica.members;
                 }
@@ -210,6 +228,7 @@ impl<'a> Group<'a> {
             && self.voters().filter(|(_, replica)| replica.fresh).count() == voters
             && self.unheard().is_none()
             && self.unreached().is_none()
+            && self.barred.is_empty()
     }
 
     /// The node of a voter, and that of another which it does not hear. They could not go on without a third.

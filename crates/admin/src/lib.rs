@@ -32,6 +32,7 @@ mod reboot;
 mod recover;
 mod refill;
 mod regrowth;
+mod releases;
 mod remains;
 mod restart;
 mod restore;

@@ -32,9 +32,8 @@ pub struct Lines {
     pub emptied: BTreeSet<String>,
     /// A node of the line that must be kept instead, since the shards have been split as that one says.
     needed_for_splits: Option<Address>,
-    /// The nodes whose release would drop a table instead of parking it.
-    outdated_nodes: Vec<Address>,
-    /// The nodes that could still go back to such a release, if tables will be in doubt. `recover` raises their floors.
+    /// The nodes that could still go back to a release that would drop a table instead of parking it,
+    /// if tables will be in doubt. `recover` raises their floors.
     pub(crate) reversible_nodes: Vec<Address>,
 }
 
@@ -241,10 +240,6 @@ impl Lines {
             let reversible = reports.iter().filter(|(_, it)| it.folder_levels.floor < Level::THIRD);
             lines.reversible_nodes = reversible.map(|(node, _)| node.clone()).collect();
         }
-        if lines != Self::default() {
-            let outdated = reports.iter().filter(|(_, it)| it.levels.newest < Level::THIRD);
-            lines.outdated_nodes = outdated.map(|(node, _)| node.clone()).collect();
-        }
         lines
     }
 
@@ -258,11 +253,6 @@ impl Lines {
             format!(
                 "the lines have given one number to different shards, and this one would lose the rows of those that serve. \
                  Use `--keep catalog={node}`"
-            )
-        } else if !self.outdated_nodes.is_empty() {
-            let nodes = listed(&self.outdated_nodes);
-            format!(
-                "the release on {nodes} cannot park the tables of another line. Restart such nodes with this one"
             )
         } else if !self.emptied.is_empty() && !options.empty {
             format!(

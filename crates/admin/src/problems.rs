@@ -164,6 +164,13 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             "HALTED: {holder} has shown that disks were rolled back, and {what} may be missing. {remedy}"
         );
     }
+    if !group.barred.is_empty() {
+        return format!(
+            "the replica on {} does not count, since its release would delete the rows of a parked table. Restart such \
+             nodes with this release, and take no other node down meanwhile",
+            listed(&group.barred)
+        );
+    }
     let forgetful = group.forgetful();
     if forgetful.len() >= group.members.majority() {
         let forgetful = listed(&forgetful);

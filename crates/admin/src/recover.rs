@@ -66,7 +66,7 @@ impl<'a, I: Io> Recovery<'a, I> {
             let plan = RecoveryPlan::draw_with(&survey.map, &watch, options);
             if watch.len() == WATCH_SURVEYS || plan == RecoveryPlan::default() {
                 let (plan, _) = self.draw_among_maps(&survey, &watch, options).await?;
-                check_plan(&plan, options, &survey.silences)?;
+                check_plan(&plan, options, &survey)?;
                 return Ok(plan);
             }
             self.io.sleep(WATCH_PAUSE).await;
@@ -181,7 +181,7 @@ impl<'a, I: Io> Recovery<'a, I> {
             self.draw_among_maps(&survey, std::slice::from_ref(&survey.reports), &options).await?;
         present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
         spare_the_living(plan, &survey.silences)?;
-        check_plan(&present, &options, &survey.silences)?;
+        check_plan(&present, &options, &survey)?;
         present.lines.check(&options)?;
         survey.map = map;
         // Any node can take a snapshot's rows, so the one that has been chosen stays.
@@ -206,8 +206,9 @@ impl<'a, I: Io> Recovery<'a, I> {
 }
 
 /// Fails if the plan must not be carried out.
-fn check_plan(plan: &RecoveryPlan, options: &RecoveryOptions, silences: &Silences) -> Result<(), Error> {
-    spare_the_living(plan, silences)?;
+fn check_plan(plan: &RecoveryPlan, options: &RecoveryOptions, survey: &Survey) -> Result<(), Error> {
+    spare_the_living(plan, &survey.silences)?;
+    plan.check_releases(&survey.map, &survey.reports)?;
     // Once the halt has been ended, nothing shows any more that its disks were old.
     let is_on_old_disks = |id| plan.old_disks.as_ref().is_some_and(|it| it.shards.contains(id));
     let needed = plan.waiting.iter().filter(|id| options.force.covers(**id) || is_on_old_disks(*id));

@@ -89,6 +89,11 @@ impl Restart {
         if !loading.is_empty() {
             return Some(Review::Wait(format!("it is being loaded on {}", listed(&loading))));
         }
+        if let Some(node) = self.outdated_nodes(reports).next() {
+            return Some(Review::Abandon(format!(
+                "{node} runs an earlier release; restart it with this one"
+            )));
+        }
         let now =
             restart(map, group, reports, self.offer.clone(), &self.remains).expect("its node has reported");
         if !now.replaces.iter().all(|history| self.replaces.contains(history)) {

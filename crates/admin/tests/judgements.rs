@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use embedps_admin::{Force, RecoveryOptions, RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
-    Address, Change, ClusterMap, History, HistoryId, Level, Lineage, Member, NodeReport, Phase, Position,
-    Reign, Relic, ReplicaId, ReplicaReport, ShardId, TableLoad,
+    Address, Change, ClusterMap, History, HistoryId, Level, Levels, Lineage, Member, NodeReport, Phase,
+    Position, Reign, Relic, ReplicaId, ReplicaReport, ShardId, TableLoad,
 };
-use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
+use embedps_table::{Doubt, Init, Optimizer, Table, TableId, TableSpec};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -331,4 +331,48 @@ fn the_silent_majority_that_the_chosen_node_knows_is_given_up() {
     };
     assert_eq!(dead(&["a"]), ["b", "c"].map(Address::from), "the order is refused for ever");
     assert_eq!(dead(&["a", "b"]), []);
+}
+
+fn run_old_release(reports: &mut Reports, name: &str) {
+    node(reports, name).levels = Levels::new(1, 2);
+}
+
+fn verdict_on(reports: &Reports, options: &RecoveryOptions) -> Result<(), String> {
+    let plan = RecoveryPlan::draw_with(&map(NODES), &[reports.clone(), reports.clone()], options);
+    plan.check_releases(&map(NODES), reports).map_err(|error| error.to_string())
+}
+
+#[test]
+fn the_old_release_restarts_no_shard_and_follows_no_recovered_catalog() {
+    let (shard, catalog) = (RecoveryOptions::forcing(SHARD), RecoveryOptions::forcing(ShardId::CATALOG));
+    let mut reports = well(NODES);
+    let chosen = RecoveryPlan::draw_with(&map(NODES), &[reports.clone()], &shard).restarts[0].node.clone();
+    let other = NODES.into_iter().find(|it| *it != chosen.as_str()).unwrap();
+    run_old_release(&mut reports, other);
+    assert_eq!(verdict_on(&reports, &shard), Ok(()));
+    assert!(verdict_on(&reports, &catalog).unwrap_err().contains(&format!("release runs on {other},")));
+    run_old_release(&mut reports, chosen.as_str());
+    assert!(verdict_on(&reports, &shard).unwrap_err().contains(&format!("release runs on {chosen},")));
+}
+
+#[test]
+fn before_finalize_the_catalog_waits_for_a_shard_that_may_return() {
+    let mut reports = stalled(&["a"]);
+    node(&mut reports, "a").replicas.retain(|it| it.shard != SHARD);
+    assert!(verdict_on(&reports, &RecoveryOptions::default()).unwrap_err().contains("could return"));
+    assert_eq!(verdict_on(&reports, &RecoveryOptions::emptying()), Ok(()));
+    node(&mut reports, "a").folder_levels.active = Level::THIRD;
+    assert_eq!(verdict_on(&reports, &RecoveryOptions::default()), Ok(()));
+}
+
+#[test]
+fn a_member_that_a_shard_ignores_for_its_release_is_not_healthy() {
+    let (map, mut reports) = (map(NODES), well(NODES));
+    run_old_release(&mut reports, "c");
+    assert!(Status::assemble(&map, &reports).healthy);
+    let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+    let parked = Table::new(TableId(9), "lost".into(), spec).in_doubt(Doubt::Parked);
+    node(&mut reports, "a").stray_tables.push((map.claim(), parked));
+    let status = Status::assemble(&map, &reports);
+    assert!(!status.healthy && status.problems[0].contains("the replica on c does not count"), "{status:?}");
 }

@@ -100,7 +100,7 @@ impl Change {
     pub fn level(&self) -> Level {
         match self {
             Self::Level(level) => *level,
-            Self::Rule { .. } => Level::THIRD,
+            Self::Rule { .. } | Self::WriterIdForgotten { .. } => Level::THIRD,
             Self::Split(_) | Self::WriterForgotten(..) => Level::SECOND,
             Self::CreateTable(_, spec) => Level::of_specs([spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
@@ -129,10 +129,9 @@ impl WriterOp {
 impl Op {
     /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
     pub fn adapt_to(&mut self, levels: Levels) {
-        self.adapt_definitions_to(levels.newest);
+        self.adapt_to_level(levels.newest);
         match self {
             Self::InspectAncestry if levels.newest < Level::THIRD => *self = Self::Inspect,
-            Self::Writers { op, .. } => op.adapt_to(levels.newest),
             _ if levels.newest >= Level::SECOND => {}
             Self::Scan { then, .. } => then.clear(),
             Self::Changes { queries, .. } => queries.truncate(1),
@@ -140,10 +139,13 @@ impl Op {
         }
     }
 
-    /// Its definitions may come from a snapshot or a table of another cluster, which is at a later level.
-    pub fn adapt_definitions_to(&mut self, level: Level) {
+    /// Makes it one that a log of this level can hold, if it has such a form. Its definitions may come from a snapshot or a table
+    /// of another cluster, which is at a later level.
+    pub fn adapt_to_level(&mut self, level: Level) {
         match self {
+            Self::Writers { op, .. } => op.adapt_to(level),
             _ if level >= Level::THIRD => {}
+            Self::WriterIdForgotten { name, .. } => *self = Self::WriterForgotten { name: name.clone() },
             Self::CreateTable { spec, .. } => spec.coarsen_marks(),
             Self::EditTable { edit: TableEdit::Alter(alteration), .. } => alteration.model.coarsen_marks(),
             Self::Restore(RestoreStep::Begin { tables, .. }) => {
@@ -166,7 +168,7 @@ impl Op {
     #[inline]
     pub fn level(&self) -> Level {
         match self {
-            Self::Rule { .. } => Level::THIRD,
+            Self::Rule { .. } | Self::WriterIdForgotten { .. } => Level::THIRD,
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
             Self::MarkLoaded { .. } | Self::CancelPull => Level::THIRD,
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,

@@ -11,6 +11,7 @@ use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::restores_crossed_by_renames;
+use crate::tombstones::NextWriterIds;
 use crate::{
     Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
     RestoreStep, Routing, Ruling, Rulings, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones,
@@ -281,6 +282,8 @@ pub struct ClusterMap {
     /// Of the last change that was not [of placement](Change::is_of_placement), or of the last `recover`. Since level 3.
     pub last_decision: Option<Position>,
     pub rulings: Rulings,
+    /// Of the names that have a tombstone. Since level 3.
+    pub next_writer_ids: Arc<NextWriterIds>,
 }
 
 /// One edit of the map.
@@ -324,6 +327,12 @@ pub enum Change {
     Rule {
         tables_version: u64,
         ruling: Ruling,
+    },
+    /// As [`Self::WriterForgotten`], with the ID that the name has since. Since level 3.
+    WriterIdForgotten {
+        team: Team,
+        name: Arc<str>,
+        next_id: u64,
     },
 }
 
@@ -381,6 +390,7 @@ impl ClusterMap {
             loads: BTreeMap::new(),
             last_decision: None,
             rulings: Rulings::default(),
+            next_writer_ids: Arc::default(),
             nodes: BTreeMap::new(),
             routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
@@ -551,9 +561,9 @@ impl ClusterMap {
                 }
                 self.follow_restore(step);
             }
-            Change::WriterForgotten(team, name) => {
-                self.tables.version = self.tables.version.saturating_add(1);
-                Arc::make_mut(&mut self.tombstones).add_writer(*team, name, self.tables.version);
+            Change::WriterForgotten(team, name) => self.forget_writer(*team, name, None),
+            Change::WriterIdForgotten { team, name, next_id } => {
+                self.forget_writer(*team, name, Some(*next_id))
             }
             Change::Quota(prefix, Some(bytes)) => _ = self.quotas.insert(prefix.clone(), *bytes),
             Change::Quota(prefix, None) => _ = self.quotas.remove(prefix),

@@ -12,6 +12,7 @@ use embedps_table::{Table, TableId, TableSet};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::tombstones::NextWriterIds;
 use crate::{
     Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Position, Prefix, Ranges, Routing,
     Rulings, Settings, Splitting, TableLoad, Tombstones,
@@ -50,6 +51,7 @@ enum Addition {
     Loads(BTreeMap<TableId, TableLoad>),
     LastDecision(Position),
     Rulings(Rulings),
+    NextWriterIds(Arc<NextWriterIds>),
 }
 
 impl Serialize for ClusterMap {
@@ -68,6 +70,7 @@ impl Serialize for ClusterMap {
             loads,
             last_decision,
             rulings,
+            next_writer_ids,
             nodes,
             shards,
             routing: Routing { seed, ranges },
@@ -85,6 +88,7 @@ impl Serialize for ClusterMap {
             (!loads.is_empty()).then(|| Addition::Loads(loads.clone())),
             last_decision.map(Addition::LastDecision),
             (*rulings != Rulings::default()).then(|| Addition::Rulings(rulings.clone())),
+            (!next_writer_ids.is_empty()).then(|| Addition::NextWriterIds(next_writer_ids.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -131,6 +135,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::Loads(loads) => map.loads = loads,
                 Addition::LastDecision(position) => map.last_decision = Some(position),
                 Addition::Rulings(rulings) => map.rulings = rulings,
+                Addition::NextWriterIds(ids) => map.next_writer_ids = ids,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

@@ -185,6 +185,8 @@ pub enum Op {
     /// To a node that has said [`Answer::Queued`] of the pull with this request's ID: nobody waits for it any more. It gets no
     /// response. Since level 3, and served at every level.
     CancelPull,
+    /// As [`Op::WriterForgotten`], for [`crate::Change::WriterIdForgotten`].
+    WriterIdForgotten { name: Arc<str>, next_id: u64 },
 }
 
 impl Request {
@@ -271,6 +273,7 @@ impl Op {
             | Self::SetRate { .. }
             | Self::Rule { .. }
             | Self::WriterForgotten { .. }
+            | Self::WriterIdForgotten { .. }
             | Self::Restore(RestoreStep::Release { .. })
             | Self::KeyedEdit(_)
             | Self::EditTable { .. } => Some(ShardId::CATALOG),

@@ -13,6 +13,9 @@ use crate::{ClusterMap, FormerNodes, Level, MAX_TABLES, Team};
 /// Of all teams together. That is enough for a few of the largest jobs.
 const MAX_WRITERS: usize = 16 << 10;
 
+/// By the hash of a forgotten name: the last version of the tables at which that was recorded, and the ID that it has since.
+pub(crate) type NextWriterIds = BTreeMap<u64, (u64, u64)>;
+
 /// Each list is bounded, and gives up its oldest.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tombstones {
@@ -95,29 +98,49 @@ impl Tombstones {
                 own.unlisted_through = tables_version;
             }
             let news = theirs.listed.iter().filter(|(hash, at)| at > listed.get(hash).unwrap_or(&unlisted));
-            news.for_each(|(hash, at)| self.add_hash(*team, *hash, tables_version.max(*at)));
+            news.for_each(|(hash, at)| _ = self.add_hash(*team, *hash, tables_version.max(*at)));
         }
     }
 
-    pub(crate) fn add_writer(&mut self, team: Team, name: &str, tables_version: u64) {
-        self.add_hash(team, name_hash(name), tables_version);
-    }
-
-    /// If there is no room, the team that holds most gives way.
-    fn add_hash(&mut self, team: Team, hash: u64, tables_version: u64) {
+    /// If there is no room, the team that holds most gives way. Returns the name that has then gone.
+    fn add_hash(&mut self, team: Team, hash: u64, tables_version: u64) -> Option<u64> {
         let own = &mut self.writers.entry(team).or_default().listed;
         own.retain(|(other, _)| *other != hash);
         own.push_back((hash, tables_version));
         if self.writers.values().map(|it| it.listed.len()).sum::<usize>() > MAX_WRITERS
             && let Some(largest) = self.writers.values_mut().max_by_key(|it| it.listed.len())
-            && let Some((_, version)) = largest.listed.pop_front()
+            && let Some((gone, version)) = largest.listed.pop_front()
         {
             largest.unlisted_through = version.max(largest.unlisted_through);
+            return Some(gone);
         }
+        None
     }
 }
 
 impl ClusterMap {
+    pub(crate) fn forget_writer(&mut self, team: Team, name: &str, next_id: Option<u64>) {
+        self.tables.version = self.tables.version.saturating_add(1);
+        let (hash, version) = (name_hash(name), self.tables.version);
+        let gone = Arc::make_mut(&mut self.tombstones).add_hash(team, hash, version);
+        let ids = Arc::make_mut(&mut self.next_writer_ids);
+        gone.and_then(|it| ids.remove(&it));
+        if let Some(next_id) = next_id {
+            // A late copy of an earlier call has a lower ID.
+            let highest = ids.get(&hash).map_or(next_id, |(_, id)| next_id.max(*id));
+            ids.insert(hash, (version, highest));
+        }
+    }
+
+    /// If any writer was forgotten after this version of the tables, tells the ID that a name has got by that, or 0.
+    pub fn writer_ids_after(&self, tables_version: u64) -> Option<impl Fn(&str) -> u64> {
+        let is_later = move |(at, _): &&(u64, u64)| *at > tables_version;
+        let next_id = move |name: &str| {
+            self.next_writer_ids.get(&name_hash(name)).filter(is_later).map_or(0, |(_, id)| *id)
+        };
+        self.next_writer_ids.values().find(is_later).map(|_| next_id)
+    }
+
     /// For `embedps recover`: a writer that another map has forgotten stays so, in the states of either.
     pub fn keep_forgotten_writers(&mut self, other: &Self) {
         if self.level >= Level::SECOND {
@@ -156,9 +179,9 @@ mod tests {
     #[test]
     fn a_team_that_forgets_too_many_writers_casts_doubt_only_on_its_own() {
         let mut tombstones = Tombstones::default();
-        tombstones.add_writer(Team::UNCONFINED, "feed.w", 1);
+        tombstones.add_hash(Team::UNCONFINED, name_hash("feed.w"), 1);
         for nth in 0..MAX_WRITERS as u64 + 2 {
-            tombstones.add_writer(Team::of("ads."), &format!("ads.{nth}"), 10 + nth);
+            tombstones.add_hash(Team::of("ads."), name_hash(&format!("ads.{nth}")), 10 + nth);
         }
         let names = ["feed.w", "feed.other", "ads.0", "ads.other", "ads.3"];
         assert_eq!(names.map(tombstones.forgotten_at()), [1, 0, 12, 12, 13]);

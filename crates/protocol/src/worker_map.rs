@@ -115,7 +115,8 @@ impl WorkerMapUpdate {
                 Change::Repairs { .. }
                 | Change::Level(_)
                 | Change::Quota(..)
-                | Change::WriterForgotten(..) => {}
+                | Change::WriterForgotten(..)
+                | Change::WriterIdForgotten { .. } => {}
             }
         }
         let groups = shards.into_iter().filter_map(|shard| Some((shard, map.placement(shard)?)));

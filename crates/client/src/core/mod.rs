@@ -256,6 +256,11 @@ impl Core {
         self.writers.keys_aside.remove(name)
     }
 
+    /// The ID that [`WriterCall::Forget`] has given to the name. It is given once.
+    pub(crate) fn fetch_next_id(&mut self, name: &str) -> Option<u64> {
+        self.writers.next_ids.remove(name)
+    }
+
     /// Grows when a call about writers finds that a shard has been recovered since the last.
     pub(crate) fn recoveries(&self) -> u64 {
         self.recoveries.count

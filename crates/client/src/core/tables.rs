@@ -36,8 +36,8 @@ pub enum TableCall {
     /// Sends a change of this table, with effect as for the learning rate. If that or an earlier copy is applied, it gives
     /// the table as it now is, or as it was if it is gone. It gives none if another change has come first.
     Edit(Table, Box<KeyedEdit>),
-    /// Records that every shard has forgotten this writer. A cluster of level 1 keeps no such record.
-    WriterForgotten(Arc<str>),
+    /// Records that every shard has forgotten this writer, and the ID that its name has since. A cluster of level 1 keeps no such record.
+    WriterForgotten(Arc<str>, u64),
 }
 
 impl TableCall {
@@ -99,7 +99,7 @@ enum Stage {
     Create(String, TableSpec),
     CreateMany(Vec<(String, TableSpec)>),
     Release(String),
-    WriterForgotten(Arc<str>),
+    WriterForgotten(Arc<str>, u64),
     SetRate(Table, Rate),
     /// Fetches the map in which the table has a later version than this. If another client's change came first,
     /// ours was ignored. If that was of the rate, it is as if ours had come just before. Otherwise ours is made again,
@@ -219,10 +219,10 @@ impl TableCalls {
             {
                 Break(Err(Error::Refused(call.copies.refusal.take().expect("there is one"))))
             }
-            (Stage::Release(_) | Stage::WriterForgotten(_), Ok(Answer::Done)) => Break(Ok(Vec::new())),
+            (Stage::Release(_) | Stage::WriterForgotten(..), Ok(Answer::Done)) => Break(Ok(Vec::new())),
             (Stage::Release(name), Ok(Answer::Refused(_))) => Break(Err(Error::NoSuchTable(name.clone()))),
             (_, Ok(Answer::Refused(it))) if it.is_for_level() && !is_awaited => return,
-            (Stage::WriterForgotten(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
+            (Stage::WriterForgotten(..), Ok(Answer::Refused(it))) if it.is_for_level() => {
                 Break(Ok(Vec::new()))
             }
             (Stage::CreateMany(_), Ok(Answer::Refused(it))) if it.is_for_level() => {
@@ -325,7 +325,7 @@ impl Call {
                 same => Break(same.map(|table| adopt(cx, table))),
             },
             TableCall::Edit(_, edit) => Continue(Stage::Edit(edit.clone())),
-            TableCall::WriterForgotten(name) => Continue(Stage::WriterForgotten(name.clone())),
+            TableCall::WriterForgotten(name, id) => Continue(Stage::WriterForgotten(name.clone(), *id)),
         }
     }
 
@@ -355,7 +355,7 @@ impl Call {
             Stage::CreateMany(tables) => Op::CreateTables(tables.clone()),
             Stage::Edit(edit) => edit.request(self.level),
             Stage::Release(name) => Op::Restore(RestoreStep::Release { name: name.clone() }),
-            Stage::WriterForgotten(name) => Op::WriterForgotten { name: name.clone() },
+            Stage::WriterForgotten(name, id) => Op::WriterIdForgotten { name: name.clone(), next_id: *id },
             Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         });
         match &self.stage {

@@ -55,6 +55,8 @@ pub(super) struct WriterCalls {
     requests: BTreeMap<u64, (CallId, Asking, WriterOp)>,
     /// Of the names that [`WriterCall::TakeAside`] has taken, until they are fetched.
     pub keys_aside: BTreeMap<Arc<str>, u64>,
+    /// The IDs that [`WriterCall::Forget`] has given to names, until they are fetched.
+    pub next_ids: BTreeMap<Arc<str>, u64>,
 }
 
 struct Call {
@@ -74,6 +76,8 @@ struct Call {
     /// Once the name is being taken, with this key, or forgotten.
     is_changing: bool,
     holder: Option<u64>,
+    /// For a name that is being forgotten.
+    next_id: u64,
     round: Round,
 }
 
@@ -174,6 +178,7 @@ impl WriterCalls {
             failures: 0,
             is_changing: false,
             holder: None,
+            next_id: 0,
             round,
         };
         self.calls.insert(id, call);
@@ -257,12 +262,13 @@ impl WriterCalls {
         match &call.what {
             WriterCall::Take(_) | WriterCall::TakeAside(_) | WriterCall::Forget(_) if !call.is_changing => {
                 let holder = (!matches!(call.what, WriterCall::Forget(_))).then(|| cx.draw_key());
-                (call.is_changing, call.holder) = (true, holder);
+                let next_id = round.ids.highest.saturating_add(1);
+                (call.is_changing, call.holder, call.next_id) = (true, holder, next_id);
                 for (shard, seen) in round.seen {
                     let name = name.clone();
                     let op = match holder {
                         Some(holder) => WriterOp::TakeId { name, holder, seen, ids: round.ids },
-                        None => WriterOp::ForgetId { name, seen, next_id: round.ids.highest.saturating_add(1) },
+                        None => WriterOp::ForgetId { name, seen, next_id },
                     };
                     self.ask(cx, id, shard, op);
                 }
@@ -298,7 +304,8 @@ impl WriterCalls {
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::Furthest(_) => return self.end(cx, id, Ok(round.pick(BTreeSet::pop_last))),
-            WriterCall::List | WriterCall::Look(_) | WriterCall::Forget(_) => {}
+            WriterCall::Forget(_) => _ = self.next_ids.insert(name, call.next_id),
+            WriterCall::List | WriterCall::Look(_) => {}
         }
         self.end(cx, id, Ok(round.pick(BTreeSet::pop_first)));
     }

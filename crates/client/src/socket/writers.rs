@@ -109,8 +109,8 @@ impl Client {
         self.ask_shards(WriterCall::Look(name.into()), timeout).await?;
         loop {
             let before = recoveries();
-            self.release_name(name, left()).await?;
-            self.ask_catalog(TableCall::WriterForgotten(name.into()), left()).await?;
+            let next_id = self.forget_on_shards(name, left()).await?;
+            self.ask_catalog(TableCall::WriterForgotten(name.into(), next_id), left()).await?;
             // A shard may have been recovered before there was a tombstone. Otherwise any position is the next job's.
             let positions = self.ask_shards(WriterCall::Look(name.into()), left()).await?;
             if recoveries() == before || positions.values().all(|it| it.is_empty()) {
@@ -121,7 +121,13 @@ impl Client {
 
     /// As [`Self::forget_writer`] without a tombstone, for a name under which no push had a number.
     pub async fn release_name(&self, name: &str, timeout: Duration) -> Result<(), Error> {
-        self.ask_shards(WriterCall::Forget(name.into()), timeout).await.map(drop)
+        self.forget_on_shards(name, timeout).await.map(drop)
+    }
+
+    /// Returns the name's next ID, or 0 if another call for the same name has fetched it.
+    async fn forget_on_shards(&self, name: &str, timeout: Duration) -> Result<u64, Error> {
+        self.ask_shards(WriterCall::Forget(name.into()), timeout).await?;
+        Ok(self.driver().lock().core.fetch_next_id(name).unwrap_or(0))
     }
 
     async fn ask_shards(&self, what: WriterCall, timeout: Duration) -> Result<Positions, Error> {

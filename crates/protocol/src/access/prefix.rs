@@ -83,7 +83,7 @@ impl Prefix {
             }
             Op::CreateTable { name, .. } => within.name(name),
             Op::CreateTables(tables) => tables.iter().try_for_each(|(name, _)| within.name(name)),
-            Op::WriterForgotten { name } => within.name(name),
+            Op::WriterForgotten { name } | Op::WriterIdForgotten { name, .. } => within.name(name),
             Op::SetRate { id, .. } => within.table(*id),
             Op::DropTable { id } => {
                 within.table(*id)?;

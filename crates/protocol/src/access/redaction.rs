@@ -23,6 +23,7 @@ impl Prefix {
                 map.quotas.retain(|prefix, _| self.overlaps(prefix));
                 map.vacated.retain_mut(|table| self.shows(table));
                 map.tombstones = Arc::default();
+                map.next_writer_ids = Arc::default();
                 map.loads.clear();
                 map.rulings = Default::default();
             }

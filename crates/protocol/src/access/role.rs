@@ -65,6 +65,7 @@ impl Op {
             Self::Push { .. }
             | Self::Writers { .. }
             | Self::WriterForgotten { .. }
+            | Self::WriterIdForgotten { .. }
             | Self::Offer { .. }
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }

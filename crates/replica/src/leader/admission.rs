@@ -169,6 +169,7 @@ impl Leader {
         // These come first, since no later leader would make up for them once the shard has the new version.
         if let Some(map) = change.as_ref().and(map) {
             commands.extend(self.vetting.lost_tables.follow(state, map, old));
+            commands.extend(state.writers.stopping_outlived(map, old.version));
         }
         if let Some(is_void) =
             change.as_ref().and(map).and_then(|it| it.tombstones.postdated_after(old.version))

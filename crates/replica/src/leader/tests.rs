@@ -1,5 +1,10 @@
+use std::sync::Arc;
+
 use bytes::Bytes;
-use embedps_protocol::{Answer, Command, Decline, Epoch, HistoryAge, PushTag, Refusal, ReplicaId, SessionId};
+use embedps_protocol::{
+    Answer, Batch, Change, Command, Decline, Epoch, HistoryAge, Level, PushTag, Refusal, ReplicaId,
+    SessionId, Team, WriterOp, WriterState,
+};
 use embedps_table::{Growth, batch};
 
 use super::*;
@@ -9,7 +14,7 @@ use crate::machine::Applied;
 use crate::memory::Memory;
 use crate::push::Proposal;
 use crate::reserve::Reserve;
-use crate::testing::{Scene, gradient, member, tag};
+use crate::testing::{Scene, TABLE, gradient, member, tag};
 use crate::view::Standing;
 use crate::{ConnectionId, Output, RowJob};
 
@@ -18,12 +23,12 @@ const ASKER: Asker = Asker {
     id: 0,
     route: Route::Direct,
     epoch: Epoch::SOLE,
-    team: embedps_protocol::Team::UNCONFINED,
+    team: Team::UNCONFINED,
 };
 
 /// A push that deletes a row needs no memory.
 fn deletion() -> Bytes {
-    [&batch::Action::Delete.header(crate::testing::TABLE, 0, 1)[..], &7u64.to_le_bytes()].concat().into()
+    [&batch::Action::Delete.header(TABLE, 0, 1)[..], &7u64.to_le_bytes()].concat().into()
 }
 
 fn elected() -> (Scene, Leader, SessionId) {
@@ -118,6 +123,29 @@ fn new_tables_go_into_the_log_once() {
     scene.map_mut().tables.version += 1;
     assert!(matches!(leader.follow_tables(&scene.view())[..], [Command::TablesOf(..)]));
     assert_eq!(leader.follow_tables(&scene.view()), []);
+}
+
+#[test]
+fn a_shard_that_has_lost_the_forgetting_of_a_name_stops_its_writer() {
+    let is_stopped = |has_forgotten: bool| {
+        let (mut scene, mut leader, _) = elected();
+        scene.apply(Command::Level(Level::THIRD), Bytes::new());
+        let name: Arc<str> = "w".into();
+        let forget = WriterOp::ForgetId { name: name.clone(), seen: u64::MAX, next_id: 1 };
+        // These are the last job's positions, or those of a next job that was quicker than the map.
+        let writer = WriterState { name: name.clone(), holder: None, positions: vec![(TABLE, 5)] };
+        let raise = WriterOp::Raise { writers: vec![writer] };
+        for op in has_forgotten.then_some(forget).into_iter().chain([raise]) {
+            scene.apply(Command::Writers { op: op.into(), max_bytes: u32::MAX }, Bytes::new());
+        }
+        scene.map_mut().edit(&Change::WriterIdForgotten { team: Team::UNCONFINED, name, next_id: 1 });
+        for command in leader.follow_tables(&scene.view()) {
+            scene.apply(command, Bytes::new());
+        }
+        let writers = &scene.machine.state().writers;
+        writers.after("").next().unwrap().positions == [(TABLE, Batch::UNKNOWN_POSITION)]
+    };
+    assert_eq!([false, true].map(is_stopped), [true, false]);
 }
 
 #[test]

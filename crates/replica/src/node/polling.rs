@@ -44,7 +44,9 @@ impl Node {
         self.cx.links.take_ready().into_iter().for_each(|frame| self.emit_frame(frame));
         let mut outputs = std::mem::take(&mut self.cx.out.outputs);
         self.permits.follow_map(self.cx.map_version());
-        self.permits.review(&mut outputs, |shard| self.replicas.get(&shard)?.read_permit(&self.cx));
+        self.permits.review(&mut outputs, |shard| {
+            self.replicas.get(&shard).filter(|_| self.cx.placement(shard).is_some())?.read_permit(&self.cx)
+        });
         self.cx.out.outputs = outputs;
         self.cx.out.outputs.drain(..)
     }

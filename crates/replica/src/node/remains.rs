@@ -116,7 +116,8 @@ impl Node {
     /// Whether the shard is a child from a line of maps that `recover` has given up. No member of the kept line has its pushes.
     ///
     /// Its replica stays as it is, since a later `recover` takes it back if its parent turns out to have ceded the range.
-    fn is_orphan(&self, shard: ShardId) -> bool {
+    /// But it serves nobody, as the kept line's workers train those rows elsewhere.
+    pub(super) fn is_orphan(&self, shard: ShardId) -> bool {
         let is_recovered =
             self.cx.map.as_ref().is_some_and(|map| map.catalog.members.history.first_index > 0);
         is_recovered && self.cx.placement(shard).is_none()

@@ -109,11 +109,11 @@ impl Node {
         mut op: Op,
         screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
-        // Nothing of a later level is relayed or logged.
-        if let Op::Writers { op, .. } = &mut op {
-            op.adapt_to(self.cx.levels.active);
+        if !matches!(op, Op::Split { .. }) && op.shard().is_some_and(|shard| self.is_orphan(shard)) {
+            return Some(Err(Decline::NotHere));
         }
-        op.adapt_definitions_to(self.cx.levels.active);
+        // Nothing of a later level is relayed or logged.
+        op.adapt_to_level(self.cx.levels.active);
         if op.level() > self.cx.levels.active {
             // Its client may not reach the leader, and has a request of an earlier level that can be relayed.
             if asker.route == Route::EntryNode && matches!(op, Op::KeyedEdit(_) | Op::CreateTables(_)) {
@@ -341,6 +341,10 @@ impl Node {
             }
             Op::WriterForgotten { name } => match embedps_protocol::check_writer_name(&name) {
                 Ok(()) => edit(vec![Change::WriterForgotten(asker.team, name)]),
+                Err(why) => return refuse(why),
+            },
+            Op::WriterIdForgotten { name, next_id } => match embedps_protocol::check_writer_name(&name) {
+                Ok(()) => edit(vec![Change::WriterIdForgotten { team: asker.team, name, next_id }]),
                 Err(why) => return refuse(why),
             },
             Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),

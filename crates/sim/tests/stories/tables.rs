@@ -417,6 +417,11 @@ fn recover_from_a_replica_that_has_missed_a_drop(newest_level: u16) {
         (plan.settings.shards, plan.limits.levels) = (1, Levels::new(1, newest_level));
     };
     tell(stage, |world| {
+        // `recover` wants this release on the nodes. The cluster stays at its level.
+        for node in world.running().into_iter().filter(|_| newest_level < Levels::OURS.newest.0) {
+            assert!(world.restart_as(node, Levels::OURS));
+            world.settle();
+        }
         let (table, voters, catalog) =
             (create(world, "dropped"), world.voters(SHARD), world.voters(ShardId::CATALOG));
         let pick = |is_voter| {

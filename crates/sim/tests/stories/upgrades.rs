@@ -227,7 +227,7 @@ fn a_catalog_that_is_recovered_from_before_the_upgrade_gets_the_level_back() {
         finalize_without_a_node(world);
         let away = world.snapshot(1);
         [1, 2].into_iter().for_each(|node| world.wipe(node));
-        world.install_release(0, NEW);
+        (0..3).for_each(|node| world.install_release(node, Levels::OURS));
         world.expect_refusal();
         world.start(0);
         world.recover();

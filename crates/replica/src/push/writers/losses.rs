@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embedps_protocol::{Batch, Command, WriterOp, WriterState};
+use embedps_protocol::{Batch, ClusterMap, Command, WriterOp, WriterState};
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,16 @@ impl Writers {
         let positions = self.by_name.get_mut(name).into_iter().flat_map(|writer| &mut writer.positions);
         positions.for_each(|(_, at)| *at = Batch::UNKNOWN_POSITION);
         self.stairs.remove(|_, of| of == name);
+    }
+
+    /// The entries that stop the writers whose forgetting the shard has lost, as it follows the map from this version of the tables.
+    ///
+    /// If all shards have gone back to before the call, only the catalog knows that the name has a higher ID.
+    pub(crate) fn stopping_outlived(&self, map: &ClusterMap, tables_version: u64) -> Vec<Command> {
+        let (Some(ids), Some(next_id)) = (&self.ids, map.writer_ids_after(tables_version)) else {
+            return Vec::new();
+        };
+        self.stopping(|name| next_id(name) > ids.of_writer(name))
     }
 
     /// The entries that do as [`Self::stop`], in a group that runs.

@@ -21,8 +21,8 @@ USER 65532:65532
 
 # The server alone.
 FROM debian:bookworm-slim
-# For snapshots and exports in S3.
-RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
+# The certificates are for snapshots and exports in S3, and the two programs for the Helm chart's job.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates curl jq && rm -rf /var/lib/apt/lists/*
 COPY --from=build /source/target/release/embedps /usr/local/bin/embedps
 # A new volume that is mounted here takes over this owner.
 RUN install -d -o 65532 -g 65532 -m 700 /data

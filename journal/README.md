@@ -367,3 +367,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4670: A second reading of the line of pulls, the grants and the tree](4670-a-second-reading-of-the-line-the-grants-and-the-tree.md)
 - [4660: The overload targets, measured](4660-the-overload-targets-measured.md)
 - [4820: Two of the three unnoticed loops now raise](4820-two-of-the-three-unnoticed-loops.md)
+- [4860: The last known wrong answers of the cluster](4860-refusals-for-the-last-wrong-answers.md)
+- [4861: A Helm chart whose manifests name no number of pods](4861-a-chart-without-a-number-of-pods.md)

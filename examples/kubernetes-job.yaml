@@ -1,4 +1,4 @@
-# Trains with torchrun: two pods of four workers each. Put your own image and script in place of the example.
+# Trains with torchrun on a Helm release named embedps: two pods of four workers each. Put in your own image and script.
 
 apiVersion: v1
 kind: Service

@@ -1,0 +1,7 @@
+apiVersion: v2
+name: embedps
+description: A replicated parameter server for huge embedding tables
+type: application
+version: 0.4.0
+appVersion: 0.4.0
+kubeVersion: ">=1.31.0-0"

@@ -1,25 +1,30 @@
 """One machine's part in a run on many. Give every machine the same command, but for --host.
 
 There are servers, workers' machines, and one observer, which forms the cluster, judges each run and keeps
-the results. Set EMBEDPS_TOKEN on all. A RATE is in thousands of rows a second for each server.
+the results. Set EMBEDPS_TOKEN on all. An OPTION is one of `embedps bench`.
 
-These measure the floor, form a cluster, load it, and leave it running:
+These form their own clusters, and remove them:
 
-    interactive [SHARE [RUNS]]   the standard job, at this share of the floor's capacity
-    brief [RATE...]              the largest job in slow motion, at each rate until one does not hold
+    interactive [SHARE [RUNS [PROGRAM]]]   the standard job at this share of the floor's capacity,
+                                           in turn with another release if one is given
+    reference [TRIES]                      the rate that `brief` holds on 12 servers, in groups side by side
 
-These use that cluster. An OPTION is one of `embedps bench`:
+These are the targets of `brief`. Each ends in a verdict, and a PERCENT is of the reference:
 
-    brief-again NAME RATE SECONDS [OPTION...]   also records the cluster's health, for faults that you cause
-    load NAME WARMUP SECONDS [OPTION...]        any job
-    steady NAME SECONDS [OPTION...]             the same, with longer warm-ups until the backlog is steady
-    stop                                        ends the servers, and DELETES their rows
+    prepare [OPTION...]           first of all: `start` and `form`, with a shard for each server
+    rate [PERCENT [TRIES]]        does it hold? Each further try is ten points higher or lower
+    at-once [PERCENT]             all workers start at the same moment
+    fault NAME SECONDS [PERCENT]  for faults that you cause once the window has opened
+    overload [PERCENT]            a minute at twice this, or twice the highest rate that has held
 
-These are the first phases by themselves:
+These are the phases by themselves:
 
-    floor NAME RUN...   fanout_floor.c says what a RUN is
-    start               starts the servers; also after a reboot
-    form [OPTION...]    forms the cluster, with these options of `embedps init`, and fills the table
+    floor NAME RUN...                      fanout_floor.c says what a RUN is
+    start                                  starts the servers; also after a reboot
+    form [OPTION...]                       forms the cluster with these options of `init`, and fills it
+    load NAME WARMUP SECONDS [OPTION...]   any job
+    steady NAME SECONDS [OPTION...]        the same, with longer warm-ups until the backlog is steady
+    stop                                   ends the servers, and DELETES their rows
 """
 
 import argparse
@@ -29,14 +34,19 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import brief
 from phases import Machine
 
 import scenarios
 
 COMMANDS: dict[str, Callable[..., object]] = {
     "interactive": scenarios.interactive,
-    "brief": scenarios.brief,
-    "brief-again": scenarios.brief_again,
+    "reference": brief.reference,
+    "prepare": brief.prepare,
+    "rate": brief.rate,
+    "at-once": brief.at_once,
+    "fault": brief.fault,
+    "overload": brief.overload,
     "load": Machine.load,
     "steady": scenarios.steady,
     "stop": Machine.stop,
@@ -59,6 +69,13 @@ def main() -> None:
     parser.add_argument("--embedps", default="embedps", help="the program")
     parser.add_argument("--fanout", default="fanout", help="the floor's program")
     parser.add_argument("--interface", default="eth0", help="on which to count packets")
+    parser.add_argument("--rows", type=int, default=1_000_000, help="in the table, for each server")
+    parser.add_argument(
+        "--crowd", type=int, metavar="WORKERS", help="for `brief`, in place of its shrunken number"
+    )
+    parser.add_argument(
+        "--reference", type=int, metavar="ROWS", help="a second for each server, in place of the measured"
+    )
     parser.add_argument("command", choices=COMMANDS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()

@@ -2,14 +2,17 @@
 
 import argparse
 import contextlib
+import gzip
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import meeting
@@ -18,13 +21,13 @@ import usage
 import results
 
 SERVER_PORT = 7400
-ROWS_PER_SERVER = 1_000_000
 ZONES = 3
-HEALTH_PERIOD_S = 2
+HEALTH_PERIOD_S = 5
 
 
 class Machine:
     def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
         self.servers, self.workers = options.servers.split(","), options.workers.split(",")
         self.observer, self.embedps = options.observer, options.embedps
         self.index = [*self.servers, *self.workers, self.observer].index(options.host)
@@ -35,19 +38,42 @@ class Machine:
         # One in each zone.
         seeds = self.servers[0], self.servers[len(self.servers) // 2], self.servers[-1]
         self.seeds = ",".join(f"{server}:{SERVER_PORT}" for server in seeds)
-        self.table = ["--address", self.seeds, "--rows", str(ROWS_PER_SERVER * len(self.servers))]
+        self.table = ["--address", self.seeds, "--rows", str(options.rows * len(self.servers))]
         self.share = ["--part", f"{self.part}/{len(self.workers)}"]
         self.all_were_right = True
+        # What results call each machine, so that they can be published.
+        self.names = {host: f"s{number}" for number, host in enumerate(self.servers)}
+        self.names |= {host: f"w{number}" for number, host in enumerate(self.workers)}
 
     def start_time(self) -> int:
         """Leaves the workers time to connect."""
-        return int(time.time()) + 6 + len(self.servers) // 15
+        return int(time.time()) + 5 + max(len(self.servers) // 15, (self.options.crowd or 0) // 120)
 
-    def announce(self, figure: int) -> int:
-        """Returns the observer's figure on the workers' machines too. The servers need none."""
+    def keep(self, file: str, text: str) -> None:
+        hosts = re.compile(rf"\b({'|'.join(map(re.escape, self.names))})\b")
+        (self.out / file).write_text(hosts.sub(lambda host: self.names[host[0]], text) + "\n")
+
+    def meet(self, report: meeting.Report) -> list[meeting.Report]:
+        """Waits for all machines. Returns their reports, on the observer."""
         if self.is_observer:
-            meeting.host(len(self.workers), lambda: int(figure))
-        return figure if self.is_observer or self.is_server else meeting.attend(self.observer, {})[0]
+            return [it for it, _ in meeting.host(len(self.servers + self.workers), port=meeting.OF_ALL)[1]]
+        meeting.attend(self.observer, report, port=meeting.OF_ALL)
+        return []
+
+    def announce(self, figure: int, to_servers: bool = False) -> int:
+        """Returns the observer's figure on the workers' machines too."""
+        guests = self.servers + self.workers if to_servers else self.workers
+        port = meeting.OF_ALL if to_servers else meeting.OF_WORKERS
+        if self.is_observer:
+            return meeting.host(len(guests), lambda: int(figure), port)[0]
+        return meeting.attend(self.observer, {}, port=port)[0] if to_servers or not self.is_server else figure
+
+    def tell(self, line: str, is_met: bool, figures: str) -> None:
+        """Prints a verdict, and adds it to the others."""
+        verdict = f"{line}: {'MET' if is_met else 'MISSED'}: {figures}"
+        print(verdict)
+        with (self.out / "verdicts.txt").open("a") as verdicts:
+            print(verdict, file=verdicts)
 
     def floor(self, name: str, *runs: str) -> str:
         """Returns the floor's table, on the observer."""
@@ -72,9 +98,8 @@ class Machine:
         if self.is_server:
             name, zone = f"{self.servers[self.index]}:{SERVER_PORT}", self.index * ZONES // len(self.servers)
             serve = [self.embedps, "serve", "--listen", f"0.0.0.0:{SERVER_PORT}", "--advertise", name]
-            self.spawn(
-                "server", *serve, "--join", self.seeds, f"--zone=z{zone}", f"--data={self.data / 'node'}"
-            )
+            place = ["--join", self.seeds, f"--zone=z{zone}", f"--data={self.data / 'node'}"]
+            self.spawn("server", *serve, *place, "--http", usage.METRICS_ADDRESS)
         self.spawn("usage", sys.executable, usage.__file__, self.interface)
 
     def spawn(self, name: str, *command: str) -> None:
@@ -82,16 +107,15 @@ class Machine:
             (self.data / f"{name}.pid").write_text(str(subprocess.Popen(command, stdout=log, stderr=log).pid))
 
     def stop(self) -> None:
-        if self.is_observer:
-            meeting.host(len(self.servers + self.workers), port=meeting.OF_ALL)
-        else:
-            meeting.attend(self.observer, {}, port=meeting.OF_ALL)
+        self.meet({})
         for file in self.data / "server.pid", self.data / "usage.pid":
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 os.kill(int(file.read_text()), signal.SIGKILL)
             file.unlink(missing_ok=True)
         time.sleep(1)
         shutil.rmtree(self.data / "node", ignore_errors=True)
+        # A server that started now could otherwise find one of the old cluster.
+        self.meet({})
 
     def form(self, *options: str) -> None:
         began = time.time()
@@ -108,10 +132,11 @@ class Machine:
     def load(self, name: str, warmup_s: int | str, seconds: int | str, *options: str) -> results.Run:
         """Returns the result, on the observer."""
         if self.is_observer:
-            opens = meeting.host(len(self.workers), self.start_time)[0] + int(warmup_s)
-            print(f"{name} is timed from {opens} to {opens + int(seconds)}")
-            used = usage.measure(self.servers + self.workers, opens, opens + int(seconds))
-            return self.judge(name, meeting.host(len(self.workers))[1], used)
+            start = meeting.host(len(self.workers), self.start_time)[0]
+            window = start + int(warmup_s), start + int(warmup_s) + int(seconds)
+            print(f"{name} is timed from {window[0]} to {window[1]}; it is now {time.time():.0f}")
+            parts = meeting.host(len(self.workers))[1]
+            return self.judge(name, parts, self.gather(name, start, window))
         if not self.is_server:
             (start, ahead_ms), file = meeting.attend(self.observer, {}), self.data / "part.bench"
             file.write_bytes(b"")
@@ -130,6 +155,13 @@ class Machine:
             meeting.attend(self.observer, {"part": self.part, "ahead_ms": ahead_ms}, file.read_bytes())
         return {}
 
+    def gather(self, name: str, start: int, window: tuple[int, int]) -> dict[str, usage.Figures]:
+        """Keeps every machine's samples of a run, and returns what each used in its window."""
+        read = usage.read(self.servers + self.workers, start - usage.SAMPLE_PERIOD_S)
+        samples = {self.names[host]: it for host, it in read.items()}
+        (self.out / f"{name}.samples.gz").write_bytes(gzip.compress(json.dumps(samples).encode(), 3))
+        return {machine: usage.within(it, *window) for machine, it in samples.items()}
+
     def judge(
         self, name: str, parts: list[tuple[meeting.Report, bytes]], used: dict[str, usage.Figures]
     ) -> results.Run:
@@ -141,28 +173,33 @@ class Machine:
             run["worst_clock_drift_ms"] = round(
                 max(abs(it["clock_offset_ms"] - it["ahead_ms"]) for it, _ in parts), 2
             )
-            run["server_machines"] = usage.spread(used, self.servers)
-            run["worker_machines"] = usage.spread(used, self.workers)
+            for side, hosts in ("server", self.servers), ("worker", self.workers):
+                run[f"{side}_machines"] = usage.spread(used, [self.names[host] for host in hosts])
             run["machines"] = used
-            (self.out / f"{name}.json").write_text(json.dumps(run, separators=(",", ":")) + "\n")
-        (self.out / f"{name}.status").write_text(json.dumps(self.ask("status", "--address", self.seeds)))
+            self.keep(f"{name}.json", json.dumps(run, separators=(",", ":")))
+        self.keep(f"{name}.status", json.dumps(self.ask("status", "--address", self.seeds)))
         self.all_were_right &= bool(run.get("correct"))
         print(f"{name}: {results.summary(run)}")
         return run
 
-    def watch_health(self, name: str) -> None:
-        """On the observer, records the cluster's health from now until this program ends."""
+    @contextlib.contextmanager
+    def watching_health(self, name: str) -> Iterator[results.Health]:
+        """On the observer, asks for the cluster's status every few seconds."""
+        readings: results.Health = []
+        is_over = threading.Event()
 
         def watch() -> None:
-            with (self.out / f"{name}-health.txt").open("w", buffering=1) as log:
-                while True:
-                    status = [self.embedps, "status", "--address", self.seeds]
-                    lines = subprocess.run(status, capture_output=True, text=True, check=False).stdout
-                    print(round(time.time()), *lines.splitlines()[:2], file=log)
-                    time.sleep(HEALTH_PERIOD_S)
+            while not is_over.wait(HEALTH_PERIOD_S):
+                asked, status = round(time.time()), [self.embedps, "status", "--address", self.seeds]
+                lines = subprocess.run(status, capture_output=True, text=True, check=False).stdout
+                readings.append((asked, " ".join(lines.splitlines()[:2]).split(" Shards:")[0]))
 
         if self.is_observer:
             threading.Thread(target=watch, daemon=True).start()
+        yield readings
+        is_over.set()
+        if self.is_observer:
+            self.keep(f"{name}-health.txt", "\n".join(f"{at} {text}" for at, text in readings))
 
     def ask(self, *arguments: str) -> dict[str, Any]:
         done = subprocess.run([self.embedps, *arguments, "--json"], stdout=subprocess.PIPE, check=False)

@@ -9,16 +9,25 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import usage
+
 Run = dict[str, Any]
+# Unix times, each with the headline of `embedps status`.
+Health = list[tuple[int, str]]
 MAX_WAIT_MS = 50
 AFTERMATH_S = 10
 LEAST_SAVED_SHARE = 0.97
 
 
+def floor_waits(table: str) -> dict[int, float]:
+    """The floor's p99 wait in ms, by the number of workers."""
+    lines = [line.split() for line in table.splitlines() if line.startswith("w")]
+    return {int(line[0][1:]): float(line[5]) for line in lines}
+
+
 def floor_capacity(table: str) -> int:
     """The most workers whose p99 wait is within the target, or twice that of the fewest."""
-    lines = [line.split() for line in table.splitlines() if line.startswith("w")]
-    waits = {int(line[0][1:]): float(line[5]) for line in lines}
+    waits = floor_waits(table)
     limit = max(MAX_WAIT_MS, 2 * waits[min(waits)])
     return max((workers for workers, wait in waits.items() if wait <= limit < math.inf), default=0)
 
@@ -29,6 +38,11 @@ def saved_share(run: Run) -> float:
     return float(run["speed"]["ids_per_s"] * job["period_ms"] / 1e3 / (job["workers"] * job["ids_per_step"]))
 
 
+def rate(run: Run) -> float:
+    """Thousands of rows a second for each server. A run that was not shown to be right has none."""
+    return float(run["speed"]["rows_per_s"] / run["cluster"]["nodes"] / 1e3) if run.get("correct") else 0.0
+
+
 def holds(run: Run) -> bool:
     if not run.get("correct") or run["errors"] or run["skipped_steps"]:
         return False
@@ -37,13 +51,13 @@ def holds(run: Run) -> bool:
 
 def summary(run: Run) -> str:
     if not run.get("correct"):
-        return "WAS NOT SHOWN TO BE RIGHT"
+        return f"WAS NOT SHOWN TO BE RIGHT: {run.get('replicas')}, {run.get('promises')}"
     speed = run["speed"]
     wait, ack = (
         " / ".join(_ms(speed[it][at]) for at in ("p50", "p99", "max")) for it in ("step_wait_ms", "ack_ms")
     )
     lines = [
-        f"right; {speed['rows_per_s'] / run['cluster']['nodes'] / 1e3:.1f} thousand rows/s a server, "
+        f"right; {rate(run):.1f} thousand rows/s a server, "
         f"{(speed['rows_per_step'] or 0) / run['cluster']['shards']:.0f} in a part; "
         f"{run['errors']} steps failed, {run['skipped_steps']} skipped; "
         f"{'it keeps up' if holds(run) else 'it is at or past its limit'}",
@@ -54,8 +68,13 @@ def summary(run: Run) -> str:
             lines.append(
                 f"the median {side}'s machine: {used['busy_share'][1]:.0%} busy "
                 f"(the busiest {used['busy_share'][2]:.0%}), "
-                f"{used['packets_per_s'][1]:.0f} packets/s, {used['bytes_per_s'][1] / 1e6:.1f} MB/s"
+                f"{used['packets_per_s'][1]:.0f} packets/s, {used['bytes_per_s'][1] / 1e6:.1f} MB/s; "
+                f"the least free memory {used['free_mib'][0]} MiB"
             )
+    if "pulls" in (used := run["server_machines"]):
+        counts = (f"{used[it][3]} {it}" for it in (*usage.COUNTED, "zero_window_probes", "connections"))
+        peaks = (f"{used[f'most_{it}'][2]} {it}" for it in usage.PEAKS)
+        lines.append(f"all servers: {', '.join(counts)}; on one at most {', '.join(peaks)}")
     return "\n  ".join(lines)
 
 

@@ -1,79 +1,139 @@
-"""What each machine used during a run. Each tells its counters to whoever connects, and reads nothing."""
+"""What each machine used during a run.
 
+Each records its counters and its server's metrics. A caller names a time, and gets the samples since then.
+"""
+
+import collections
 import contextlib
 import json
+import re
 import socket
 import statistics
 import sys
+import threading
 import time
+import urllib.request
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PORT = 7404
+METRICS_ADDRESS = "127.0.0.1:7401"
 TIMEOUT_S = 5
+SAMPLE_PERIOD_S = 5
+KEPT_SAMPLES = 720
+PAGE_BYTES = 4096
+TCP_COUNTERS = {"connections": "PassiveOpens", "zero_window_probes": "TCPWinProbe", "resent": "RetransSegs"}
+# The metrics whose growth in a run is reported, and the samples whose peak is.
+COUNTED = (
+    "pulls",
+    "pushes",
+    "offers",
+    "probes",
+    "hedges",
+    "pull_notices",
+    "repeated_pushes",
+    "elections_won",
+    "copies",
+)
+PEAKS = ("backlog_seconds", "socket_mb")
 
 Figures = dict[str, float]
 
 
 def serve(interface: str) -> None:
+    samples: collections.deque[Figures] = collections.deque(maxlen=KEPT_SAMPLES)
+
+    def record() -> None:
+        while True:
+            samples.append(counters(interface) | metrics())
+            time.sleep(SAMPLE_PERIOD_S - time.time() % SAMPLE_PERIOD_S)
+
+    threading.Thread(target=record, daemon=True).start()
     with socket.create_server(("", PORT)) as door:
         while True:
-            with contextlib.suppress(ConnectionError), door.accept()[0] as asker:
-                asker.sendall(json.dumps(counters(interface)).encode())
+            with contextlib.suppress(OSError, ValueError), door.accept()[0] as asker:
+                asker.settimeout(TIMEOUT_S)
+                since = float(asker.makefile().readline(32))
+                wanted = [sample for sample in list(samples) if sample["time"] >= since]
+                asker.sendall(zlib.compress(json.dumps(wanted).encode()))
 
 
 def counters(interface: str) -> Figures:
     user, nice, system, idle, io, irq, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     busy = user + nice + system + irq + soft + stolen
-    traffic = Path("/sys/class/net", interface, "statistics")
+    traffic = Path("/proc/net/dev").read_text().split(f"{interface}:")[1].split()
+    socket_pages = int(Path("/proc/net/sockstat").read_text().split(" mem ")[1].split()[0])
+    tcp: dict[str, str] = {}
+    for file in "snmp", "netstat":
+        lines = Path("/proc/net", file).read_text().splitlines()
+        tcp.update(zip(*(line.split() for line in lines if line.startswith("Tcp")), strict=True))
     return {
-        "time": time.time(),
+        "time": round(time.time(), 2),
         "ticks": busy + idle + io,
         "busy": busy,
         "stolen": stolen,
         "free_mib": int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) >> 10,
-        "resent": int(Path("/proc/net/snmp").read_text().split("Tcp:")[2].split()[11]),
-        **{
-            unit: sum(int((traffic / f"{way}_{unit}").read_text()) for way in ("rx", "tx"))
-            for unit in ("packets", "bytes")
-        },
+        "socket_mb": round(socket_pages * PAGE_BYTES / 1e6, 1),
+        "bytes": int(traffic[0]) + int(traffic[8]),
+        "packets": int(traffic[1]) + int(traffic[9]),
+        **{name: int(tcp[field]) for name, field in TCP_COUNTERS.items()},
     }
 
 
-def read(hosts: list[str], at: float) -> dict[str, Figures]:
+def metrics() -> Figures:
+    """Of this machine's server, without the histograms' buckets and the zeros. None if it does not answer."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), opener.open(f"http://{METRICS_ADDRESS}/metrics", timeout=3) as page:
+        found = re.findall(r"^embedps_(?!\w+_bucket|node_info)(\S+) (\S+)$", page.read().decode(), re.M)
+        return {name.removesuffix("_total"): round(float(it), 3) for name, it in found if float(it)}
+    return {}
+
+
+def read(hosts: list[str], since: float) -> dict[str, list[Figures]]:
     """Leaves out the machines that do not answer."""
 
-    def ask(host: str) -> Figures | None:
+    def ask(host: str) -> list[Figures]:
         with (
-            contextlib.suppress(OSError, ValueError),
+            contextlib.suppress(OSError, zlib.error),
             socket.create_connection((host, PORT), TIMEOUT_S) as link,
         ):
-            return dict(json.load(link.makefile()))
-        return None
+            link.sendall(f"{since}\n".encode())
+            return list(json.loads(zlib.decompress(link.makefile("rb").read())))
+        return []
 
-    time.sleep(max(0, at - time.time()))
     with ThreadPoolExecutor(128) as pool:
         return {host: it for host, it in zip(hosts, pool.map(ask, hosts), strict=True) if it}
 
 
-def measure(hosts: list[str], opens: float, closes: float) -> dict[str, Figures]:
-    """Packets and bytes count both ways."""
-    first, used = read(hosts, opens), {}
-    for host, last in read(list(first), closes).items():
-        grown = {name: last[name] - first[host][name] for name in last}
-        used[host] = {
-            "free_mib": last["free_mib"],
-            **{f"{it}_share": round(grown[it] / grown["ticks"], 3) for it in ("busy", "stolen")},
-            **{f"{it}_per_s": round(grown[it] / grown["time"]) for it in ("packets", "bytes", "resent")},
-        }
-    return used
+def within(samples: list[Figures], opens: float, closes: float) -> Figures:
+    """Packets and bytes count both ways. Empty if the window holds too few samples."""
+    samples = [sample for sample in samples if opens <= sample["time"] <= closes]
+    if len(samples) < 2:
+        return {}
+    answered = [sample for sample in samples if "uptime_seconds" in sample]
+
+    def grown(name: str, among: list[Figures] = samples) -> float:
+        return among[-1].get(name, 0) - among[0].get(name, 0)
+
+    return {
+        "free_mib": min(sample["free_mib"] for sample in samples),
+        **{f"{it}_share": round(grown(it) / grown("ticks"), 3) for it in ("busy", "stolen")},
+        **{f"{it}_per_s": round(grown(it) / grown("time")) for it in ("packets", "bytes", "resent")},
+        **{it: grown(it) for it in ("connections", "zero_window_probes")},
+        **{it: round(grown(it, answered)) for it in COUNTED if answered},
+        **{f"most_{it}": max(sample.get(it, 0) for sample in samples) for it in PEAKS},
+    }
 
 
-def spread(used: dict[str, Figures], hosts: list[str]) -> dict[str, list[float]]:
-    """The least, the median and the most of each figure."""
-    known = [used[host] for host in hosts if host in used]
-    columns = {name: [machine[name] for machine in known] for name in known[0]} if known else {}
-    return {name: [round(f(it), 3) for f in (min, statistics.median, max)] for name, it in columns.items()}
+def spread(used: dict[str, Figures], names: list[str]) -> dict[str, list[float]]:
+    """The least, the median and the most of each figure, and its sum."""
+    columns = collections.defaultdict(list)
+    for machine in (used[name] for name in names if name in used):
+        for figure, value in machine.items():
+            columns[figure].append(value)
+    ways = min, statistics.median, max, sum
+    return {figure: [round(way(it), 3) for way in ways] for figure, it in columns.items()}
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
+from datetime import datetime
 from types import TracebackType
 from typing import Any
 
@@ -491,6 +492,7 @@ class Client:
         part: tuple[int, int] = (0, 1),
         drop_first: bool = False,
         prefix: str = "",
+        at: datetime | None = None,
     ) -> Any:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
@@ -513,11 +515,14 @@ class Client:
                 checked. Their pulls and pushes then fail, and they must be opened again afterwards.
             prefix: It goes before the name of each table and writer, so the tables that the rows were taken
                 from stay as they are. `tables` are names in the snapshot.
+            at: If `path` holds a series, it takes the newest snapshot, or the newest up to this time.
 
         Raises:
             SnapshotError: The snapshot is unfinished or damaged, lacks a named table, or could not be loaded.
         """
-        return restore(self._connection, path, as_seconds(timeout), tables, part, drop_first, prefix=prefix)
+        return restore(
+            self._connection, path, as_seconds(timeout), tables, part, drop_first, prefix=prefix, at=at
+        )
 
     def stats(self) -> dict[str, Any]:
         """Returns how this client has fared since it connected, ready for `json.dumps`.

@@ -6,11 +6,12 @@ import operator
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from datetime import datetime, timezone
 from typing import Any
 
 from embedps import _ending, _exit_code, _native
 from embedps._connection import Connection
-from embedps._errors import Error, SnapshotError, TableNotFound
+from embedps._errors import Error, TableNotFound
 from embedps._handles import Handle
 from embedps._table import Table, follow_renames, renew
 
@@ -58,18 +59,8 @@ def cut(
 ) -> str:
     contents, origins = _contents(connection, metadata, tables, dense, timeout)
     connection.flush(timeout)
-    return _cut(connection, contents, origins.union(meant), timeout)
-
-
-def _cut(connection: Connection, contents: Contents, meant: Origins, timeout: float) -> str:
-    """A cut goes by names, which another client may have given to other tables by then."""
-    with _interruptible(connection.native.cut(contents, timeout)) as transfer:
-        text, origins = transfer.ticket()
-    if lost := [name for name, origin in meant if origins.get(name, origin) != origin]:
-        raise SnapshotError(
-            f"nothing was saved, since another table has got the name {min(lost)!r} meanwhile; try again"
-        )
-    return text
+    with _interruptible(connection.native.cut(contents, sorted(origins.union(meant)), timeout)) as transfer:
+        return transfer.ticket()
 
 
 def snapshot(
@@ -81,8 +72,7 @@ def snapshot(
 ) -> Handle[None]:
     contents, origins = _contents(connection, metadata, tables, None, timeout)
     connection.flush(timeout)
-    of = _cut(connection, contents, origins, timeout) if origins else contents
-    return write_part(connection, path, of, (0, 1), timeout)
+    return write_part(connection, path, (contents, sorted(origins)), (0, 1), timeout)
 
 
 def _contents(
@@ -114,7 +104,11 @@ def _interruptible(transfer: _native.Transfer) -> Iterator[_native.Transfer]:
 
 
 def write_part(
-    connection: Connection, path: Location, of: str | Contents, part: tuple[int, int], timeout: float
+    connection: Connection,
+    path: Location,
+    of: str | tuple[Contents, list[tuple[str, int]]],
+    part: tuple[int, int],
+    timeout: float,
 ) -> Handle[None]:
     """`of` is a ticket, or what to cut now."""
     location, (index, count) = os.fspath(path), map(operator.index, part)
@@ -160,8 +154,12 @@ def restore(
     drop_first: bool,
     meant: Iterable[tuple[str, int]] = (),
     prefix: str = "",
+    at: datetime | None = None,
 ) -> Any:
     """Without a prefix, it fails if a name in `meant`, or a table object's, has gone to another table."""
+    if at is not None and not isinstance(at, datetime):
+        raise TypeError(f"at must be a datetime, not {type(at).__name__}")
+    options = drop_first, prefix, at and at.astimezone(timezone.utc)
     index, count = map(operator.index, part)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
     location, names = os.fspath(path), None if given is None else names_of(given, timeout)
@@ -172,7 +170,7 @@ def restore(
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), drop_first, prefix, timeout
+    arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), options, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings = transfer.restored()
     for warning in warnings:

@@ -288,3 +288,14 @@ def test_a_snapshot_fails_if_its_manifest_cannot_be_synced(
         [PROGRAM, "snapshot", folder, name], env=environment, capture_output=True, text=True
     )
     assert done.returncode == 1 and "cannot write _manifest" in done.stderr
+
+
+def test_refused_snapshots_oust_no_cut(client: embedps.Client, name: str, tmp_path: Path) -> None:
+    table = client.table(name, dim=1)
+    ticket = client.cut(tables=[table])
+    (full := tmp_path / "full").mkdir()
+    (full / "other").touch()
+    for _ in range(70):
+        with pytest.raises(embedps.SnapshotError):
+            client.snapshot(full, tables=[table]).result(PATIENCE_S)
+    client.snapshot(tmp_path / "good", ticket=ticket).result(PATIENCE_S)

@@ -12,6 +12,7 @@ mod log_queue;
 mod logging;
 mod options;
 mod output;
+mod schedule;
 mod serve;
 mod service;
 mod several_nodes;

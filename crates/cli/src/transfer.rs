@@ -2,23 +2,22 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
-use clap::Args;
+use clap::{ArgGroup, Args};
 use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
 use embedps_export::{
     ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, RestoreOptions, Restored,
     Schedule,
 };
-use embedps_protocol::Prefix;
+use embedps_protocol::{Address, Prefix};
 
-use crate::options::{Cluster, duration};
+use crate::options::{Cluster, address, duration};
 use crate::output::{Outcome, show, tell};
 
 /// The most of `--timeout` that connecting gets, so that a wrong address is told soon.
 const LONGEST_CONNECT: Duration = Duration::from_secs(10);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub(crate) struct Export {
@@ -51,6 +50,7 @@ pub(crate) struct Import {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("in_series").args(["keep", "incremental"]).multiple(true).conflicts_with("ticket"))]
 pub(crate) struct Snapshot {
     #[command(flatten)]
     share: Share,
@@ -58,19 +58,26 @@ pub(crate) struct Snapshot {
     transfer: Transfer,
     #[command(flatten)]
     contents: Contents,
-    /// Write the cut whose ticket `embedps cut` has printed into this file. Each --part needs it
+    /// Write the cut whose ticket `embedps cut` has printed into this file. Each --part needs it, except in a series
     #[arg(long, value_name = "FILE", conflicts_with_all = ["tables", "metadata"])]
     ticket: Option<PathBuf>,
     /// Write into a new subfolder, and then delete all but the newest N of its series: those of the same cluster and tables
     /// that were written there with the same --keep and --every, or the same --series
-    #[arg(long, value_name = "N", conflicts_with_all = ["ticket", "part"])]
+    #[arg(long, value_name = "N")]
     keep: Option<NonZeroUsize>,
+    /// Write into a new subfolder, and only what has changed since the last snapshot of the series. Now and then it writes a full
+    /// one. Without --keep it deletes none
+    #[arg(long)]
+    incremental: bool,
     /// Take one this often, until Ctrl-C. If one after the first fails, it is reported, and tried again within a minute
-    #[arg(long, value_name = "TIME", value_parser = duration, requires = "keep")]
+    #[arg(long, value_name = "TIME", value_parser = duration, requires = "in_series")]
     every: Option<Duration>,
     /// Name the series, to tell it from another with the same options, or to change --keep and --every later
-    #[arg(long, value_name = "NAME", requires = "keep")]
+    #[arg(long, value_name = "NAME", requires = "in_series")]
     series: Option<String>,
+    /// Serve /metrics here, the age of the newest snapshot among them
+    #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "every")]
+    http: Option<Address>,
 }
 
 #[derive(Args)]
@@ -107,6 +114,10 @@ pub(crate) struct Restore {
     /// Put this before the name of each table and writer, and leave the tables that the rows were taken from alone
     #[arg(long)]
     prefix: Option<Prefix>,
+    /// If the location holds a series, take its newest snapshot at or before this time, such as 2030-01-31T14:05:00Z. A time
+    /// without a zone is this machine's [default: its newest]
+    #[arg(long, value_name = "TIME", value_parser = embedps_export::parse_time)]
+    at: Option<SystemTime>,
 }
 
 #[derive(Args)]
@@ -151,11 +162,18 @@ pub(crate) async fn cut(Cut { contents: Contents { tables, metadata }, connectio
 }
 
 pub(crate) async fn snapshot(
-    Snapshot { share, transfer, contents, ticket, keep, every, series }: Snapshot,
+    Snapshot { share, transfer, contents, ticket, keep, incremental, every, series, http }: Snapshot,
 ) -> Outcome {
-    if let Some(keep) = keep {
-        let schedule = Schedule { name: series, keep: keep.get(), period: every };
-        return transfer.run(Part::WHOLE, async |job| keep_series(job, &contents, &schedule).await).await;
+    let (tables, notes) = (contents.tables, Notes { metadata: contents.metadata, dense: None });
+    if keep.is_some() || incremental {
+        let schedule = Schedule {
+            name: series,
+            keep: keep.map(usize::from),
+            period: every,
+            is_incremental: incremental,
+        };
+        let work = async |job: &Job| crate::schedule::run(job, (tables, notes), &schedule, http).await;
+        return transfer.run(share.part, work).await;
     }
     let moment = match &ticket {
         Some(file) => {
@@ -165,34 +183,23 @@ pub(crate) async fn snapshot(
                     .parse()?,
             )
         }
-        None => Moment::Now(contents.tables, Notes { metadata: contents.metadata, dense: None }),
+        None => Moment::Now(tables, notes),
     };
-    let on_cut = || tell("The cut is taken.");
+    let on_cut = |_: &_| {
+        tell("The cut is taken.");
+        Ok(())
+    };
     transfer.run(share.part, async |job| embedps_export::snapshot(job, moment, on_cut).await).await
 }
 
-/// With a period it ends only if the first snapshot fails, which is the sign of a mistake.
-async fn keep_series(job: &Job<'_>, contents: &Contents, schedule: &Schedule) -> Result<String, String> {
-    let take = async || {
-        let notes = Notes { metadata: contents.metadata.clone(), dense: None };
-        let began = Instant::now();
-        let taken = embedps_export::snapshot_in_series(job, contents.tables.clone(), notes, schedule).await;
-        (began, taken.is_ok(), taken.flatten().map_err(|error| format!("{error:#}")))
-    };
-    let (mut began, mut is_written, mut result) = take().await;
-    let Some(period) = schedule.period.filter(|_| is_written) else { return result };
-    loop {
-        let pause = if is_written { period } else { period.min(LONGEST_RETRY_PAUSE) };
-        tell(&result.unwrap_or_else(|error| format!("WARNING: this round has failed: {error}")));
-        tokio::time::sleep(pause.saturating_sub(began.elapsed())).await;
-        (began, is_written, result) = take().await;
-    }
-}
-
-pub(crate) async fn restore(Restore { share, drop_first, transfer, tables, prefix }: Restore) -> Outcome {
+pub(crate) async fn restore(Restore { share, drop_first, transfer, tables, prefix, at }: Restore) -> Outcome {
     let prefix = prefix.map(|it| it.to_string()).unwrap_or_default();
-    let options = RestoreOptions { tables, drop_first, prefix, ..RestoreOptions::default() };
-    let report = |Restored { metadata, tables, rows, warnings }| {
+    let options = RestoreOptions { tables, drop_first, prefix, at, ..RestoreOptions::default() };
+    let given = transfer.location.clone();
+    let report = |Restored { metadata, location, tables, rows, warnings }| {
+        if location != given {
+            tell(&format!("Chose the snapshot in {location}."));
+        }
         warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
         metadata

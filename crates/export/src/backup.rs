@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::{Backup, SnapshotCuts};
-use embedps_protocol::{ClusterId, ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
+use embedps_protocol::{ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
 use embedps_table::{Aspects, Conversion, Table, TableSet, TableSpec};
 use futures_util::stream::{self, LocalBoxStream};
@@ -19,8 +19,7 @@ use tokio::task::spawn_blocking;
 use crate::columns::{Columns, Widths};
 use crate::cut::Ticket;
 use crate::finished::Finished;
-use crate::load::{Source, open};
-use crate::manifest::Listed;
+use crate::load::Source;
 use crate::pairing::Pairing;
 use crate::reader::ColumnNames;
 use crate::subject::Described;
@@ -57,11 +56,10 @@ impl SnapshotBackup {
     /// Where its shards came from.
     pub fn cuts(&self) -> SnapshotCuts {
         let (parts, source) = (&self.snapshot.parts, &self.snapshot.parts[0].source);
-        let cluster = source.split('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
         let shards = parts.iter().flat_map(|part| part.about.ranges.iter().zip(&part.about.cut_origins));
         let is_crossed = self.same_tables.iter().any(|pair| pair.contains('='));
         SnapshotCuts {
-            cluster: cluster.map(ClusterId),
+            cluster: self.snapshot.cluster(),
             tables: Ticket::tables_in(source).filter(|_| !is_crossed).collect(),
             shards: shards.map(|(it, origin)| (ShardId(it.shard), it.range(), origin.clone())).collect(),
         }
@@ -133,7 +131,7 @@ impl SnapshotBackup {
 
     /// The file's rows, with the positions of their tables.
     async fn chunks(&self, source: Source) -> Result<impl Stream<Item = Result<(usize, Columns)>>> {
-        let (reader, (sender, chunks)) = (open(&self.snapshot.folder, &source).await?, mpsc::channel(1));
+        let (reader, (sender, chunks)) = (source.open(&self.snapshot.folder).await?, mpsc::channel(1));
         let shape = |it: &Described| {
             (Widths::whole(&it.definition), (PARCEL_BYTES / it.definition.row_memory_bytes()) as usize)
         };
@@ -141,7 +139,7 @@ impl SnapshotBackup {
         let reading = spawn_blocking(move || {
             let send = |nth, chunk| Ok(sender.blocking_send((nth, chunk))?);
             reader
-                .read_tables(&ColumnNames::default(), source.only, &shapes, send)
+                .read_tables(&ColumnNames::default(), &shapes, send)
                 .with_context(|| format!("cannot read {}", source.name))
         });
         Ok(stream::try_unfold((chunks, reading), async |(mut chunks, reading)| match chunks.recv().await {
@@ -188,8 +186,7 @@ impl Backup for SnapshotBackup {
             let near = BTreeSet::from_iter(
                 self.snapshot.ranges().iter().filter(|it| it.overlaps(range)).map(|it| it.shard),
             );
-            let may_have_rows =
-                |file: &Listed| !is_ours || file.place().is_none_or(|(shard, _)| near.contains(&shard.0));
+            let may_have_rows = |shard: ShardId| !is_ours || near.contains(&shard.0);
             let sources = self.snapshot.sources(|nth| !heirs[nth].is_empty(), may_have_rows);
             let chunks = stream::iter(sources.concat()).then(|source| self.chunks(source)).try_flatten();
             let parcels = chunks.map_ok(move |(nth, mut chunk)| {

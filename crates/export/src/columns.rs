@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use embedps_client::Edit;
 use embedps_table::batch::Page;
 use embedps_table::{Table, TableSpec, USE_FLOATS};
@@ -15,6 +15,8 @@ use parquet::data_type::{FloatType, Int32Type, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
+
+use crate::delta::Row;
 
 /// Marks the files of an export, which must not pass for plain ones when their manifest is missing.
 const CREATED_BY: &str = concat!("embedps version ", env!("CARGO_PKG_VERSION"));
@@ -106,6 +108,36 @@ impl Columns {
     pub(crate) fn add_counts(&mut self, Page { counts, .. }: &Page) {
         self.ids.extend(counts.ids.iter().copied().map(u64::from_le_bytes));
         self.pushes.extend(counts.values.iter().copied().map(f32::from_le_bytes));
+    }
+
+    /// Without widths it is a count.
+    pub(crate) fn add_row(&mut self, row: &Row, widths: Option<Widths>) -> Result<()> {
+        ensure!(
+            row.values.len() == widths.map_or(1, |it| it.vector + it.state),
+            "a row does not fit its table"
+        );
+        self.ids.push(row.id);
+        match widths {
+            Some(Widths { vector, .. }) => {
+                self.vectors.extend(&row.values[..vector]);
+                self.states.extend(&row.values[vector..]);
+                self.uses.extend(row.uses.map(f32::from_bits));
+            }
+            None => self.pushes.extend(&row.values),
+        }
+        Ok(())
+    }
+
+    /// All but its table.
+    pub(crate) fn copy_row(&self, at: usize, row: &mut Row) {
+        let [vector, state, uses, pushes] = self.lists().map(|values| {
+            let width = values.len() / self.ids.len();
+            &values[at * width..][..width]
+        });
+        row.id = self.ids[at];
+        row.values.clear();
+        [vector, state, pushes].into_iter().for_each(|values| row.values.extend(values));
+        row.uses = uses.first_chunk().map(|it| it.map(f32::to_bits)).unwrap_or_default();
     }
 
     /// Of the rows from this position on, keeps those with such an ID.

@@ -1,5 +1,7 @@
 //! Reads one shard's rows of some tables, and drafts them as files.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use bytes::Bytes;
 use embedps_admin::{PageRun, Pages};
@@ -9,8 +11,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 
+use crate::chain::Sequence;
 use crate::columns::{Columns, Schema, Widths, encode};
-use crate::manifest::{HIDDEN, Listed, sha256};
+use crate::delta::Digest;
+use crate::manifest::{COUNTS_ENDING, HIDDEN, Listed};
 use crate::publish::Publisher;
 
 /// A file ends once it has this many bytes of rows.
@@ -34,6 +38,16 @@ pub(crate) struct Files<'a> {
 
 /// A file, and how many rows it has of each table's position.
 pub(crate) type Drafted = (Listed, Vec<(usize, u64)>);
+
+/// What has been drafted of one shard.
+#[derive(Default)]
+pub(crate) struct Drafts {
+    pub(crate) files: Vec<Listed>,
+    /// Only an incremental snapshot has them.
+    pub(crate) sequences: Vec<(Sequence, Digest)>,
+    /// By the position of a table, all its rows, changed or not.
+    pub(crate) rows: BTreeMap<usize, u64>,
+}
 
 #[derive(Default)]
 struct Contents {
@@ -76,7 +90,8 @@ impl Files<'_> {
             if !counts.is_empty() {
                 // These IDs have no row. Some readers of folders go by the start of a name, and others by its ending.
                 files.push(
-                    self.write(format!("{HIDDEN}{name}.pushes"), counts, self.schema.of_counts()).await?,
+                    self.write(format!("{HIDDEN}{name}{COUNTS_ENDING}"), counts, self.schema.of_counts())
+                        .await?,
                 );
             }
             Ok(files)
@@ -101,10 +116,9 @@ impl Files<'_> {
                 }
             }
             let bytes = Bytes::from(encode(&runs, schema)?);
-            anyhow::Ok((sha256(&*bytes)?, bytes))
+            anyhow::Ok((Listed { tables, rows, ..Listed::new(name, &bytes)? }, bytes))
         };
-        let (sha256, bytes) = spawn_blocking(encode).await??;
-        let file = Listed { name, table: None, tables, rows, bytes: bytes.len() as u64, sha256 };
+        let (file, bytes) = spawn_blocking(encode).await??;
         self.publisher.draft(&file, bytes).await?;
         Ok((file, counts))
     }

@@ -1,12 +1,14 @@
 //! A finished snapshot, as its parts' manifests describe it together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use embedps_protocol::{ClusterId, HashRange, ShardId, WorkerMap};
 use embedps_table::{Table, TableId};
 
+use crate::chain::Chain;
 use crate::cut::Ticket;
 use crate::folder::Folder;
 use crate::load::Source;
@@ -18,18 +20,52 @@ pub(crate) struct Finished {
     pub(crate) folder: Folder,
     /// At least one.
     pub(crate) parts: Vec<Manifest<Snapshot>>,
+    /// If it is incremental, and has been [chained](Self::chained).
+    chain: Option<Arc<Chain>>,
 }
 
 impl Finished {
     pub(crate) async fn open(location: &str, patience: Duration) -> Result<Self> {
-        let folder = Folder::open(location, patience)?;
-        let parts = Manifest::<Snapshot>::read_all(&folder, &folder.list().await?).await?;
+        Self::with_chain(Folder::open(location, patience)?).await
+    }
+
+    pub(crate) async fn with_chain(folder: Folder) -> Result<Self> {
+        Self::alone(folder).await?.chained().await
+    }
+
+    /// Its rows cannot be read until it is [chained](Self::chained).
+    pub(crate) async fn alone(folder: Folder) -> Result<Self> {
+        let present = folder.list().await?;
+        Self::listed(folder, &present).await
+    }
+
+    /// Opens the snapshots that it builds on.
+    pub(crate) async fn chained(mut self) -> Result<Self> {
+        if self.is_incremental() {
+            self.chain = Some(Arc::new(Chain::open(&self.folder, &self.parts).await?));
+        }
+        Ok(self)
+    }
+
+    fn is_incremental(&self) -> bool {
+        self.parts[0].about.increment.is_some()
+    }
+
+    /// As [`Self::alone`], for a folder that has these files.
+    pub(crate) async fn listed(folder: Folder, present: &BTreeMap<String, u64>) -> Result<Self> {
+        let (parts, location) = (Manifest::<Snapshot>::read_all(&folder, present).await?, &folder.location);
         let Some(first) = parts.first() else { bail!("there is no finished snapshot at {location}") };
         ensure!(
             parts.iter().all(|part| part.about.notes.is_like(&first.about.notes)),
             "the parts in {location} have different metadata, so they are not of one snapshot"
         );
-        let finished = Self { folder, parts };
+        let parent =
+            |part: &Manifest<Snapshot>| part.about.increment.as_ref().map(|it| it.parent_source.clone());
+        ensure!(
+            parts.iter().all(|part| parent(part) == parent(first)),
+            "the parts in {location} build on different snapshots"
+        );
+        let finished = Self { folder, parts, chain: None };
         ensure!(finished.whole_tables().next().is_some(), "the snapshot has no table");
         Ok(finished)
     }
@@ -47,6 +83,20 @@ impl Finished {
     /// Those that it holds.
     pub(crate) fn whole_tables(&self) -> impl Iterator<Item = &Described> {
         self.tables().iter().filter(|table| self.is_whole(table))
+    }
+
+    /// Of those that it holds.
+    pub(crate) fn table_names(&self) -> BTreeSet<String> {
+        self.whole_tables().map(|it| it.table.clone()).collect()
+    }
+
+    /// Of its own files of rows.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.parts.iter().map(Manifest::bytes).sum()
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.parts[0].source.split('/').next().and_then(|it| u64::from_str_radix(it, 16).ok()).map(ClusterId)
     }
 
     /// Another cluster has divided the IDs in another way.
@@ -117,15 +167,24 @@ impl Finished {
         counts
     }
 
-    /// Such files as have rows of the tables at such positions. Those of one table come together, and so do the shared ones.
+    /// Such files as have rows of such shards, and of the tables at such positions. Those of one table come together, and so do the shared ones.
     pub(crate) fn sources(
         &self,
         has_table: impl Fn(usize) -> bool,
-        has_file: impl Fn(&Listed) -> bool,
+        has_shard: impl Fn(ShardId) -> bool,
     ) -> Vec<Vec<Source>> {
+        if self.is_incremental() {
+            let sequences = self.chain.as_ref().expect("it has been chained").sequences();
+            let wanted =
+                sequences.filter(|(it, digest)| digest.rows > 0 && has_shard(ShardId(it.sequence.shard)));
+            let mut sources = Vec::from_iter(wanted);
+            // So that a part of a restore does not get all the counts, and another all the rows.
+            sources.sort_by_key(|(it, _)| it.sequence.is_counts);
+            return vec![sources.into_iter().map(|(it, digest)| Source::replayed(it, digest.rows)).collect()];
+        }
         let positions = BTreeMap::from_iter(self.tables().iter().map(|it| &it.table).zip(0..));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for file in self.files().filter(|file| has_file(file)) {
+        for file in self.files().filter(|file| file.place().is_none_or(|(shard, _)| has_shard(shard))) {
             let only = file.table.as_ref().and_then(|name| positions.get(name).copied());
             let own = file.tables.into_iter().flat_map(|[first, last]| first..=last).chain(only);
             if own.take_while(|nth| *nth < self.tables().len()).any(&has_table) {
@@ -190,6 +249,7 @@ mod tests {
                 shared_rows: Vec::new(),
                 beside: None,
                 catalog: None,
+                increment: None,
             };
             let part = Part { index, count: 2 };
             let manifest = Manifest::new("source".into(), about, part, Vec::new());

@@ -200,7 +200,7 @@ fn keeps_state(name: &str, spec: &TableSpec, exported: Option<TableSpec>) -> Res
 }
 
 /// Returns the number of rows.
-pub(crate) async fn check_listed(folder: &Folder, sources: &[Source]) -> Result<u64> {
+async fn check_listed(folder: &Folder, sources: &[Source]) -> Result<u64> {
     let bar = progress_bar("Checking", sources.iter().map(|source| source.bytes).sum());
     let checks = stream::iter(sources).map(async |source| {
         let rows = open(folder, source).await?.rows();

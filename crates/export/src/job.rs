@@ -48,6 +48,11 @@ impl Part {
     /// All of the work.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
+    /// Whether it is part 0.
+    pub fn is_first(self) -> bool {
+        self.index == 0
+    }
+
     pub(crate) fn takes(self, nth: usize) -> bool {
         nth % self.count as usize == self.index as usize
     }

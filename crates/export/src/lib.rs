@@ -8,15 +8,18 @@
 
 mod backup;
 mod capacity;
+mod chain;
 mod claim;
 mod clone;
 mod columns;
 mod cut;
+mod delta;
 mod export;
 mod files;
 mod finished;
 mod folder;
 mod import;
+mod increment;
 mod job;
 mod leases;
 mod ledger;
@@ -51,6 +54,6 @@ pub use self::notes::Notes;
 pub use self::reader::ColumnNames;
 pub use self::restore::{NOTHING_RESTORED, RestoreOptions, Restored, restore, snapshot_notes};
 pub use self::scan::{Scanned, scan};
-pub use self::series::{Schedule, snapshot_in_series};
+pub use self::series::{Schedule, Series, Taken, parse_time};
 pub use self::snapshot::{Moment, snapshot};
 pub use self::store::Store;

@@ -1,7 +1,6 @@
 //! Opens files of rows, and assigns their rows to tables. An import and a restore both do that.
 
 use std::collections::BTreeSet;
-use std::io::Seek;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -19,10 +18,11 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::columns::Widths;
+use crate::chain::Replay;
+use crate::columns::{Columns, Widths};
 use crate::folder::{Folder, scratch_file};
 use crate::job::{Job, PARALLEL_FILES, PARALLEL_LOADS};
-use crate::manifest::{Listed, sha256};
+use crate::manifest::{Listed, check_sum};
 use crate::reader::{ColumnNames, Reader};
 
 /// What the rows of one push take on the nodes, at most.
@@ -38,7 +38,30 @@ pub(crate) struct Source {
     pub(crate) rows: Option<u64>,
     sha256: Option<String>,
     /// The position of its table, unless several share it.
-    pub(crate) only: Option<usize>,
+    only: Option<usize>,
+    /// If it is no one file, but a sequence of an incremental snapshot.
+    replay: Option<Replay>,
+}
+
+/// A source that is ready to be read.
+pub(crate) enum Opened {
+    File(Reader, Option<usize>),
+    Replay(Replay),
+}
+
+impl Opened {
+    /// As [`Reader::read_tables`].
+    pub(crate) fn read_tables(
+        &self,
+        names: &ColumnNames,
+        shapes: &[(Widths, usize)],
+        take: impl FnMut(usize, Columns) -> Result<()>,
+    ) -> Result<()> {
+        match self {
+            Self::File(reader, only) => reader.read_tables(names, *only, shapes, take),
+            Self::Replay(replay) => replay.read_tables(shapes, take),
+        }
+    }
 }
 
 impl Source {
@@ -49,6 +72,7 @@ impl Source {
             rows: Some(file.rows),
             sha256: Some(file.sha256.clone()),
             only,
+            replay: None,
         }
     }
 
@@ -60,20 +84,31 @@ impl Source {
     }
 
     pub(crate) fn plain((name, bytes): (String, u64)) -> Self {
-        Self { name, bytes, rows: None, sha256: None, only: Some(0) }
+        Self { name, bytes, rows: None, sha256: None, only: Some(0), replay: None }
+    }
+
+    pub(crate) fn replayed(replay: Replay, rows: u64) -> Self {
+        let name = format!("the rows of shard {}", replay.sequence.shard);
+        let rows = Some(if replay.sequence.is_counts { 0 } else { rows });
+        Self { name, bytes: 0, rows, sha256: None, only: None, replay: Some(replay) }
+    }
+
+    pub(crate) async fn open(&self, folder: &Folder) -> Result<Opened> {
+        match &self.replay {
+            Some(replay) => Ok(Opened::Replay(replay.clone())),
+            None => Ok(Opened::File(open(folder, self).await?, self.only)),
+        }
     }
 }
 
 pub(crate) async fn open(folder: &Folder, Source { name, sha256: expected, .. }: &Source) -> Result<Reader> {
     let (mut file, is_listed) = (folder.read(name).await?, expected.is_some());
+    let (own_name, expected) = (name.clone(), expected.clone());
     let reading = move || {
-        let actual = is_listed.then(|| sha256(&file)).transpose()?;
-        file.rewind()?;
-        anyhow::Ok((actual, Reader::open(file)))
+        expected.map_or(Ok(()), |it| check_sum(&own_name, &mut file, &it))?;
+        Reader::open(file).with_context(|| format!("{own_name} is not a Parquet file"))
     };
-    let (actual, reader) = spawn_blocking(reading).await??;
-    ensure!(actual == *expected, "{name} is damaged: it does not match its checksum");
-    let reader = reader.with_context(|| format!("{name} is not a Parquet file"))?;
+    let reader = spawn_blocking(reading).await??;
     ensure!(
         is_listed || !reader.is_of_an_export(),
         "{name} is of an export that is unfinished, or whose manifest is not given; name a finished export's folder"
@@ -112,8 +147,7 @@ impl Targets {
     /// Hands over pushes of a few megabytes, each with its number of rows. Small tables share one.
     fn plan(
         &self,
-        reader: &Reader,
-        only: Option<usize>,
+        reader: &Opened,
         map: &WorkerMap,
         mut take: impl FnMut((PushPlan, u64)) -> Result<()>,
     ) -> Result<()> {
@@ -124,7 +158,7 @@ impl Targets {
         );
         let mut send = |plans, rows| PushPlan::join(plans).map_or(Ok(()), |plan| take((plan, rows)));
         let (mut plans, mut rows, mut bytes, mut last) = (Vec::new(), 0, 0, None);
-        reader.read_tables(&self.names, only, &shapes, |nth, chunk| {
+        reader.read_tables(&self.names, &shapes, |nth, chunk| {
             let Some(table) = &self.tables[nth].1 else { return Ok(()) };
             let own_bytes = chunk.ids.len() as u64 * table.spec.row_memory_bytes();
             if last.replace(nth) >= Some(nth) || bytes + own_bytes > max_bytes {
@@ -149,11 +183,10 @@ impl Targets {
         take: impl AsyncFn(LocalBoxStream<'static, (PushPlan, u64)>) -> Result<()>,
     ) -> Result<()> {
         let files = stream::iter(sources).map(async |source| {
-            let (reader, (sender, mut plans)) = (open(folder, source).await?, mpsc::channel(1));
-            let (targets, map, only) = (self.clone(), job.client.map(), source.only);
-            let reading = spawn_blocking(move || {
-                targets.plan(&reader, only, &map, |plan| Ok(sender.blocking_send(plan)?))
-            });
+            let (reader, (sender, mut plans)) = (source.open(folder).await?, mpsc::channel(1));
+            let (targets, map) = (self.clone(), job.client.map());
+            let reading =
+                spawn_blocking(move || targets.plan(&reader, &map, |plan| Ok(sender.blocking_send(plan)?)));
             let reading = async { reading.await?.with_context(|| format!("cannot read {}", source.name)) };
             try_join(reading, take(stream::poll_fn(move |cx| plans.poll_recv(cx)).boxed_local()))
                 .await

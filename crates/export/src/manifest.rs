@@ -1,7 +1,8 @@
 //! What makes a folder an export or a snapshot: a manifest for each part, with the tables' definitions and every file's checksum.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufReader, Read};
+use std::fs::File;
+use std::io::{BufReader, Read, Seek};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -26,6 +27,8 @@ const DRAFT_PREFIX: &str = "_draft-";
 pub(crate) const ROWS_PREFIX: &str = "rows-";
 /// Before that, in the names of the files of admission counts.
 pub(crate) const HIDDEN: char = '_';
+/// In the same names, though it may not be their last ending.
+pub(crate) const COUNTS_ENDING: &str = ".pushes";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest<T> {
@@ -53,6 +56,29 @@ pub(crate) struct Listed {
     pub(crate) rows: u64,
     pub(crate) bytes: u64,
     pub(crate) sha256: String,
+}
+
+impl Listed {
+    /// One that has these bytes, and names no table.
+    pub(crate) fn new(name: String, bytes: &[u8]) -> Result<Self> {
+        Ok(Self {
+            name,
+            table: None,
+            tables: None,
+            rows: 0,
+            bytes: bytes.len() as u64,
+            sha256: sha256(bytes)?,
+        })
+    }
+
+    pub(crate) fn has_counts(&self) -> bool {
+        self.name.contains(COUNTS_ENDING)
+    }
+}
+
+/// Whether some part writes a file of this name before its manifest.
+pub(crate) fn is_of_a_part(name: &str) -> bool {
+    name == CLAIM_NAME || count_in(DRAFT_PREFIX, name).or(count_in(ROWS_PREFIX, unhidden(name))).is_some()
 }
 
 /// A copying tool may put its own files beside one, such as `NAME.sha256`.
@@ -124,6 +150,12 @@ pub(crate) fn sha256(bytes: impl Read) -> Result<String> {
     Ok(format!("{:x}", hasher.finalize()))
 }
 
+/// Reads the whole file, and rewinds it.
+pub(crate) fn check_sum(name: &str, file: &mut File, expected: &str) -> Result<()> {
+    ensure!(sha256(&*file)? == expected, "{name} is damaged: it does not match its checksum");
+    Ok(file.rewind()?)
+}
+
 impl<T: Subject> Manifest<T> {
     pub(crate) fn new(source: String, about: T, part: Part, files: Vec<Listed>) -> Self {
         Self { format: about.format(), source, about, part, files, sha256: String::new() }
@@ -131,6 +163,11 @@ impl<T: Subject> Manifest<T> {
 
     pub(crate) fn names(&self) -> BTreeSet<&str> {
         self.files.iter().map(|file| &*file.name).collect()
+    }
+
+    /// Of all its files.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {

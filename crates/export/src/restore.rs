@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Purpose;
@@ -19,6 +19,7 @@ use crate::ledger::run_part;
 use crate::load::{Source, Targets};
 use crate::notes::Notes;
 use crate::reader::ColumnNames;
+use crate::series::open_chosen;
 use crate::snapshot::MAX_SEPARATE_TABLES;
 use crate::staging::{Filler, Staging};
 use crate::subject::Described;
@@ -32,6 +33,8 @@ const MANIFEST_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Restored {
     /// The JSON that the snapshot was given.
     pub metadata: String,
+    /// Of the snapshot, which may have been chosen from a series.
+    pub location: String,
     /// As they now are.
     pub tables: Vec<Table>,
     /// In all tables.
@@ -55,6 +58,8 @@ pub struct RestoreOptions {
     pub drop_first: bool,
     /// It goes before the name of each table and writer. The tables that the rows were taken from then stay as they are.
     pub prefix: String,
+    /// If the location holds a series, the newest snapshot is taken that is no later than this.
+    pub at: Option<SystemTime>,
 }
 
 impl RestoreOptions {
@@ -106,7 +111,8 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
     let before = job.client.map();
     options.check_origins(&before.tables).context(NOTHING_RESTORED)?;
-    let snapshot = &Finished::open(job.location, job.patience).await.context(NOTHING_RESTORED)?;
+    let snapshot =
+        &open_chosen(job, options.at, options.tables.as_deref()).await.context(NOTHING_RESTORED)?;
     let chosen = choose_tables(snapshot.whole_tables().collect(), options.tables.as_deref())
         .context(NOTHING_RESTORED)?;
     let objects =
@@ -143,6 +149,7 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));
     Ok(Restored {
         metadata: first.about.notes.metadata.clone(),
+        location: snapshot.folder.location.clone(),
         rows: tables.iter().map(rows).sum::<u64>().saturating_sub(staging.evicted.get()),
         tables,
         warnings,

@@ -2,18 +2,23 @@
 //!
 //! The files are [published](crate::publish) at the end, so a part is whole and of one run, or has no manifest.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use embedps_admin::DroppedTables;
 use embedps_client::abridge;
 use embedps_protocol::{Level, ShardId, SignedClaim};
-use embedps_table::{Cursor, Table};
+use embedps_table::{Cursor, Order, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::HumanBytes;
 
+use crate::chain::Increment;
 use crate::claim::Claim;
 use crate::columns::Schema;
 use crate::cut::{Ticket, cut};
-use crate::files::{Files, SHARD_HASHES};
+use crate::files::{Drafts, Files, SHARD_HASHES};
 use crate::folder::Folder;
+use crate::increment::Parent;
 use crate::job::{Job, PARALLEL_FILES, Part, progress_bar};
 use crate::leases::{Progress, hold};
 use crate::manifest::{CLAIM_NAME, Listed, MANIFEST_PREFIX, Manifest};
@@ -36,8 +41,22 @@ pub enum Moment {
 }
 
 /// Writes this part's shards, and says what it has done. `on_cut` is called once the folder has been checked, and later pushes can no
-/// longer get into the snapshot.
-pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> Result<String> {
+/// longer get into the snapshot. If that fails, nothing is written.
+pub async fn snapshot(
+    job: &Job<'_>,
+    moment: Moment,
+    on_cut: impl FnOnce(&Ticket) -> Result<()>,
+) -> Result<String> {
+    Ok(describe(job.location, job.part, &[write_part(job, moment, None, on_cut).await?]))
+}
+
+/// With a parent it writes only what has changed since that.
+pub(crate) async fn write_part(
+    job: &Job<'_>,
+    moment: Moment,
+    parent: Option<&Parent>,
+    on_cut: impl FnOnce(&Ticket) -> Result<()>,
+) -> Result<Manifest<Snapshot>> {
     let Job { location, part, .. } = job;
     ensure!(
         *part == Part::WHOLE || matches!(moment, Moment::Cut(_)),
@@ -57,7 +76,7 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
         Moment::Cut(ticket) => ticket,
     };
     ticket.check_cluster(&job.client.map())?;
-    on_cut();
+    on_cut(&ticket)?;
 
     let cuts = Vec::from_iter((0..).zip(&ticket.cuts).filter(|(nth, _)| part.takes(*nth)).map(|(_, it)| *it));
     let shards: Vec<Progress> =
@@ -66,24 +85,33 @@ pub async fn snapshot(job: &Job<'_>, moment: Moment, on_cut: impl FnOnce()) -> R
     let is_whole = *part == Part::WHOLE;
     let on_read = |nth: usize, to| shards[nth].1.set(if is_whole { to } else { Cursor::START });
     let writing = async {
-        let drafted = draft(job, &publisher, &ticket, &cuts, on_read).await;
+        let drafted = draft(job, &publisher, &ticket, &cuts, parent, on_read).await;
         let ours = publisher.publish(drafted, job.patience).await?;
         shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
         anyhow::Ok(ours)
     };
     let writing = async { if is_whole { writing.await.map(Ok) } else { Ok(writing.await) } };
-    let ours = hold(job, ticket.key, &shards, writing).await??;
-    let (rows, tables) = (
-        ours.files.iter().map(|file| file.rows).sum::<u64>(),
-        ours.about.tables.len() - ours.about.left_out.len(),
-    );
-    let gone = Vec::from_iter(ours.about.left_out.iter().map(|name| format!("{name:?}")));
-    let note = if gone.is_empty() {
-        String::new()
-    } else {
-        format!(" Left out, since dropped meanwhile: {}.", abridge(&gone))
+    hold(job, ticket.key, &shards, writing).await?
+}
+
+/// Says what these parts hold.
+pub(crate) fn describe(location: &str, part: Part, parts: &[Manifest<Snapshot>]) -> String {
+    let rows = |it: &Manifest<Snapshot>| match it.about.increment {
+        Some(_) => it.about.shared_rows.iter().sum::<u64>(),
+        None => it.files.iter().map(|file| file.rows).sum(),
     };
-    Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part}).{note}"))
+    let gone =
+        BTreeSet::from_iter(parts.iter().flat_map(|it| &it.about.left_out).map(|name| format!("{name:?}")));
+    let (rows, tables) = (parts.iter().map(rows).sum::<u64>(), parts[0].about.tables.len() - gone.len());
+    let mut said = format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part}).");
+    if let Some(Increment { parent, .. }) = &parts[0].about.increment {
+        let bytes = HumanBytes(parts.iter().map(Manifest::bytes).sum());
+        said += &format!(" It is incremental, with {bytes} of changes since {parent}.");
+    }
+    if !gone.is_empty() {
+        said += &format!(" Left out, since dropped meanwhile: {}.", abridge(&Vec::from_iter(gone)));
+    }
+    said
 }
 
 /// The names of the tables that were dropped before they had been read. It fails if the snapshot cannot do without one.
@@ -118,6 +146,7 @@ async fn draft(
     publisher: &Publisher<'_>,
     ticket: &Ticket,
     cuts: &[(ShardRange, SignedClaim)],
+    parent: Option<&Parent>,
     on_read: impl Fn(usize, Cursor),
 ) -> Result<Manifest<Snapshot>> {
     let all =
@@ -125,13 +154,14 @@ async fn draft(
     let writers = ticket.read_positions(job, cuts, &all).await?;
     let cut_origins = ticket.read_origins(job, cuts).await?;
     let is_past_level_1 = ticket.level > Level::FIRST;
-    let (is_shared, prefix) = (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES, publisher.rows_prefix());
+    let is_shared = parent.is_some() || (is_past_level_1 && all.len() > MAX_SEPARATE_TABLES);
+    let prefix = publisher.rows_prefix();
     let schema = Schema::of_rows(&all, true);
     let bar = progress_bar("Writing", (cuts.len() * all.len()) as u64 * SHARD_HASHES);
     let dropped = DroppedTables::default();
 
     let drafts = stream::iter(cuts).enumerate().map(async |(at, (range, cut))| {
-        let mut drafts = Vec::new();
+        let mut drafts = Drafts::default();
         for (first, tables) in all.chunks(if is_shared { all.len() } else { 1 }).enumerate() {
             let table = (!is_shared).then_some(&tables[0].name);
             let label = table.map_or("tables".into(), |name| format!("{first}-{}", file_name(name)));
@@ -144,11 +174,18 @@ async fn draft(
             let cursor = |(nth, hash): (usize, u32)| {
                 all.get(first + nth).map_or(Cursor::END, |it| Cursor { table: it.id, hash })
             };
-            let drafted =
-                files.draft(ShardId(range.shard), pages, |place| on_read(at, cursor(place))).await?;
-            drafts.extend(
-                drafted.into_iter().map(|(file, rows)| (Listed { table: table.cloned(), ..file }, rows)),
-            );
+            let on_read = |place| on_read(at, cursor(place));
+            if let Some(parent) = parent {
+                drafts = parent
+                    .draft(publisher, (range.shard, Order::new(job.client.map().seed)), pages, on_read)
+                    .await?;
+                bar.inc(all.len() as u64 * SHARD_HASHES);
+                continue;
+            }
+            for (file, counts) in files.draft(ShardId(range.shard), pages, on_read).await? {
+                counts.into_iter().for_each(|(nth, rows)| *drafts.rows.entry(nth).or_default() += rows);
+                drafts.files.push(Listed { table: table.cloned(), ..file });
+            }
         }
         if !ticket.has_all_tables {
             left_out(job, ticket, &all, &dropped).await?;
@@ -156,9 +193,14 @@ async fn draft(
         anyhow::Ok(drafts)
     });
     let (mut files, mut shared_rows) = (Vec::new(), vec![0; if is_shared { all.len() } else { 0 }]);
-    for (file, counts) in drafts.buffer_unordered(PARALLEL_FILES).try_concat().await? {
-        counts.into_iter().filter(|_| is_shared).for_each(|(nth, rows)| shared_rows[nth] += rows);
-        files.push(file);
+    let mut sequences = Vec::new();
+    for drafts in drafts.buffer_unordered(PARALLEL_FILES).try_collect::<Vec<_>>().await? {
+        drafts.rows.into_iter().filter(|_| is_shared).for_each(|(nth, rows)| shared_rows[nth] += rows);
+        files.extend(drafts.files);
+        sequences.extend(drafts.sequences);
+    }
+    if let Some(parent) = parent {
+        files.push(parent.draft_notice(publisher).await?);
     }
     let left_out = left_out(job, ticket, &all, &dropped).await?;
     files.retain(|file| file.table.as_ref().is_none_or(|name| !left_out.contains(name)));
@@ -185,6 +227,7 @@ async fn draft(
         shared_rows,
         beside,
         catalog: ticket.catalog.clone(),
+        increment: parent.map(|parent| parent.increment(sequences)),
     };
     Ok(Manifest::new(ticket.source()?, about, job.part, files))
 }

@@ -8,6 +8,7 @@ use embedps_table::{Rate, Table, TableId, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::chain::Increment;
 use crate::notes::Notes;
 use crate::positions::ShardPositions;
 
@@ -107,6 +108,9 @@ pub(crate) struct Snapshot {
     /// Format 1 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) catalog: Option<CatalogAtCut>,
+    /// If its files have only what has changed. All its rows then count as shared. Only format 5 has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) increment: Option<Increment>,
 }
 
 /// What the catalog had just before the shards were cut.
@@ -144,7 +148,7 @@ impl ShardRange {
 }
 
 impl Subject for Snapshot {
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const NOUN: &str = "snapshot";
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
     type Other = Described;
@@ -154,11 +158,10 @@ impl Subject for Snapshot {
 
     /// One that is taken at level 1 names no ranges, and has the format of release 0.3.0.
     fn format(&self) -> u32 {
-        if !self.left_out.is_empty() {
-            return Self::FORMAT;
-        }
-        if !self.cut_origins.is_empty() {
+        if self.increment.is_some() {
             Self::FORMAT
+        } else if !self.left_out.is_empty() || !self.cut_origins.is_empty() {
+            4
         } else if self.level() > Level::FIRST {
             1 + u32::from(self.level().0)
         } else {

@@ -520,8 +520,8 @@ impl Client {
         block_on(py, self.client.get()?.forget_writer(name, seconds(timeout)))?.map_err(exception)
     }
 
-    fn cut(&self, contents: Contents, timeout: f64) -> PyResult<Transfer> {
-        Transfer::cut(self.client.get()?.clone(), self.home.config(), contents, seconds(timeout))
+    fn cut(&self, contents: Contents, meant: Vec<(String, u64)>, timeout: f64) -> PyResult<Transfer> {
+        Transfer::cut(self.client.get()?.clone(), self.home.config(), (contents, meant), seconds(timeout))
     }
 
     fn snapshot(&self, location: String, part: &str, of: SnapshotOf, timeout: f64) -> PyResult<Transfer> {
@@ -534,17 +534,16 @@ impl Client {
         location: String,
         part: &str,
         choice: Choice,
-        drop_first: bool,
-        prefix: String,
+        options: (bool, String, Option<std::time::SystemTime>),
         timeout: f64,
     ) -> PyResult<Transfer> {
         let source = (location, part.parse().map_err(PyValueError::new_err)?);
-        let (tables, objects, origins) = choice;
+        let ((tables, objects, origins), (drop_first, prefix, at)) = (choice, options);
         let origins = origins.into_iter().map(|(name, origin)| (name, TableId(origin))).collect();
         Transfer::restore(
             self.home.config(),
             source,
-            embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix },
+            embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix, at },
             seconds(timeout),
         )
     }

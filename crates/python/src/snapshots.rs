@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use embedps_admin::{Admin, Purpose};
 use embedps_client::{Client, Config, Error, Limits};
 use embedps_export::{Cloned, Job, Moment, Notes, Part, RestoreOptions, Restored, Target, Ticket};
@@ -33,7 +33,8 @@ pub(crate) type Choice = (Option<Vec<String>>, BTreeMap<String, bool>, Vec<(Stri
 #[derive(FromPyObject)]
 pub(crate) enum SnapshotOf {
     Ticket(String),
-    Now(Contents),
+    /// With names, and the origins of the tables that they are to stand for.
+    Now(Contents, Vec<(String, u64)>),
 }
 
 enum Done {
@@ -53,14 +54,15 @@ impl Transfer {
     pub(crate) fn cut(
         client: Client,
         config: Config,
-        contents: Contents,
+        (contents, meant): (Contents, Vec<(String, u64)>),
         patience: Duration,
     ) -> PyResult<Self> {
         let (names, metadata, dense) = contents;
         Self::spawn(async move |_| {
             let job =
                 Job { client: &client, admin: &admin(&config)?, location: "", part: Part::WHOLE, patience };
-            embedps_export::cut(&job, names.as_deref(), Notes { metadata, dense }).await.map(Done::Cut)
+            let ticket = embedps_export::cut(&job, names.as_deref(), Notes { metadata, dense }).await?;
+            check_origins(&ticket, &meant).map(|()| Done::Cut(ticket))
         })
     }
 
@@ -71,15 +73,20 @@ impl Transfer {
         of: SnapshotOf,
         patience: Duration,
     ) -> PyResult<Self> {
-        let moment = match of {
-            SnapshotOf::Ticket(text) => {
-                Moment::Cut(text.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?)
+        let (moment, meant) = match of {
+            SnapshotOf::Ticket(text) => (
+                Moment::Cut(text.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?),
+                Vec::new(),
+            ),
+            SnapshotOf::Now((names, metadata, dense), meant) => {
+                (Moment::Now(names, Notes { metadata, dense }), meant)
             }
-            SnapshotOf::Now((names, metadata, dense)) => Moment::Now(names, Notes { metadata, dense }),
         };
         Self::spawn(async move |progress| {
             let job = Job { client: &client, admin: &admin(&config)?, location: &location, part, patience };
-            embedps_export::snapshot(&job, moment, || _ = progress.is_cut.set(())).await?;
+            let on_cut =
+                |ticket: &Ticket| check_origins(ticket, &meant).map(|()| _ = progress.is_cut.set(()));
+            embedps_export::snapshot(&job, moment, on_cut).await?;
             Ok(Done::Written)
         })
     }
@@ -105,7 +112,13 @@ impl Transfer {
     ) -> PyResult<Self> {
         Self::load(config, Purpose::Clone, patience, async move |job| {
             let Cloned { table, rows, warnings } = embedps_export::clone_table(job, &source, target).await?;
-            Ok(Restored { metadata: "null".into(), tables: vec![table], rows, warnings })
+            Ok(Restored {
+                metadata: "null".into(),
+                location: String::new(),
+                tables: vec![table],
+                rows,
+                warnings,
+            })
         })
     }
 
@@ -182,10 +195,10 @@ impl Transfer {
         self.0.get().map(|progress| progress.cancelled.notify_one())
     }
 
-    /// Waits for a cut's ticket, and the origins of its tables by name.
-    fn ticket(&self, py: Python) -> PyResult<(String, BTreeMap<String, u64>)> {
+    /// Waits for a cut's ticket.
+    fn ticket(&self, py: Python) -> PyResult<String> {
         let Done::Cut(ticket) = self.outcome(py)? else { return Err(PyValueError::new_err("it is no cut")) };
-        Ok((ticket.to_string(), ticket.origins.iter().map(|(name, it)| (name.clone(), it.0)).collect()))
+        Ok(ticket.to_string())
     }
 
     /// Waits for a restore's metadata, tables and warnings.
@@ -194,6 +207,17 @@ impl Transfer {
             return Err(PyValueError::new_err("it is no restore"));
         };
         Ok((it.metadata.clone(), it.tables.iter().cloned().map(Table).collect(), it.warnings.clone()))
+    }
+}
+
+/// A cut goes by names, which another client may have given to other tables by then.
+fn check_origins(ticket: &Ticket, meant: &[(String, u64)]) -> Result<()> {
+    let origins = BTreeMap::from_iter(ticket.origins.iter().map(|(name, origin)| (name, origin.0)));
+    match meant.iter().find(|(name, origin)| origins.get(name).is_some_and(|it| it != origin)) {
+        Some((name, _)) => {
+            bail!("nothing was saved, since another table has got the name '{name}' meanwhile; try again")
+        }
+        None => Ok(()),
     }
 }
 

@@ -23,12 +23,13 @@ pub(crate) const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Its key is not the cluster's seed itself, which picks shards: the IDs of one shard would then share
 /// their leading bits, and crowd into a few segments.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Order {
+pub struct Order {
     key: u64,
 }
 
 impl Order {
-    pub(crate) fn new(seed: u64) -> Self {
+    /// In the cluster with this seed.
+    pub fn new(seed: u64) -> Self {
         Self { key: mix(seed.wrapping_add(STEP)) }
     }
 
@@ -44,7 +45,7 @@ impl Order {
 
     /// The part of the hash that a cursor holds.
     #[inline]
-    pub(crate) fn cursor_hash(self, id: u64) -> u32 {
+    pub fn cursor_hash(self, id: u64) -> u32 {
         (self.hash(id) >> 32) as u32
     }
 }

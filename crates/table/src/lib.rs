@@ -63,7 +63,7 @@ pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use doubt::Doubt;
 pub use edit::TableEdit;
 pub use expiry::{Grace, Reprieve, Sweep};
-pub use hash::{mix, name_hash, unmix};
+pub use hash::{Order, mix, name_hash, unmix};
 pub use init::initial_row;
 pub use manifest::Manifest;
 pub use occupancy::Occupancy;

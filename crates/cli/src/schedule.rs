@@ -1,0 +1,102 @@
+//! `snapshot --keep`, `--every` and `--incremental`: the rounds of a series, and the metrics by which a missed one is noticed.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime};
+
+use embedps_export::{Job, Notes, Schedule, Series, Taken};
+use embedps_protocol::Address;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::output::{Outcome, tell};
+use crate::service::serve_metrics;
+
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default)]
+struct Metrics(Arc<Mutex<Readings>>);
+
+#[derive(Clone, Copy, Default)]
+struct Readings {
+    /// Of the newest complete snapshot.
+    time: Option<SystemTime>,
+    bytes: u64,
+    failures: u64,
+}
+
+/// With a period it ends only if the first snapshot fails, which is the sign of a mistake. Any part but 0 leaves that judgement, the
+/// pace and the metrics to that one.
+pub(crate) async fn run(
+    job: &Job<'_>,
+    (tables, notes): (Option<Vec<String>>, Notes),
+    schedule: &Schedule,
+    http: Option<Address>,
+) -> Outcome<String> {
+    let series = Series::open(job, tables, schedule).map_err(|error| format!("{error:#}"))?;
+    let (metrics, leads) = (Metrics::default(), job.part.is_first());
+    let (shown, period) = (metrics.clone(), schedule.period.filter(|_| leads));
+    if http.is_some() {
+        metrics.lock().time = series.last_time().await.unwrap_or(None);
+        serve_metrics(http, move || shown.text(period)).await?;
+    }
+    let take = async || {
+        let (began, taken) =
+            (Instant::now(), series.take(&notes, |it| tell(&format!("WARNING: {it}"))).await);
+        metrics.note(taken.as_ref().ok());
+        (began, taken.is_ok(), taken.and_then(|it| it.said).map_err(|error| format!("{error:#}")))
+    };
+    let (mut began, mut is_written, mut result) = take().await;
+    if schedule.period.is_none() || (leads && !is_written) {
+        return Ok(result?);
+    }
+    loop {
+        let pause = period.map(|period| if is_written { period } else { period.min(LONGEST_RETRY_PAUSE) });
+        tell(&result.unwrap_or_else(|error| format!("WARNING: this round has failed: {error}")));
+        tokio::time::sleep(pause.unwrap_or_default().saturating_sub(began.elapsed())).await;
+        (began, is_written, result) = take().await;
+    }
+}
+
+impl Metrics {
+    fn lock(&self) -> MutexGuard<'_, Readings> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    fn note(&self, taken: Option<&Taken>) {
+        let mut readings = self.lock();
+        readings.failures += u64::from(taken.is_none_or(|it| it.said.is_err()));
+        if let Some(Taken { time, bytes, .. }) = taken {
+            (readings.time, readings.bytes) = (Some(*time), *bytes);
+        }
+    }
+
+    /// The age is worked out now, so it grows even if a round is stuck.
+    fn text(&self, period: Option<Duration>) -> String {
+        let (Readings { time, bytes, failures }, mut registry) =
+            (*self.lock(), Registry::with_prefix("embedps_backup"));
+        if let Some(period) = period {
+            let age_s = time.map_or(f64::INFINITY, |it| it.elapsed().unwrap_or_default().as_secs_f64());
+            for (name, help, value) in [
+                ("age_seconds", "Since the cut of the newest complete snapshot", age_s),
+                ("period_seconds", "How often a snapshot is to be taken", period.as_secs_f64()),
+                ("bytes", "Of the files of rows that the last snapshot wrote", bytes as f64),
+            ] {
+                let gauge = Gauge::<f64, AtomicU64>::default();
+                gauge.set(value);
+                registry.register(name, help, gauge);
+            }
+            let counter = Counter::<u64>::default();
+            counter.inc_by(failures);
+            registry.register(
+                "failures",
+                "Rounds that wrote no snapshot, or could not delete old ones",
+                counter,
+            );
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a String accepts everything");
+        text
+    }
+}

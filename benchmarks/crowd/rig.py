@@ -32,8 +32,9 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from figures import Run, Sample
 from servers import UNCAPPED, Server, host_of, prepare_machine, resident_bytes, shell
@@ -47,14 +48,15 @@ SCRAPE_PERIOD_S = 5
 MAX_REAL_LOAD = 0.9
 PR_SET_THP_DISABLE = 41
 STEADY_SCENARIOS = ("steady", "burst", "lockstep")
+SCENARIOS = (*STEADY_SCENARIOS, "dip", "slow", "cut", "pause", "kill")
 SERVE = "serve --join {seeds} --threads 1 --memory-limit 3200MiB --log-limit {log_limit}"
 
 
-def options_parser(description: str) -> argparse.ArgumentParser:
+def options_parser(description: str, scenarios: Sequence[str] = SCENARIOS) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("program", type=os.path.abspath, help="the embedps command of the workers")
-    add("scenario", choices=[*STEADY_SCENARIOS, "dip", "slow", "cut", "pause", "kill"])
+    add("scenario", choices=scenarios)
     add("--servers-program", type=os.path.abspath, help="that of the servers, if it is another")
     add("--load", type=float, default=0.8, help="offered, as a share of the capacity")
     add("--capacity", type=float, default=60_000, help="rows a second for each server")
@@ -102,6 +104,7 @@ class Rig:
     def __init__(self, options: argparse.Namespace, folder: Path, cleanup: contextlib.ExitStack) -> None:
         self.options, self.folder, self.cleanup = options, folder, cleanup
         self.steps_per_s: float = options.capacity / ROWS_PER_SERVER_AND_STEP
+        self.size = SERVERS
         self.servers: list[Server] = []
         self.seeds = ",".join(f"{host_of(number)}:7400" for number in range(SERVERS))
         self.peak_gb = self.real_load = 0.0
@@ -114,15 +117,16 @@ class Rig:
         options, program = self.options, self.options.servers_program or self.options.program
         prepare_machine(self.folder, options.link_mbit_s)
         serve = SERVE.format(seeds=self.seeds, log_limit=options.log_limit)
-        for number in range(SERVERS):
-            server = Server(number, self.folder, [program, *serve.split(), f"--zone=z{number}"], self.env)
+        for number in range(self.size):
+            line = [program, *serve.split(), f"--zone=z{number % SERVERS}"]
+            server = Server(number, self.folder, line, self.env)
             self.cleanup.callback(server.close)
             self.servers.append(server)
 
     def form(self) -> None:
         options, program = self.options, self.options.servers_program or self.options.program
         for line in (
-            f"init --nodes {SERVERS} --shards {options.shards}",
+            f"init --nodes {self.size} --shards {options.shards}",
             f"bench preload --rows {options.rows}",
         ):
             done = subprocess.run(
@@ -142,9 +146,10 @@ class Rig:
             "lockstep": (f"{primed} --workload lockstep", 0, 0.0),
         }.get(options.scenario, (f"{primed} --underway", SETTLING_S, period_s / 2 + 1e-3))
         warmup_ms = 1e3 * (settling_s + skipped_s)
+        ids = ids_to_draw(options.rows, self.size * ROWS_PER_SERVER_AND_STEP)
         line = (
             f"bench --address {self.seeds} --rows {options.rows} --workers {options.workers} --json "
-            f"--drop-overdue --ids-per-step {ids_to_draw(options.rows, SERVERS * ROWS_PER_SERVER_AND_STEP)} "
+            f"--drop-overdue --ids-per-step {ids} "
             f"--period {1e3 * period_s:.0f}ms --warmup {warmup_ms:.0f}ms --seconds {options.seconds} "
             f"{start}"
         )
@@ -162,6 +167,10 @@ class Rig:
             said += text or sys.exit(f"VOID: the workers did not start: {said[-2000:]}")
         threading.Thread(target=workers.stderr.read, daemon=True).start()
         return workers, time.monotonic() + settling_s
+
+    def act(self, second: int) -> None:
+        if second in (self.options.after, self.options.after + self.options.lasts):
+            self.set_fault(second == self.options.after)
 
     def set_fault(self, is_on: bool) -> None:
         victim = self.servers[-1]
@@ -193,8 +202,7 @@ class Rig:
                 threading.Thread(target=server.scrape, daemon=True).start()
             time.sleep(max(0, opens + second - time.monotonic()))
             samples.append([server.sample() for server in self.servers])
-            if second in (options.after, options.after + options.lasts):
-                self.set_fault(second == options.after)
+            self.act(second)
             pids = [it.process.pid for it in self.servers if it.process.poll() is None] + [workers.pid]
             held_bytes = sum(map(resident_bytes, pids)) + shutil.disk_usage(self.folder).used
             self.peak_gb = max(self.peak_gb, held_bytes / 1e9)
@@ -219,6 +227,9 @@ class Rig:
         if not report.get("speed"):
             sys.exit(f"FAIL: a promise is broken, or unchecked: {str(report)[:2000]}")
         return Run(report, samples, self.steps_per_s, self.options.shards)
+
+
+AnyRig = TypeVar("AnyRig", bound=Rig)
 
 
 def tell(run: Run, options: argparse.Namespace) -> range:
@@ -249,10 +260,8 @@ def tell(run: Run, options: argparse.Namespace) -> range:
     return list(phases.values())[-1]
 
 
-def main() -> None:
-    options = options_parser(__doc__).parse_args()
-    if options.scenario not in STEADY_SCENARIOS and options.after + options.lasts >= options.seconds:
-        sys.exit("the fault would outlast the run; raise --seconds")
+def run_alone(kind: type[AnyRig], options: argparse.Namespace) -> tuple[AnyRig, Run]:
+    """Starts this program again in namespaces of its own, and runs the rig there."""
     if "RIG_INSIDE" not in os.environ:
         line = ["unshare", "--net", "--mount", sys.executable, *sys.argv]
         os.execvpe("unshare", line, os.environ | {"RIG_INSIDE": "1"})
@@ -264,13 +273,23 @@ def main() -> None:
         if options.out:
             skipped = shutil.ignore_patterns("node*", "core*")
             cleanup.callback(shutil.copytree, folder, options.out, ignore=skipped, dirs_exist_ok=True)
-        rig = Rig(options, folder, cleanup)
-        run = rig.run()
-    misses = run.misses(options.load, tell(run, options), may_elect=options.scenario != "steady")
+        rig = kind(options, folder, cleanup)
+        return rig, rig.run()
+
+
+def conclude(rig: Rig, misses: list[str]) -> None:
     verdict = "VOID" if rig.real_load > MAX_REAL_LOAD else "FAIL" if misses else "PASS"
     machine = f"real cores {rig.real_load:.0%} busy, {rig.peak_gb:.1f} GB"
     print(f"{verdict}: {'; '.join(misses) or 'it holds'} ({machine})")
     sys.exit(verdict != "PASS")
+
+
+def main() -> None:
+    options = options_parser(__doc__).parse_args()
+    if options.scenario not in STEADY_SCENARIOS and options.after + options.lasts >= options.seconds:
+        sys.exit("the fault would outlast the run; raise --seconds")
+    rig, run = run_alone(Rig, options)
+    conclude(rig, run.misses(options.load, tell(run, options), may_elect=options.scenario != "steady"))
 
 
 if __name__ == "__main__":

@@ -36,11 +36,17 @@ pub(crate) struct Strain {
     /// When some replica last could not answer pulls.
     stale_at: Time,
     wants_no_pulls: bool,
+    /// Since the last announcement: the sum of its readings, each times the seconds that it stands for, and those seconds.
+    busy_percent_s: f64,
+    announced_for_s: f64,
 }
 
 impl Strain {
     pub(crate) fn tick(&mut self, now: Time, reading: Reading) {
-        let weight = (now - std::mem::replace(&mut self.at, now)).div_duration_f64(MEAN_SPAN).min(0.5);
+        let span = (now - std::mem::replace(&mut self.at, now)).min(MEAN_SPAN / 2);
+        let weight = span.div_duration_f64(MEAN_SPAN);
+        self.busy_percent_s += f64::from(reading.busy_percent) * span.as_secs_f64();
+        self.announced_for_s += span.as_secs_f64();
         self.busy_percent += (f64::from(reading.busy_percent) - self.busy_percent) * weight;
         self.backlog = self.backlog.mul_f64(1.0 - weight) + reading.wait.mul_f64(weight);
         let bar = if self.wants_no_pulls { RELAXED_PERCENT } else { STRAINED_PERCENT };
@@ -48,6 +54,11 @@ impl Strain {
         if !reading.is_serving {
             self.stale_at = now;
         }
+    }
+
+    /// Since the last call. The catalog divides it by the rows of that same time, which is five seconds in a large cluster.
+    pub(crate) fn take_mean_busy_percent(&mut self) -> u8 {
+        (std::mem::take(&mut self.busy_percent_s) / std::mem::take(&mut self.announced_for_s)).round() as u8
     }
 
     pub(crate) fn backlog(&self) -> Duration {

@@ -244,6 +244,7 @@ impl Node {
             Vec::from_iter(counts.map(|(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32)))
         };
         let (loads, pushes) = (per_s(|(pulled, pushed)| pulled + pushed), per_s(|(_, pushed)| pushed));
+        let busy_percent = cx.delays.strain.take_mean_busy_percent();
         discovery
             .catalog_leader
             .take_if(|(_, heard)| cx.now - *heard > period * 2 && !self.gathering.awaits_answer());
@@ -280,7 +281,15 @@ impl Node {
         let grace = cx.grace(map);
         let table_bytes = self.larger_tables();
         let contents = self.contents(&table_bytes);
-        let said = Announcement { groups, loads, pushes, table_bytes, contents, ..self.condition(grace) };
+        let said = Announcement {
+            groups,
+            loads,
+            pushes,
+            busy_percent,
+            table_bytes,
+            contents,
+            ..self.condition(grace)
+        };
         for node in &recipients {
             let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
             self.cx.send(node, Note::Announce(Box::new(said)));

@@ -22,6 +22,10 @@ const BUSY_PERCENT: f64 = 80.0;
 /// That wait is so many times what the calmer nodes have, within these bounds. A node cannot time the pulls that lie in its sockets.
 pub(super) const BACKLOG_RATIO: f64 = 3.0;
 const BUSY_WAITS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(75)];
+/// A node is *catching up* while its backlog is below the mean of this longer span, by such a part of it and by [`BEHIND`].
+/// At that pace it is gone in about half a minute.
+const TREND_SPAN: Duration = Duration::from_secs(12);
+const CATCHING_UP_SHARE: f64 = 0.2;
 /// After a node has returned and has all its rows, its set needs about this long to work its backlog off.
 const SETTLING: Duration = Duration::from_secs(60);
 
@@ -33,6 +37,7 @@ pub(super) struct Record {
     work: f64,
     base_work: f64,
     pub(super) backlog_s: f64,
+    earlier_backlog_s: f64,
     /// Pulled from and pushed to its shards, on any node.
     pub(super) rows_per_s: f64,
     /// The most of those while it was behind, for as long as any node still is. That is all that it could carry.
@@ -66,6 +71,20 @@ impl Record {
 
     pub(super) fn is_behind(&self) -> bool {
         self.is_far_behind() || (self.is_busy() && self.backlog_s >= self.busy_wait_s)
+    }
+
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.earlier_backlog_s - self.backlog_s
+            > BEHIND.as_secs_f64().max(CATCHING_UP_SHARE * self.earlier_backlog_s)
+    }
+
+    /// The time in which a node catches up counts neither for it nor against it.
+    pub(super) fn telling_part_of(&self, span: Duration) -> Duration {
+        if self.is_behind() && self.is_catching_up() { Duration::ZERO } else { span }
+    }
+
+    pub(super) fn stays_behind(&self) -> bool {
+        self.is_behind() && !self.is_catching_up()
     }
 
     /// Of all that it could do.
@@ -105,6 +124,20 @@ impl Reading<'_> {
     pub(super) fn busy_with(&self, pushed: f64) -> f64 {
         self.record.cost() * self.factor_with(pushed)
     }
+
+    /// Whether it is behind with the leads of the other, which has time to spare. Costs would hide that the other is quick again,
+    /// since much of a node's work does not shrink with its leads.
+    pub(super) fn misses(&self, other: &Self) -> bool {
+        self.record.stays_behind()
+            && self.leads_more_than(other)
+            && other.said.relief.has_leads_by_cost()
+            && !(other.record.is_behind() || other.record.is_busy())
+    }
+
+    /// Whether one lead that passed to the other would even their counts out.
+    pub(super) fn leads_more_than(&self, other: &Self) -> bool {
+        self.planned.len() >= other.planned.len() + 2
+    }
 }
 
 /// Of the nodes that are up, by number.
@@ -137,7 +170,7 @@ impl<'a> Readings<'a> {
         let nodes = Vec::from_iter(nodes.filter(|(node, _)| map.nodes.contains_key(node)));
         let numbers = BTreeMap::from_iter(nodes.iter().map(|(node, _)| *node).zip(0..));
         let shards = sum_up(map, &nodes);
-        let weight = 1.0 - (-span.div_duration_f64(MEAN_SPAN)).exp();
+        let weight = weight_of(span, MEAN_SPAN);
         pushed.extend(shards.iter().skip(pushed.len()).map(|it| it.pushed));
         pushed.iter_mut().zip(&shards).for_each(|(mean, it)| *mean += (it.pushed - *mean) * weight);
         let mut unsettled = BTreeSet::new();
@@ -204,6 +237,16 @@ impl<'a> Readings<'a> {
         self.pushed[shard.0 as usize]
     }
 
+    /// As [`Reading::factor_with`] the shard's lead, but once the shard keeps pace with the node's others. It may lag them by a third
+    /// for minutes, until the workers' windows are full.
+    pub(super) fn factor_at_full_pace(&self, node: usize, shard: ShardId) -> f64 {
+        let (it, pushed) = (&self.nodes[node], self.pushed(shard));
+        let usual = median(
+            it.said.sizes.iter().filter_map(|(it, _)| self.pushed.get(it.0 as usize)).copied().collect(),
+        );
+        it.factor_with(pushed + (usual - pushed).max(0.0) * (LED_WORK + HELD_WORK) / LED_WORK)
+    }
+
     /// Of the busiest among the node and those of its partners that keep up. That one would be the first to fall behind.
     pub(super) fn usage_around(&self, node: usize) -> f64 {
         let partners = self.nodes[node].partners.iter().map(|other| &self.nodes[*other].record);
@@ -267,6 +310,8 @@ fn read<'a>(
     ] {
         *mean += (latest - *mean) * weight;
     }
+    record.earlier_backlog_s +=
+        (said.backlog.as_secs_f64() - record.earlier_backlog_s) * weight_of(span, TREND_SPAN);
     if rows == 0.0 && record.rows_per_s < 1.0 {
         record.rows_per_s = 0.0;
     }
@@ -280,6 +325,11 @@ fn read<'a>(
     let partners = held().flat_map(|it| &it.holders).copied().filter(|it| *it != number).collect();
     let (planned, planned_work, is_settled) = (Vec::new(), 0.0, true);
     Reading { address, said, record: *record, partners, planned, planned_work, is_settled }
+}
+
+/// Of the latest sample in a moving mean.
+fn weight_of(span: Duration, mean_span: Duration) -> f64 {
+    1.0 - (-span.div_duration_f64(mean_span)).exp()
 }
 
 fn is_moving(placement: &Placement) -> bool {

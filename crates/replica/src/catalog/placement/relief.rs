@@ -1,12 +1,14 @@
 //! Takes work from a node that cannot keep up while others have time to spare, so that it does not set everybody's pace.
 //!
 //! The rule is to compare the rows that nodes get done with the time that this takes them, and to move work only for a clear
-//! gain that has lasted. Leads go first, since they need no copy: a strained node passes them to partners that would still be
-//! less busy. A node that stays *behind* has shown all that it can carry, whatever holds it back. Its share of the replicas is
-//! then cut, in one step, to that part of what the usual node could carry. So equal machines move nothing, however overloaded.
+//! gain that has lasted. Leads go first, since they need no copy: a strained node passes them to partners that would still have
+//! time to spare, or that are far quicker. A node that stays *behind* has shown all that it can carry, whatever holds it back. Its
+//! share of the replicas is then cut, in one step, to that part of what the usual node could carry. So equal machines move nothing,
+//! however overloaded. Nor does a node that is catching up by itself.
 //!
-//! Work comes back far later than it went, and twice as late after each relapse. Nothing is concluded about a replica set while a
-//! member is away, or for a while after its return. The node itself keeps its [`Relief`], which thus outlasts the catalog's leader.
+//! Work comes back far later than it went, unless its heir is now behind, and twice as late after each relapse. Nothing is concluded
+//! about a replica set while a member is away, or for a while after its return. The node itself keeps its [`Relief`], which thus
+//! outlasts the catalog's leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,15 +22,18 @@ use super::readings::{BACKLOG_RATIO, History, Readings, Record, median};
 const STRAINED_PERCENT: f64 = 80.0;
 /// A node that has been so strained passes leads on until it is less busy than this.
 const BUSY_PERCENT: f64 = 70.0;
+/// A node that is less busy than this is worth a try for a leader whose workers wait. It gets more done in its time as it fills up.
+const UNSATURATED_PERCENT: f64 = 85.0;
 /// An heir must be left no busier than this part of what the leader is. An election moves every worker.
 const HEIR_SHARE: f64 = 0.85;
 /// This will do once the node has been found slow, or where the move evens the leads out.
 const CLOSE_HEIR_SHARE: f64 = 0.95;
+/// A node with a backlog seems up to a third dearer than its equals, since waiting workers cost it time. So an heir that would have
+/// no time to spare either must be left no busier than this part of what the leader is.
+const FAR_HEIR_SHARE: f64 = 0.7;
 /// Some work does not shrink with the rest, so a node without leads seems dearer than it is. It gets them back unless it seems this
 /// many times as dear as a partner.
 const RETURN_RATIO: f64 = 1.25;
-/// The same while a partner is behind, when a trial is worth more.
-const TRIAL_RATIO: f64 = 1.5;
 /// Equal nodes carry more than this part of each other's load.
 const EQUAL_SHARE: f64 = 0.8;
 /// A node that is left a little too much holds everybody up, and one that is left too little costs hardly anything.
@@ -43,8 +48,11 @@ const LEAD_PATIENCE: Duration = Duration::from_secs(15);
 /// It outlasts a dip, and leaves time for the copy within a minute.
 const SHARE_PATIENCE: Duration = Duration::from_secs(33);
 const LEAD_HOLD: Duration = Duration::from_secs(60);
+const TRIAL_HOLD: Duration = Duration::from_secs(8);
 const SHARE_HOLD: Duration = Duration::from_secs(600);
 const MAX_DOUBLINGS: u32 = 6;
+/// One relapse is forgiven after so long without a call for a change. Over weeks, every machine has some.
+const FORGIVENESS: Duration = Duration::from_secs(3600);
 /// Every node is busy or idle now and then, as with a checkpoint. Such a moment undoes so many times its length.
 const SETBACK: u32 = 3;
 
@@ -72,6 +80,17 @@ struct Case {
     proven_cost: f64,
 }
 
+/// A lead that could pass to a partner.
+#[derive(Clone, Copy)]
+struct Handover {
+    shard: ShardId,
+    heir: usize,
+    /// What the heir would then be.
+    busy_percent: f64,
+    /// It does not if the heir leads the shard already.
+    needs_election: bool,
+}
+
 /// For how long the samples have called for less work, and for more.
 #[derive(Clone, Copy, Default)]
 struct Damper {
@@ -79,6 +98,7 @@ struct Damper {
     more: Duration,
     /// How often work has come back.
     returns: u32,
+    quiet: Duration,
 }
 
 impl Damper {
@@ -86,6 +106,10 @@ impl Damper {
         let weigh =
             |time: Duration, is_so| if is_so { time + span } else { time.saturating_sub(span * SETBACK) };
         (self.less, self.more) = (weigh(self.less, less), weigh(self.more, more));
+        self.quiet = weigh(self.quiet, !less && !more);
+        if self.quiet >= FORGIVENESS {
+            (self.returns, self.quiet) = (self.returns.saturating_sub(1), Duration::ZERO);
+        }
     }
 
     /// Says whether it is time to give work back, and counts that.
@@ -139,58 +163,68 @@ impl Balancer {
     fn judge_leads(&mut self, readings: &mut Readings, node: usize, case: &mut Case, span: Duration) -> bool {
         let it = &readings.nodes[node];
         let is_spared = it.said.relief.has_leads_by_cost();
-        // An election moves every worker. So there is no hurry unless workers wait, or the group has voted the node out already.
-        let is_urgent =
-            it.record.is_behind() || it.planned.iter().any(|shard| !it.said.leading.contains(shard));
-        let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(2 * span);
         let is_found_slow = is_spared && !case.leads.less.is_zero();
         let bar = if is_found_slow { BUSY_PERCENT } else { STRAINED_PERCENT };
-        let best = self.best_heir(readings, node, is_found_slow).filter(|_| it.busy_with(0.0) >= bar);
-        let partners = || it.partners.iter().map(|other| &readings.nodes[*other].record);
-        let ratio = if partners().any(Record::is_behind) { TRIAL_RATIO } else { RETURN_RATIO };
-        let could_lead = it.record.cost() * readings.even_factor < BUSY_PERCENT
-            || partners().all(|other| it.record.cost() <= other.cost() * ratio);
-        case.leads.count(span, best.is_some(), is_spared && best.is_none() && could_lead);
+        let partners = || it.partners.iter().map(|other| &readings.nodes[*other]);
+        let is_strained = it.busy_with(0.0) >= bar && !partners().any(|other| it.misses(other));
+        let best = self.best_handover(readings, node, is_found_slow).filter(|_| is_strained);
+        // An election moves every worker. So there is no hurry unless workers wait, or the group has voted the node out already.
+        let is_urgent = it.record.is_behind() || best.is_some_and(|to| !to.needs_election);
+        let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(2 * span);
+        let is_missed = partners().any(|heir| heir.misses(it));
+        let could_lead = is_missed
+            || it.record.cost() * readings.even_factor < BUSY_PERCENT
+            || partners().all(|other| it.record.cost() <= other.record.cost() * RETURN_RATIO);
+        case.leads.count(
+            it.record.telling_part_of(span),
+            best.is_some(),
+            is_spared && best.is_none() && could_lead,
+        );
         case.leads.less = case.leads.less.min(LEAD_PATIENCE + 3 * span);
         match best.filter(|_| case.leads.less >= patience) {
             // Until the node says that it has its relief, the planner would even its leads out again.
-            Some((shard, heir)) if is_spared => {
+            Some(Handover { shard, heir, .. }) if is_spared => {
                 (case.proven_cost, case.share.less) = (it.record.cost(), Duration::ZERO);
                 self.advice.heirs.insert(shard, readings.nodes[heir].address.clone());
                 readings.pass_lead(shard, node, heir);
                 true
             }
             Some(_) => true,
-            None => is_spared && !case.leads.returns_after(LEAD_HOLD),
+            None => is_spared && !case.leads.returns_after(if is_missed { TRIAL_HOLD } else { LEAD_HOLD }),
         }
     }
 
-    /// A shard that the node is to lead, and the partner that should have it. One that leads it already spares an election.
-    fn best_heir(&self, readings: &Readings, node: usize, is_found_slow: bool) -> Option<(ShardId, usize)> {
-        let most = |heir: usize| {
-            let evens_out = readings.nodes[heir].planned.len() + 2 <= readings.nodes[node].planned.len();
-            readings.nodes[node].busy_with(0.0)
-                * if is_found_slow || evens_out { CLOSE_HEIR_SHARE } else { HEIR_SHARE }
-        };
-        let moves = readings.nodes[node].planned.iter().flat_map(|shard| {
-            readings.holders(*shard).iter().filter(|heir| **heir != node).map(|heir| (*shard, *heir))
-        });
-        let busy = |&(shard, heir): &(ShardId, usize)| {
+    /// Among the shards that the node is to lead, if any of their leads should pass on.
+    fn best_handover(&self, readings: &Readings, node: usize, is_found_slow: bool) -> Option<Handover> {
+        let leader = &readings.nodes[node];
+        // The heir of one try would only pass the lead on to the third member.
+        let may_try = leader.record.is_far_behind()
+            && leader.partners.iter().all(|it| !readings.nodes[*it].said.relief.has_leads_by_cost());
+        let weigh = |shard: ShardId, heir: usize| {
             let it = &readings.nodes[heir];
             let case = self.cases.get(it.address).filter(|_| it.said.relief.has_leads_by_cost());
-            it.record.cost().max(case.map_or(0.0, |it| it.proven_cost))
-                * it.factor_with(readings.pushed(shard))
+            let cost = it.record.cost().max(case.map_or(0.0, |it| it.proven_cost));
+            let busy_percent = cost * it.factor_with(readings.pushed(shard));
+            let share = busy_percent / leader.busy_with(0.0);
+            let (evens_out, is_far_quicker) = (leader.leads_more_than(it), share <= FAR_HEIR_SHARE);
+            let gains = share <= if is_found_slow || evens_out { CLOSE_HEIR_SHARE } else { HEIR_SHARE };
+            let has_time = cost * readings.factor_at_full_pace(heir, shard) < STRAINED_PERCENT
+                || (may_try && 100.0 * it.record.usage() < UNSATURATED_PERCENT);
+            let needs_election = !it.said.leading.contains(&shard);
+            // Under overload the node with the longest line wastes the most, and would pass the lead round and round.
+            let can_take = !needs_election || !it.record.is_far_behind();
+            (gains && can_take && (has_time || is_far_quicker || evens_out)).then_some(Handover {
+                shard,
+                heir,
+                busy_percent,
+                needs_election,
+            })
         };
-        let needs_election =
-            |&(shard, heir): &(ShardId, usize)| !readings.nodes[heir].said.leading.contains(&shard);
-        // Under overload the node with the longest line wastes the most, and would pass the lead round and round.
-        let can_take =
-            |it: &(ShardId, usize)| !needs_election(it) || !readings.nodes[it.1].record.is_far_behind();
-        let helps =
-            |it: &(ShardId, usize)| readings.pushed(it.0) >= 1.0 && busy(it) <= most(it.1) && can_take(it);
-        moves
-            .filter(helps)
-            .min_by(|a, b| needs_election(a).cmp(&needs_election(b)).then(busy(a).total_cmp(&busy(b))))
+        let shards = leader.planned.iter().filter(|shard| readings.pushed(**shard) >= 1.0);
+        let heirs = |shard| readings.holders(shard).iter().filter(|heir| **heir != node);
+        shards.flat_map(|shard| heirs(*shard).filter_map(|heir| weigh(*shard, *heir))).min_by(|a, b| {
+            a.needs_election.cmp(&b.needs_election).then(a.busy_percent.total_cmp(&b.busy_percent))
+        })
     }
 }
 
@@ -250,7 +284,9 @@ fn judge_share(
         && it.rows_per_s >= LEAST_SHARE * usual.rows_per_s
         && carried < EQUAL_SHARE.min(share);
     let speed = it.rows_per_s / readings.usage_around(node) / usual.speed;
-    damper.count(span, is_slow, share < 1.0 && (speed * EQUAL_SHARE >= share || speed >= SLACK));
+    // A backlog also shrinks because it holds the workers back.
+    let telling_span = if it.rows_per_s >= usual.rows_per_s { it.telling_part_of(span) } else { span };
+    damper.count(telling_span, is_slow, share < 1.0 && (speed * EQUAL_SHARE >= share || speed >= SLACK));
     if damper.less >= SHARE_PATIENCE.max(3 * span) {
         (damper.less, damper.more) = Default::default();
         let (busy, usual_busy) = (it.busy_share(), usual.rows_per_s / usual.speed);

@@ -33,15 +33,18 @@ impl Bench {
         for _ in 0..Duration::from_secs(seconds).div_duration_f64(self.period) as usize {
             let said = self.announcements(&percent);
             self.busy = said.values().map(|it| it.busy_percent).collect();
-            for (node, relief) in self.balancer.sample(&self.cluster.map, said.iter(), self.period) {
-                self.cluster.reliefs.insert(node.clone(), relief);
-                changes += 1;
-            }
-            self.cluster.advice = self.balancer.advice();
-            self.cluster.finish_moves();
-            self.cluster.plan();
+            changes += self.judge(&said);
         }
         changes
+    }
+
+    fn judge(&mut self, said: &BTreeMap<Address, Announcement>) -> usize {
+        let changes = self.balancer.sample(&self.cluster.map, said.iter(), self.period);
+        self.cluster.reliefs.extend(changes.iter().map(|(node, relief)| ((*node).clone(), *relief)));
+        self.cluster.advice = self.balancer.advice();
+        self.cluster.finish_moves();
+        self.cluster.plan();
+        changes.len()
     }
 
     fn announcements(&mut self, percent: impl Fn(usize) -> f64) -> BTreeMap<Address, Announcement> {
@@ -191,4 +194,72 @@ fn a_slow_sets_shards_go_only_to_sets_that_have_the_time_and_the_memory() {
     bench.work(120, |node| [60.0, 50.0, 20.0, 22.0, 25.0][node / 3]);
     let held = bench.cluster.replicas();
     assert!(held[0] < 3 && held[3] <= 3 && held[6] == 3 && held[9] == 4, "{held:?}");
+}
+
+/// What one node of a set with three shards says, as real machines have under 3,000 workers.
+#[derive(Clone, Copy)]
+struct Seen {
+    busy_percent: u8,
+    backlog_s: f64,
+    pulled: u32,
+}
+
+const fn seen(busy_percent: u8, backlog_s: f64, pulled: u32) -> Seen {
+    Seen { busy_percent, backlog_s, pulled }
+}
+
+impl Bench {
+    /// `pushed` has the pace of the shard that each node led at first. Returns the nodes' leads afterwards.
+    fn replay(&mut self, seconds: u32, pushed: [u32; 3], nodes: impl Fn(f64) -> [Seen; 3]) -> Vec<usize> {
+        let first_map = Cluster::new(&[""; 3], 3, 3).map;
+        let pace = |shard: ShardId| {
+            pushed[(0..3).position(|it| address(it) == first_map.shards[shard.0 as usize].target[0]).unwrap()]
+        };
+        for sample in 0..2 * seconds {
+            let mut said = self.announcements(|_| 1.0);
+            for (said, seen) in said.values_mut().zip(nodes(f64::from(sample) / 2.0)) {
+                (said.busy_percent, said.backlog) =
+                    (seen.busy_percent, Duration::from_secs_f64(seen.backlog_s));
+                said.pushes.iter_mut().for_each(|(shard, rows)| *rows = pace(*shard));
+                for (shard, rows) in &mut said.loads {
+                    *rows = seen.pulled / 3 + if said.leading.contains(shard) { pace(*shard) } else { 0 };
+                }
+            }
+            self.judge(&said);
+        }
+        self.cluster.leads()
+    }
+}
+
+#[test]
+fn the_leads_of_a_saturated_set_stay_though_the_node_with_the_backlog_gets_less_done() {
+    for partners_percent in [86, 95] {
+        let [behind, partner] = [seen(100, 20.0, 0), seen(partners_percent, 0.05, 210)];
+        let mut bench = Bench::new(3, 3);
+        assert_eq!(bench.replay(300, [110, 130, 130], |_| [behind, partner, partner]), [1, 1, 1]);
+        assert!(bench.cluster.reliefs.values().all(|it| !it.has_leads_by_cost()));
+    }
+    let [behind, partner] = [seen(100, 20.0, 0), seen(95, 0.05, 210)];
+    assert_eq!(Bench::new(3, 3).replay(300, [95, 142, 144], |_| [behind, partner, partner]), [1, 1, 1]);
+}
+
+#[test]
+fn a_node_that_works_its_backlog_off_keeps_its_lead_and_one_that_cannot_does_not() {
+    let leads = |falls_by: f64| {
+        let (mut bench, partner) = (Bench::new(3, 3), seen(55, 0.02, 150));
+        bench.replay(30, [100; 3], |_| [seen(100, 10.0, 100); 3]);
+        bench.replay(20, [100; 3], |second| [seen(100, 10.0 - falls_by * second, 0), partner, partner])[0]
+    };
+    assert_eq!([leads(0.5), leads(0.0)], [1, 0]);
+}
+
+#[test]
+fn a_lead_returns_within_seconds_if_its_heir_falls_behind_unless_the_first_node_is_still_full() {
+    let leads = |first_percent| {
+        let mut bench = Bench::new(3, 3);
+        let slowed = [seen(100, 2.0, 0), seen(60, 0.02, 150), seen(55, 0.02, 150)];
+        assert_eq!(bench.replay(10, [100; 3], |_| slowed), [0, 1, 2]);
+        bench.replay(20, [85; 3], |_| [seen(first_percent, 0.0, 100), seen(80, 0.02, 150), seen(100, 8.0, 0)])
+    };
+    assert_eq!([leads(75), leads(85)], [[1, 1, 1], [0, 1, 2]]);
 }

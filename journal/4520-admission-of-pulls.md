@@ -82,7 +82,7 @@ Not measured: a few dozen workers against 0.4.0, and real machines. 600 workers 
 
 ## A story that fails
 
-[This story](patches/4520-pulls-leave-a-stopped-nodes-line.patch) stops a node while pulls wait in line behind a narrow link, and expects none to fail. With seed 0, two of shard 0's do, at a timeout of 5 s.
+This story, which [4700](4700-finish-steps-before-beginning-new-ones.md) has since made pass, stops a node while pulls wait in line behind a narrow link, and expects none to fail. With seed 0, two of shard 0's do, at a timeout of 5 s.
 With the simulator's usual timeouts of 0.5 to 2 s it was 41. We have not found the cause. Our guess is a pull that goes to the stopped node afterwards, gets no notice, and finds the crowd's retry budget spent.
 
 ## Unread bytes do not count as the node's memory

@@ -370,3 +370,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4860: The last known wrong answers of the cluster](4860-refusals-for-the-last-wrong-answers.md)
 - [4861: A Helm chart whose manifests name no number of pods](4861-a-chart-without-a-number-of-pods.md)
 - [4740: The targets of the full shape, on 256 machines](4740-the-full-shape-on-256-machines.md)
+- [4700: An overloaded set finishes steps before it begins new ones](4700-finish-steps-before-beginning-new-ones.md)

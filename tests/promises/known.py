@@ -9,7 +9,6 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
-    ("In a crowd, a push outwaits its timeout at a hung leader", [17], ["crowd-no-majority"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

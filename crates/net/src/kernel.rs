@@ -38,6 +38,11 @@ impl SendQueue {
         self.set(libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, bytes as libc::c_int);
     }
 
+    /// Has the kernel confirm what arrives next together with the reply to it. After a pause it confirms each packet by itself.
+    pub(crate) fn expect_dialogue(self) {
+        self.set(libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0 as libc::c_int);
+    }
+
     /// Has the kernel drop what is left when the connection is closed, instead of trying on.
     pub fn discard_at_close(self) {
         self.set(libc::SOL_SOCKET, libc::SO_LINGER, libc::linger { l_onoff: 1, l_linger: 0 });

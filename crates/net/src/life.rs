@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::PROBE_AFTER;
 use crate::{Error, Outbox};
@@ -57,18 +57,21 @@ impl Arrivals {
 
 /// Sends pulses for as long as it is awaited, but none behind other messages.
 pub async fn keep_pulsing(outbox: &Outbox) -> Infallible {
-    pulse_every(PULSE_PERIOD, outbox).await
-}
-
-/// For a connection on which nobody waits. It sends just enough pulses that neither kernel ever probes it.
-pub async fn keep_alive(outbox: &Outbox) -> Infallible {
-    pulse_every(PROBE_AFTER / 4 * 3, outbox).await
-}
-
-async fn pulse_every(period: Duration, outbox: &Outbox) -> Infallible {
     loop {
-        sleep(period).await;
+        sleep(PULSE_PERIOD).await;
         outbox.pulse();
+    }
+}
+
+/// For a connection on which nobody waits. It fills the gaps between answers with just enough pulses that neither kernel ever probes it.
+pub async fn keep_alive(outbox: &Outbox) -> Infallible {
+    let (period, mut quiet_since) = (PROBE_AFTER / 4 * 3, Instant::now());
+    loop {
+        sleep_until(quiet_since + period).await;
+        quiet_since = outbox.written_at().filter(|at| *at > quiet_since).unwrap_or_else(|| {
+            outbox.pulse();
+            Instant::now()
+        });
     }
 }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use embedps_protocol::codec::{self, Encoded, Message};
 use embedps_protocol::spare::give_back;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::chunk::Chunk;
 use crate::{PULSE_BYTES, Scattered};
@@ -34,6 +35,7 @@ struct State {
     /// How many chunks the writer has taken and not yet written.
     taken_chunks: usize,
     closed: bool,
+    written_at: Option<Instant>,
 }
 
 /// The end of a message, and the room that the message takes.
@@ -181,8 +183,13 @@ impl Outbox {
     pub(crate) fn written(&self, bytes: usize, chunks_left: usize) {
         let mut state = self.state();
         (state.bytes, state.taken_chunks) = (state.bytes.saturating_sub(bytes), chunks_left);
+        state.written_at = Some(Instant::now());
         drop(state);
         self.0.drained.notify_waiters();
+    }
+
+    pub(crate) fn written_at(&self) -> Option<Instant> {
+        self.state().written_at
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -1,6 +1,7 @@
 //! Writes messages from the buffers they lie in, as many to a system call as are waiting.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use embedps_protocol::codec::{self, Message};
 use embedps_protocol::spare::give_back;
@@ -9,10 +10,12 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use crate::chunk::Chunk;
 use crate::striped::Striped;
 use crate::traffic::{Meter, TURN_BYTES};
-use crate::{Error, Outbox, outbox};
+use crate::{Error, Outbox, SendQueue, outbox};
 
 /// As many as the kernel takes.
 const MAX_SLICES: usize = 1024;
+/// The least for which the kernel takes a connection to have been idle.
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// The sending direction of a connection. After an error it is of no further use.
 pub struct Writer {
@@ -53,6 +56,9 @@ impl Writer {
                 give_back(&mut self.batch);
                 self.stream.flush().await?;
                 outbox.filled().await;
+                if outbox.written_at().is_none_or(|at| at.elapsed() >= PAUSE) {
+                    self.send_queue().into_iter().for_each(SendQueue::expect_dialogue);
+                }
             }
             outbox.take_into(&mut self.batch);
             if self.batch.is_empty() {

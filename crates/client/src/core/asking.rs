@@ -1,4 +1,9 @@
 //! One request to a group's leader, sent again until its caller has an answer.
+//!
+//! When a job starts, thousands of these wait at one leader. So a crowd only asks a follower to speak up if the leader changes,
+//! and searches or sends a copy no sooner than a leader could have answered them all.
+
+use std::time::Duration;
 
 use embedps_protocol::{Op, ShardId, Time};
 
@@ -11,7 +16,7 @@ pub(super) struct Asking {
     pub shard: ShardId,
     pub started: Time,
     pub attempt: Attempt,
-    /// The node, its connection, and when the request counts as lost.
+    /// The node, its connection, and when the request was sent.
     sent: Option<(Way, u32, Time)>,
     failures: u32,
     backoff: Backoff,
@@ -31,22 +36,31 @@ impl Asking {
             return until;
         }
         let connection = cx.nodes.connection(way.first_stop());
-        self.sent.take_if(|(old, connection, lost_at)| {
+        let patience = cx.crowd.call_late(&cx.limits);
+        self.sent.take_if(|(old, connection, sent_at)| {
             old.leader.node != way.leader.node
                 || old.relay.is_some() != way.relay.is_some()
                 || *connection != cx.nodes.connection(old.first_stop())
-                || (*lost_at <= cx.now && cx.may_retry(Retry::Resend))
+                || (cx.now - *sent_at >= patience.max(cx.limits.resend) && cx.may_retry(Retry::Resend))
         });
         if self.sent.is_none() {
             let op = op(cx);
             self.attempt = self.attempt.wrapping_add(1);
             cx.send_to_leader(&way, topic, self.attempt, op);
-            // When a job starts, thousands of these are late at once.
-            let patience = cx.limits.resend.max(cx.crowd.period(&cx.limits));
-            self.sent = Some((way, connection, cx.now + patience));
+            self.sent = Some((way, connection, cx.now));
         }
-        let late_at = self.started + cx.crowd.push_late(&cx.limits);
-        if cx.now < late_at { late_at } else { cx.search_leader(self.shard, self.started) }
+        let (enquire_at, late_at) = (self.started + cx.crowd.period(&cx.limits), self.started + patience);
+        if cx.now >= late_at {
+            return cx.search_leader(self.shard, self.started);
+        }
+        if !cx.crowd.is_large(&cx.limits) {
+            return late_at;
+        }
+        if cx.now < enquire_at {
+            return enquire_at.min(late_at);
+        }
+        cx.ask_heirs(self.shard, Duration::MAX);
+        late_at
     }
 
     pub(super) fn declined(&mut self, cx: &mut Context, attempt: Attempt) {

@@ -37,6 +37,8 @@ pub(super) struct Context {
     pub crowd: Crowd,
     /// Makes clients differ in a choice that each keeps to.
     pub salt: u64,
+    /// See [`super::Core::note_older_node`].
+    pub has_met_older_node: bool,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -58,6 +60,7 @@ impl Context {
             budget: Budget::default(),
             crowd: Crowd::default(),
             salt: embedps_table::mix(seed),
+            has_met_older_node: false,
             last_serial: 0,
             next_wake_all: now,
         }

@@ -47,6 +47,16 @@ impl Crowd {
         self.period(limits) * PERIODS_PER_TURN
     }
 
+    /// How long a push is left alone. A crowd's turns differ widely, and a question for each push would make them longer still.
+    pub(super) fn longest_turn(&self, limits: &Limits) -> Duration {
+        self.turn(limits) * if self.is_large(limits) { 2 } else { 1 }
+    }
+
+    /// How long a request without rows is left alone.
+    pub(super) fn call_late(&self, limits: &Limits) -> Duration {
+        if self.is_large(limits) { self.turn(limits) / 2 } else { limits.push_late }
+    }
+
     /// What is left to each client of an allowance that a few may all use.
     pub(super) fn share(&self, limits: &Limits) -> f64 {
         limits.push_late.div_duration_f64(self.push_late(limits))

@@ -27,6 +27,10 @@ impl Lag {
         tables.iter().filter_map(|table| self.by_table.get(table)).filter(|it| it.len() >= pushes).collect()
     }
 
+    pub(super) fn has(&self, table: TableId) -> bool {
+        self.by_table.contains_key(&table)
+    }
+
     pub(super) fn add(&mut self, call: CallId, tables: &[TableId]) {
         tables.iter().for_each(|table| _ = self.by_table.entry(*table).or_default().insert(call));
         self.tables.insert(call, tables.to_vec());

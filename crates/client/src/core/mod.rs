@@ -167,7 +167,10 @@ impl Core {
         let call = self.begin(now);
         let tables = if plan.is_probe { &[] } else { &*plan.tables };
         match self.check(tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
-            Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, now + timeout),
+            Ok(()) if skip == Skip::Nothing && self.pushes.line_ahead(&self.cx, plan).is_some() => {
+                self.pulls.hold(now, call, plan, timeout)
+            }
+            Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, (now, timeout)),
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
         }
         call
@@ -192,6 +195,12 @@ impl Core {
         let call = self.begin(now);
         self.check(&plan.tables)?;
         Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip, is_late)?))
+    }
+
+    /// A call has outwaited this timeout. Each leader that has kept a push waiting for as long without a word must show that it runs.
+    pub(crate) fn doubt_leaders(&mut self, now: Time, timeout: Duration) {
+        self.cx.now = now;
+        self.pushes.doubt_leaders(&mut self.cx, timeout);
     }
 
     /// Whether a push waits in a line in which, among so many clients, its turn may well be yet to come.
@@ -380,6 +389,11 @@ impl Core {
         Some(landing)
     }
 
+    /// A node of release 0.4.0 has been met. Those do not tell of a new leader by themselves.
+    pub(crate) fn note_older_node(&mut self) {
+        self.cx.has_met_older_node = true;
+    }
+
     /// Takes in that a connection broke or could not be made, which saves waiting for its requests to time out.
     pub fn handle_disconnect(&mut self, now: Time, node: &Address, reason: &str) {
         self.cx.now = now;
@@ -402,7 +416,11 @@ impl Core {
     pub fn poll(&mut self, now: Time) -> impl Iterator<Item = Output> + '_ {
         let cx = &mut self.cx;
         cx.now = now;
-        while let Some(task) = cx.timers.pop_due(now) {
+        // What the tasks do can end a hold, and a pull that starts can have tasks.
+        while let Some(task) = cx.timers.pop_due(now).or_else(|| {
+            self.pulls.release(cx, |cx, plan| self.pushes.line_ahead(cx, plan));
+            cx.timers.pop_due(now)
+        }) {
             let next = match task {
                 Task::All => {
                     cx.wake_all();

@@ -37,7 +37,7 @@ pub(super) struct Overdue {
 impl Overdue {
     pub(super) fn new(cx: &Context, failures: u32) -> Self {
         let pause = cx.limits.resend * (1 << failures.min(MAX_DOUBLINGS)) / 2;
-        let (ask_at, queue_time) = (cx.now + pause.max(cx.crowd.turn(&cx.limits)), Duration::ZERO);
+        let (ask_at, queue_time) = (cx.now + pause.max(cx.crowd.longest_turn(&cx.limits)), Duration::ZERO);
         Self { since: cx.now, pause, ask_at, asked: None, read_by: None, queue_time, is_lost: false }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! In a crowd, a saturated node declines a hedge unless another is worse off, and the next comes only once the wait has tripled.
 //!
-//! A part that a node has [queued] is left alone for as long as that node has said.
+//! A part that a node has [queued] is left alone for as long as that node has said. A whole call may be [held] before it begins.
 //!
 //! Once all replicas have declined, a part [backs off](super::backoff). It then asks for one key as a *trial*, and sends the rest only
 //! to a node that has served that.
@@ -14,6 +14,7 @@
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
+mod held;
 mod queued;
 mod reroute;
 
@@ -51,6 +52,7 @@ const UNVERIFIED: &str = "it has changed its leader too often since this client'
 #[derive(Default)]
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
+    held: BTreeMap<CallId, held::Held>,
     parts: BTreeMap<u64, Part>,
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
@@ -139,8 +141,9 @@ impl Pulls {
         call: CallId,
         plan: &PullPlan,
         skip: Skip,
-        deadline: Time,
+        (called, timeout): (Time, Duration),
     ) {
+        let deadline = called + timeout;
         let tables_version =
             if plan.is_probe { plan.tables[0].version } else { cx.map.tables_version(&plan.tables) };
         self.least_patience = cx.crowd.idle_patience(cx.now - self.last_answer, &cx.limits);
@@ -173,7 +176,7 @@ impl Pulls {
                 rotation,
                 started: cx.now,
                 deadline,
-                renewed_timeout: plan.waits_in_line.then(|| deadline - cx.now),
+                renewed_timeout: plan.waits_in_line.then_some(timeout),
                 copies: Vec::new(),
                 first_asked: None,
                 attempts: 0,
@@ -311,7 +314,10 @@ impl Pulls {
                     for copy in &part.copies[..=at] {
                         cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
                     }
-                    self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
+                    // A node says soon that it has a line. If the wait there counted, a node that has stopped would be found out late.
+                    if !part.is_told {
+                        self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
+                    }
                 }
                 if !part.is_told {
                     self.notice_time = Duration::ZERO;
@@ -374,13 +380,15 @@ impl Pulls {
 
     pub(super) fn cancel(&mut self, cx: &mut Context, call: CallId) {
         cx.timers.remove(Task::Call(call));
+        self.held.remove(&call);
         let serials = self.calls.remove(&call).map_or(Vec::new(), |call| call.serials);
         serials.into_iter().for_each(|serial| self.abandon(cx, serial));
     }
 
     pub(super) fn close(&mut self, cx: &mut Context) {
         self.parts.clear();
-        let calls = std::mem::take(&mut self.calls).into_keys();
+        let calls =
+            std::mem::take(&mut self.calls).into_keys().chain(std::mem::take(&mut self.held).into_keys());
         cx.outputs.extend(calls.map(|call| Output::Pulled(call, Err(Error::Closed))));
     }
 

@@ -4,6 +4,7 @@ mod reroute;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
@@ -14,7 +15,7 @@ use super::window::{Ended, Part, Window};
 use super::writer::Writer;
 use super::{CallId, Output, Skip};
 use crate::plan::Payload;
-use crate::{Error, Outage, Outcome, PushPlan, PushReport};
+use crate::{Error, Outage, Outcome, PullPlan, PushPlan, PushReport};
 
 #[derive(Default)]
 pub(super) struct Pushes {
@@ -194,6 +195,23 @@ impl Pushes {
         result: &Result<Answer, Decline>,
     ) {
         self.windows.get_mut(&shard).into_iter().for_each(|window| window.handle_probe(cx, probe, result));
+    }
+
+    /// A shard in whose line the gradients for the pull's tables wait, with its leader, if the pull should wait for them.
+    /// Nothing waits while any shard is in trouble, so the pull finds that out in time.
+    pub(super) fn line_ahead(&self, cx: &Context, plan: &PullPlan) -> Option<(ShardId, Address)> {
+        let may_wait = plan.waits_in_line
+            && !plan.is_lookup
+            && cx.crowd.is_large(&cx.limits)
+            && plan.tables.iter().any(|table| self.lag.has(table.id));
+        let mut windows = self.windows.iter();
+        let line =
+            may_wait.then(|| windows.find_map(|(shard, it)| Some((*shard, it.long_line(cx)?.clone()))))?;
+        line.filter(|_| !self.windows.values().any(Window::is_troubled))
+    }
+
+    pub(super) fn doubt_leaders(&self, cx: &mut Context, timeout: Duration) {
+        self.windows.values().for_each(|window| window.doubt_leader(cx, timeout));
     }
 
     pub(super) fn awaits_turn(&self, cx: &Context) -> bool {

@@ -107,6 +107,7 @@ pub(super) struct Window {
     /// What has been done about that wait.
     has_probed: bool,
     enquiries: u32,
+    lacks_leader: bool,
     /// For how long the last part to be answered was the oldest.
     last_wait: Duration,
     /// The last part to be answered took too long to afford an entry node.
@@ -193,6 +194,7 @@ impl Window {
             waiting_since: Time::default(),
             has_probed: false,
             enquiries: 0,
+            lacks_leader: false,
             last_wait: Duration::ZERO,
             is_slow: false,
             busy_since: None,
@@ -274,8 +276,31 @@ impl Window {
 
     /// See [`super::Core::awaits_turn`].
     pub(super) fn awaits_turn(&self, cx: &Context) -> bool {
-        (self.flight_in_reach(cx).is_some() || self.busy_since.is_some())
+        let patience = cx.crowd.period(&cx.limits).max(cx.limits.outage);
+        let runs = |flight: &Flight| !cx.nodes.is_silent(cx.now, flight.way.first_stop(), patience);
+        (self.flight_in_reach(cx).is_some_and(runs) || self.busy_since.is_some())
             && cx.now - self.waiting_since < cx.crowd.turn(&cx.limits) * MAX_AWAITED_TURNS
+    }
+
+    /// See [`super::Core::doubt_leaders`].
+    pub(super) fn doubt_leader(&self, cx: &mut Context, timeout: Duration) {
+        if let Some(node) = self.flight.as_ref().map(|flight| flight.way.first_stop())
+            && cx.now - cx.nodes.heard_at(node).max(self.waiting_since) >= timeout
+            && !cx.nodes.is_doubted(node)
+        {
+            cx.probe(node, self.shard);
+        }
+    }
+
+    /// The node at which its oldest part waits for its turn, if that part or the last has waited beyond the target.
+    pub(super) fn long_line(&self, cx: &Context) -> Option<&Address> {
+        let is_long = self.last_wait.max(cx.now - self.waiting_since) >= cx.limits.push_target;
+        Some(self.flight.as_ref().filter(|_| is_long && self.awaits_turn(cx))?.way.first_stop())
+    }
+
+    /// Whether it has parts that a node has declined, or for which no leader is known.
+    pub(super) fn is_troubled(&self) -> bool {
+        !self.parts.is_empty() && (self.failures > 0 || self.lacks_leader)
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
@@ -301,7 +326,9 @@ impl Window {
 
     pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
-        let Some(way) = cx.way_to_leader(self.shard) else {
+        let way = cx.way_to_leader(self.shard);
+        self.lacks_leader = way.is_none();
+        let Some(way) = way else {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };
         if let Some(flight) = &self.flight {
@@ -330,14 +357,16 @@ impl Window {
     /// Has a follower speak up once an election could be over. Returns when to ask next, if at all.
     ///
     /// After a part that waited as long, another such wait suggests no election, and a question that stands is enough. Otherwise a
-    /// crowd asks once more after a period, since the news may not come: nodes of release 0.4.0 send none.
+    /// crowd asks nodes of release 0.4.0 once more after a period, since those send no news.
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
         let is_usual = self.last_wait >= election;
         let ask_at = self.waiting_since
             + match self.enquiries {
                 0 => election,
-                1 if !is_usual && cx.crowd.is_large(&cx.limits) => period.max(2 * election),
+                1 if !is_usual && cx.has_met_older_node && cx.crowd.is_large(&cx.limits) => {
+                    period.max(2 * election)
+                }
                 _ => return None,
             };
         if cx.now < ask_at {
@@ -354,7 +383,7 @@ impl Window {
         let flight = self.flight.as_mut().expect("`send` has made one");
         let (node, is_relayed) = (flight.way.first_stop(), flight.way.relay.is_some());
         let next = flight.overdue.drive(cx, node, self.shard);
-        let turn = if is_relayed { Duration::ZERO } else { cx.crowd.turn(&cx.limits) };
+        let turn = if is_relayed { Duration::ZERO } else { cx.crowd.longest_turn(&cx.limits) };
         let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits).max(turn);
         if cx.now < late_at {
             return next.min(late_at);

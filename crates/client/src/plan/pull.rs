@@ -19,16 +19,16 @@ pub struct Keys<'a> {
 }
 
 /// A pull from one or more tables, ready to send.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PullPlan {
     pub(crate) tables: Arc<[Table]>,
     /// Each shard's keys, and the size that its answer must have.
     pub(crate) parts: Vec<(ShardId, Bytes, usize)>,
     layout: Layout,
-    is_lookup: bool,
+    pub(crate) is_lookup: bool,
     /// It is sent even if the client knows that its table is gone.
     pub(crate) is_probe: bool,
-    /// Its timeout does not end it while it waits in the line of a node that serves its shard.
+    /// Its timeout does not end it while it waits in the line of a node that serves its shard. It may also wait for its client's pushes.
     pub waits_in_line: bool,
 }
 

@@ -126,6 +126,9 @@ impl State {
     }
 
     pub(super) fn hear_levels(&mut self, offer: LevelOffer) {
+        if offer.speaks.newest < Level::THIRD {
+            self.core.note_older_node();
+        }
         if offer.active >= self.level_offer.active {
             self.level_offer = offer;
         }

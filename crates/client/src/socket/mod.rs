@@ -458,6 +458,9 @@ impl Client {
         let mut stranded_since = None;
         let admit_if_open = |state: &mut State, now, is_late: bool| {
             let is_stranded = stranded_since.is_some_and(|since| now - since >= timeout);
+            if is_late {
+                state.core.doubt_leaders(now, timeout);
+            }
             // A crowd's turns take longer than a timeout. If each worker gave up and pulled on, little would be saved.
             let is_late =
                 is_late && (skip_when_late != Skip::Nothing || is_stranded || !state.core.awaits_turn(now));

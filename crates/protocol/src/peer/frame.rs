@@ -103,6 +103,9 @@ pub struct Delay {
     /// Whether a crowd should pull from the other members of its shards.
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub wants_no_pulls: bool,
+    /// For how long a crowd's offers wait in its lines, if those move and it has no time to spare. Otherwise 0.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub line_ms: u32,
 }
 
 /// What every frame says about the link that it crosses.

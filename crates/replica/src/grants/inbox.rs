@@ -388,6 +388,10 @@ impl<A: Copy, R> Inbox<A, R> {
         self.requests.oldest().into_iter().chain(self.offers.oldest()).min()
     }
 
+    pub(crate) fn oldest_offer(&self) -> Option<Time> {
+        self.offers.oldest()
+    }
+
     /// The offers and requests that still wait.
     pub(crate) fn close(mut self) -> (Vec<A>, Vec<R>) {
         let askers = self.offers.iter_mut().filter(|it| !it.is_doubted).map(|it| it.offer.asker).collect();

@@ -1,5 +1,7 @@
 //! Hands requests to the [leader](crate::leader), appends the entries that it makes of them, and sends its answers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{
@@ -101,6 +103,19 @@ impl Replica {
     /// See [`Leader::commitments`].
     pub(crate) fn commitments(&self) -> Option<Commitments> {
         self.leader.as_ref()?.commitments()
+    }
+
+    /// For how long its oldest offer has waited.
+    pub(crate) fn line(&self, cx: &Context) -> Option<Duration> {
+        Some(cx.now - self.leader.as_ref()?.oldest_offer()?)
+    }
+
+    /// The longest line that another of its voters has lately named.
+    pub(crate) fn partners_line(&self, cx: &Context) -> Duration {
+        let view = self.view(cx);
+        let lines =
+            view.other_voters().filter_map(|it| cx.delays.line_of(cx.now, &it.node, cx.election_timeout()));
+        lines.max().unwrap_or_default()
     }
 
     /// Grants the session's offer, or else the next, if there is room for it.

@@ -280,7 +280,8 @@ impl Replica {
 
     /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.
     pub(crate) fn hold_up(&self, cx: &Context) -> Option<&'static str> {
-        let is_late = self.oldest_unanswered().is_some_and(|since| cx.now - since >= cx.limits.push_patience);
+        let is_late =
+            |since: Option<Time>| since.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if self.machine.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
             _ if !self.engine.is_in_group() => return None,
@@ -295,10 +296,10 @@ impl Replica {
             Some(_) if self.view(cx).has_too_few_replicas() => {
                 "it saves nothing until a majority of its replicas are rebuilt"
             }
-            Some(_) if is_late && self.has_entries_under_way() => {
+            Some(ref leader) if is_late(leader.oldest_entry().map(|(since, _)| since)) => {
                 "its pushes wait for a majority to confirm them"
             }
-            Some(_) if is_late => "its pushes wait for their turn",
+            Some(_) if is_late(self.oldest_unanswered()) => "its pushes wait for their turn",
             Some(_) if self.impasse(cx) == Some(Impasse::Map) => "it cannot get the newest map",
             Some(_) => return None,
         })

@@ -96,6 +96,10 @@ impl Leader {
         self.inbox.commitments(self.majority.period_bytes())
     }
 
+    pub(crate) fn oldest_offer(&self) -> Option<Time> {
+        self.inbox.oldest_offer()
+    }
+
     /// The answer to the session's offer, or else to the next, if there is room for it.
     pub(crate) fn grant(
         &mut self,

@@ -221,7 +221,7 @@ impl Leader {
     }
 
     /// When the entry that is next to be answered went into the log, and its size.
-    fn oldest_entry(&self) -> Option<(Time, usize)> {
+    pub(crate) fn oldest_entry(&self) -> Option<(Time, usize)> {
         let oldest = self.unanswered.iter().next()?;
         Some((oldest.admitted, oldest.cost_bytes))
     }

@@ -70,6 +70,8 @@ pub(crate) struct Delays {
     samples: VecDeque<Sample>,
     effort: Effort,
     pub(crate) strain: Strain,
+    /// See [`Delay::line_ms`].
+    pub(crate) line: Duration,
     own: Health,
     /// Its recent delay, if it leads anything.
     as_leader: Duration,
@@ -204,6 +206,7 @@ impl Delays {
             echo_us: self.peers.get(to).map(echo),
             strain_percent: self.strain.offered_percent(),
             wants_no_pulls: self.strain.wants_no_pulls(),
+            line_ms: self.line.as_millis().try_into().unwrap_or(u32::MAX),
             was_voted_out: now < self.voted_out.until,
         }
     }
@@ -233,6 +236,12 @@ impl Delays {
 
     pub(crate) fn busy_percent(&self, limits: &Limits) -> u8 {
         self.effort.busy_percent(limits.slow_span)
+    }
+
+    /// The peer's [line](Delay::line_ms), if it has been heard within the `span`.
+    pub(crate) fn line_of(&self, now: Time, node: &Address, span: Duration) -> Option<Duration> {
+        let peer = self.peers.get(node).filter(|peer| now - peer.heard < span)?;
+        Some(Duration::from_millis(peer.said.line_ms.into()))
     }
 
     pub(crate) fn own(&self) -> Health {

@@ -5,21 +5,32 @@
 //!
 //! A node that is saturated, or has a crowd of clients, also bounds the granted bytes that have yet to reach a log, as TCP's
 //! congestion window does. More would only lie in its sockets or on a narrow link, ahead of the clients' pulls.
+//!
+//! Each push costs all members of its shard, and a step is saved only with its last part. So among members without time to spare, a leader
+//! grants a crowd's offers one at a time while a partner has much older ones. The set then serves its lines in one order, and its time goes into whole steps.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use embedps_protocol::{SessionId, ShardId};
+use embedps_protocol::{SessionId, ShardId, Time};
 
 use super::Node;
 use crate::asker::{Asker, Route};
 use crate::context::{Context, Env};
 use crate::grants::Commitments;
+use crate::group::Replica;
 use crate::{ConnectionId, Output};
 
 /// Besides what it has lately saved, the window has so many times [`crate::Limits::working_push_bytes`] for each thread.
 const LEAST_WINDOW_FACTOR: usize = 2;
 /// Among so many, a client that is slow to use its grant holds up nobody.
 const SEVERAL_CLIENTS: usize = 8;
+/// By so much may a line be shorter than a partner's. It must be more than what a line gains between two reports.
+const MAX_HEAD_START: Duration = Duration::from_secs(1);
+/// A line that has not moved for this long holds up no other.
+const LINE_MEMORY: Duration = Duration::from_millis(500);
+/// Only nodes this busy keep abreast. Where some have time to spare, a long line must stand out, so that pulls and leads move.
+const MIN_BUSY_PERCENT: u8 = 90;
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -29,6 +40,8 @@ pub(super) struct Offers {
     of_clients: BTreeMap<ConnectionId, Vec<(ShardId, SessionId)>>,
     /// The shard that has last named a client.
     last_served: Option<ShardId>,
+    /// The longest of the lines that have lately moved, and when it did.
+    longest_line: (Duration, Time),
 }
 
 impl Offers {
@@ -46,6 +59,18 @@ impl Offers {
 
     pub(super) fn forget(&mut self, connection: ConnectionId) {
         self.of_clients.remove(&connection);
+    }
+
+    /// What the node tells its partners.
+    pub(super) fn line(&self, now: Time) -> Duration {
+        let (line, at) = self.longest_line;
+        if now - at < LINE_MEMORY { line } else { Duration::ZERO }
+    }
+
+    fn note_line(&mut self, now: Time, line: Duration) {
+        if line >= self.longest_line.0 || now - self.longest_line.1 >= LINE_MEMORY / 2 {
+            self.longest_line = (line, now);
+        }
     }
 
     /// The next to name a client comes first.
@@ -67,6 +92,12 @@ fn fills_window(all: Commitments, env: &Env) -> bool {
     awaited_bytes + all.waiting_bytes >= least_bytes + all.saved_bytes
 }
 
+/// Whether the leader should grant nothing for now. It may always have one push on its way, so the set is never left idle.
+fn is_ahead(replica: &Replica, line: Duration, cx: &Context) -> bool {
+    line + MAX_HEAD_START < replica.partners_line(cx)
+        && replica.commitments().is_some_and(|it| it.awaited_bytes + it.waiting_bytes > 0)
+}
+
 /// Their parts reach the logs at different times, and each answer of its own would cost two packets.
 fn acknowledge_together(cx: &mut Context, askers: &[Asker]) {
     for Asker { connection, id, .. } in askers.iter().filter(|asker| asker.route == Route::Direct) {
@@ -84,10 +115,16 @@ impl Node {
             replicas.get(shard).and_then(|replica| replica.commitments()).map(|it| all.add(it)).is_some()
         });
         let has_window = cx.delays.own().is_saturated || cx.crowd_time().is_some();
+        let is_busy = cx.crowd_time().is_some() && cx.delays.busy_percent(&cx.limits) >= MIN_BUSY_PERCENT;
         let mut shards = offers.in_turn();
         loop {
             cx.env.is_grant_window_full = has_window && fills_window(all, cx);
             let Some(shard) = shards.pop_front().filter(|_| !cx.is_grant_window_full) else { return };
+            let line = is_busy.then(|| replicas[&shard].line(cx)).flatten();
+            if line.is_some_and(|line| is_ahead(&replicas[&shard], line, cx)) {
+                cx.cover("a leader yields to a partner's longer line");
+                continue;
+            }
             let mut grant = |shard, session| {
                 let (asker, commitment) = replicas.get_mut(&shard)?.grant_offer(cx, session)?;
                 all.add(commitment);
@@ -103,6 +140,7 @@ impl Node {
                 acknowledge_together(cx, &askers);
             }
             offers.last_served = Some(shard);
+            line.into_iter().for_each(|line| offers.note_line(cx.now, line));
             shards.push_back(shard);
         }
     }

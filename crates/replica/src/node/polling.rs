@@ -128,6 +128,7 @@ impl Node {
         };
         let least = cx.crowd_time().and_then(|_| replicas.filter_map(|it| it.least_strain_percent(cx)).min());
         let cx = &mut self.cx;
+        cx.delays.line = self.offers.line(cx.env.now);
         cx.delays.strain.tick(cx.env.now, reading);
         cx.redirects.tick(cx.env.now, cx.env.limits.tick, least.map(|it| (cx.delays.strain.percent(), it)));
     }

@@ -84,6 +84,23 @@ fn workers_that_take_no_notices_cannot_fill_the_link_either() {
 }
 
 #[test]
+fn pulls_leave_the_line_of_a_node_that_has_stopped() {
+    for fault in [World::pause, World::crash, World::power_off] {
+        tell(behind_link(Some(LINE), true), |world| {
+            narrow(world);
+            let ([_, victim, _], since) = (cast(world), world.now());
+            fault(world, victim);
+            world.run_for(ms(10_000));
+            let before = count(world, "worker: pull served");
+            world.run_for(ms(10_000));
+            assert!(count(world, "worker: pull served") > before + 50);
+            assert_eq!(world.service(SHARD, since).pulls_failed, 0);
+            world.set_workers_link(WIDE);
+        });
+    }
+}
+
+#[test]
 fn pulls_in_line_fail_in_time_once_their_shard_has_no_majority() {
     tell(behind_link(Some(LINE), true), |world| {
         narrow(world);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{DiskHealth, Plan, WorkersLink, World, ms};
 
 use crate::{SHARD, cast, elections, tell, terms_led_by};
 
@@ -178,5 +178,59 @@ fn a_crowds_saturated_leader_stays_through_slow_seconds_and_goes_if_they_last() 
         assert_eq!(elections(world), before);
         world.slow_down(robbed, 300);
         assert!(world.run_until(ms(15_000), |world| terms_led_by(world, robbed).is_empty()));
+    });
+}
+
+/// The leaders' uplinks are so narrow that pushes wait for seconds. Only pulls whose timeout nobody has chosen may be held.
+#[test]
+fn a_crowd_does_not_pull_ahead_of_pushes_that_wait_in_line() {
+    for may_wait in [false, true] {
+        let stage = |plan: &mut Plan| {
+            crowd(plan);
+            plan.limits.slow_margin = Duration::from_secs(3600);
+            (plan.settings.shards, plan.workload.heavy_workers) = (1, WORKERS);
+            plan.limits.working_push_bytes = 4 << 10;
+            plan.workers_link =
+                may_wait.then_some(WorkersLink { bytes_per_s: 1e9, line: None, takes_notices: true });
+        };
+        tell(stage, |world| {
+            let [leader, followers @ ..] = cast(world);
+            let narrow = |world: &mut World, rate| followers.map(|node| world.narrow(leader, node, rate));
+            narrow(world, 30e3);
+            world.run_for(ms(20_000));
+            let since = world.now();
+            world.run_for(ms(20_000));
+            let service = world.service(SHARD, since);
+            assert!(service.slowest_push > ms(2000) && service.pushes_saved > 0, "{service:?}");
+            assert_eq!(service.pulls_served < 20 * WORKERS * 10 / 3, may_wait, "{service:?}");
+            assert!(service.pulls_failed == 0 || !may_wait, "{service:?}");
+            narrow(world, f64::INFINITY);
+        });
+    }
+}
+
+/// No node has time to spare, and one has a narrow uplink. Its line holds the others back only for as long as it moves.
+#[test]
+fn saturated_leaders_yield_to_a_partner_whose_line_is_longer() {
+    const YIELDS: &str = "a leader yields to a partner's longer line";
+    let stage = |plan: &mut Plan| {
+        crowd(plan);
+        (plan.client_limits.first_credit_bytes, plan.workload.heavy_workers) = (0, WORKERS);
+        (plan.limits.pending_push_bytes, plan.limits.working_push_bytes) = (64 << 10, 4 << 10);
+        plan.limits.slow_margin = Duration::from_secs(3600);
+    };
+    tell(stage, |world| {
+        let [behind, followers @ ..] = cast(world);
+        let narrow = |world: &mut World, rate| followers.map(|node| world.narrow(behind, node, rate));
+        narrow(world, 50e3);
+        assert_eq!(count(world, YIELDS, |world| world.run_for(ms(10_000))), 0, "they have time to spare");
+        (0..3).for_each(|node| world.fill_cores(node, 100));
+        assert!(count(world, YIELDS, |world| world.run_for(ms(20_000))) > 0);
+        world.set_disk(behind, DiskHealth::Hung);
+        world.run_for(ms(3000));
+        assert_eq!(count(world, YIELDS, |world| world.run_for(ms(5000))), 0);
+        world.set_disk(behind, DiskHealth::Sound);
+        (0..3).for_each(|node| world.fill_cores(node, 0));
+        narrow(world, f64::INFINITY);
     });
 }

@@ -98,6 +98,7 @@ fn a_push_that_waits_its_turn_in_a_crowd_costs_two_questions_and_the_next_ones_n
     let [open] = story.expect();
     story.reply(&open, super::pushes::session(&open, 1));
     story.running.clear();
+    story.core.note_older_node();
     for questions in [vec![0, 5], vec![], vec![]] {
         let mut asked_in = Vec::new();
         for second in 0..29 {

@@ -67,7 +67,7 @@ fn a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes()
     story.push(&[0], Skip::Nothing).unwrap();
     story.wait_ms(PERIOD_MS);
     story.running.clear();
-    story.wait_ms(2 * TURN_MS + PERIOD_MS);
+    story.wait_ms(3 * TURN_MS + PERIOD_MS);
     story.swallowed.clear();
     story.wait_ms(2 * PERIOD_MS);
     let maps = story.swallowed.iter().filter(|(_, it)| matches!(it.op, Op::WorkerMap { .. })).count();
@@ -202,4 +202,100 @@ fn a_worker_in_a_crowd_that_has_been_idle_is_slow_to_probe_for_a_pull() {
         !story.swallowed.is_empty()
     });
     assert_eq!(probes, [true, false, true]);
+}
+
+#[test]
+fn a_crowd_that_waits_for_the_catalog_asks_one_follower_once_and_nothing_else() {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = 3000;
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    let [pull] = story.expect();
+    story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+    story.running.clear();
+    story.core.table(story.now, TableCall::List, FOREVER);
+    story.settle();
+    story.wait_ms(TURN_MS / 2 - SLACK_MS);
+    story.expect::<1>();
+    assert!(matches!(&story.swallowed[..], [(heir, _)] if *heir != "a".into()));
+    story.wait_ms(SLACK_MS);
+    assert_eq!(story.take().len(), 1, "a request that was lost is sent again");
+}
+
+/// A push has waited for three seconds at a leader with so many clients.
+fn behind_a_push(clients: u32) -> (Story, Sent) {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = clients;
+    story.push(&[0], Skip::Nothing).unwrap();
+    let [open] = story.expect();
+    story.reply(&open, super::pushes::session(&open, 1));
+    let [push] = story.expect();
+    story.wait_ms(3000);
+    story.take();
+    (story, push)
+}
+
+fn pull_patiently(story: &mut Story, is_lookup: bool) -> CallId {
+    let (map, keys) = (story.routes(), [Keys { table: &table(1, 1), ids: &[0] }]);
+    let mut plan =
+        if is_lookup { PullPlan::lookup(&map, &keys) } else { PullPlan::new(&map, &keys) }.unwrap();
+    plan.waits_in_line = true;
+    let call = story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_secs(20));
+    story.settle();
+    call
+}
+
+#[test]
+fn only_a_crowds_patient_pull_waits_for_its_push_and_it_then_has_that_push() {
+    for (clients, is_lookup) in [(30, false), (3000, true)] {
+        let (mut story, _) = behind_a_push(clients);
+        pull_patiently(&mut story, is_lookup);
+        story.expect::<1>();
+    }
+    let (mut story, push) = behind_a_push(3000);
+    pull_patiently(&mut story, false);
+    story.wait_ms(10_000);
+    story.expect::<0>();
+    story.reply(&push, super::pushes::saved());
+    assert!(matches!(&story.expect::<1>()[0].1.op, Op::Pull { claims, .. } if claims.len() == 1));
+}
+
+#[test]
+fn a_pull_is_held_only_while_the_leader_answers_and_can_be_cancelled() {
+    let (mut story, _) = behind_a_push(3000);
+    let [cancelled, kept] = [(); 2].map(|()| pull_patiently(&mut story, false));
+    story.core.cancel(cancelled);
+    story.wait_ms(28_000);
+    story.expect::<0>();
+    story.running.clear();
+    story.wait_ms(16_000);
+    story.expect::<1>();
+    story.wait_ms(4000);
+    assert!(matches!(story.ended[..], [Output::Pulled(call, _)] if call == kept));
+
+    let (mut story, _) = behind_a_push(3000);
+    pull_patiently(&mut story, false);
+    story.core.close(story.now);
+    story.settle();
+    assert!(story.ended.iter().any(|it| matches!(it, Output::Pulled(_, Err(Error::Closed)))));
+}
+
+#[test]
+fn a_push_outwaits_its_timeout_only_while_its_leader_answers() {
+    for is_hung in [false, true] {
+        let (mut story, _) = behind_a_push(3000);
+        story.running.retain(|_| !is_hung);
+        story.core.doubt_leaders(story.now, Duration::from_secs(3));
+        story.settle();
+        story.wait_ms(PERIOD_MS);
+        assert_eq!(story.core.awaits_turn(story.now), !is_hung);
+    }
+}
+
+#[test]
+fn a_push_in_a_crowds_line_costs_one_question_in_two_turns() {
+    let (mut story, _) = behind_a_push(3000);
+    assert_eq!(story.enquiries.len(), 1);
+    story.running.clear();
+    story.wait_ms(2 * TURN_MS - 3000 - SLACK_MS);
+    assert!(story.swallowed.is_empty() && story.sent.is_empty());
 }

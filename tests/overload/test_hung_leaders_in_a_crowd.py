@@ -1,4 +1,4 @@
-"""Among many clients, a leader that answers nothing passes for one that is busy."""
+"""Among many clients, a leader that answers nothing does not pass for one that is busy."""
 
 import time
 from contextlib import ExitStack
@@ -13,7 +13,6 @@ from tallies import IDS, connected, count
 CROWD, TIMEOUT_S, SLACK_S = 300, 1, 3
 
 
-@pytest.mark.open_bug("In a crowd, a push outwaits its timeout at a hung leader", always=False)
 def test_a_push_to_a_hung_shard_raises_in_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster(shards=1)
     with ExitStack() as stack:

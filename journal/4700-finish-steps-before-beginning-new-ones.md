@@ -1,0 +1,48 @@
+# 4700: An overloaded set finishes steps before it begins new ones
+
+[4660](4660-the-overload-targets-measured.md) left two questions open. Why does a set save only a third of its capacity for a minute after 3,000 workers have started?
+And why does it save three quarters under overload, with all its cores busy?
+
+## How we found the causes
+
+We captured the packets inside the rig's network namespace, and sorted them by their first bytes. On the rig a packet costs a server 150 µs.
+**A small request costs four packets,** since a late node confirms it before it answers, and so does the client with the answer. That is a twelfth of a saved part's packets.
+
+In a start at 80%, these were sent in the first 48 s, with the checked build. The last column is after the change.
+
+| requests | needed | before | after |
+|---|--:|--:|--:|
+| for the map | 3,000 | 21,200 | 11,200 |
+| who leads the catalog | 0 | 23,700 | 4,900 |
+| pulses behind unread requests | 0 | 5,900 | 4 |
+| cancelled copies of pulls | 0 | 1,560 | under 200 |
+
+1. **The catalog's callers searched for a leader that was only busy.** All 3,000 open two tables at one node. Each call that had waited for three seconds probed all
+   members, fetched the map, and sent a copy after six. That made the catalog later still, and the first pull came after 20 s. The rule of 4340 had never reached `asking.rs`.
+2. **Workers pulled up to two steps ahead of their pushes.** At 200%, the set served 2.3 pulls for each part that it saved, and a pull is a quarter of a step's cost.
+3. **Every late push cost eight to twelve packets in questions.** A second question went to a follower after six seconds, for the sake of nodes of 0.4.0, and a third to the leader after 30 s. A real turn takes 46 s.
+4. **Each connection had a pulse every 45 s, even while it was in use.** A job's connections are made together, so their pulses came together, and took a tenth of those ten seconds.
+
+The quicker shards did run ahead of the slowest, as 4620 had guessed, but on the rig's equal servers that was the least of the causes.
+
+## What was built
+
+- A crowd's call to a leader asks one follower once, and is otherwise left alone for half a turn.
+- A trainer's pull is held at the worker while its pushes wait in a long line.
+- The second question goes only to nodes of 0.4.0, and the third comes after two turns. A call that outwaits its timeout probes the leader itself, so a hung leader no longer passes for a busy one.
+  The price is that a worker which waits in no call notices a lost push, or a hung leader that no follower replaces, 30 s later among 3,000.
+- Pulses only fill gaps, and after a pause a connection asks the kernel to let confirmations travel with replies.
+- Busy members tell each other how long their lines are, and one that is ahead grants one push at a time.
+- The wait in a line no longer counts as a pull's usual latency. That was why 4520's story failed: after some slow pulls, a worker gave a stopped node more than its whole timeout before the first probe.
+
+## Other ways to keep pulls from running ahead
+
+- **A node could hold a client's pull until it has granted that client's offers.** That needs a notice every ten seconds, which is about a tenth of a step's packets.
+- **A node could serve all pushes before any pull.** That would starve readers and evaluation for the trainers' sake.
+- **`push` could block until it is granted.** It would then wait after it has been admitted, and Ctrl-C would no longer mean that nothing was sent.
+
+## Wrong guesses
+
+- **A leader that was ahead first granted nothing, and named no backlog meanwhile.** Its partners then took it for idle and sent it their pulls, and the roles swapped every few seconds.
+  One start had 35,000 redirects and as many notices, cores that were 84 to 95% busy, and 50% saved for a minute. Now only nodes that are all busy keep abreast, and none stops.
+- **A pull was first held for at most three quarters of its timeout.** At 200% the line is longer than that, and the pulls came in waves. The hold now lasts while the leader answers a probe every 21 s.

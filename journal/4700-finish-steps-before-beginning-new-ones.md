@@ -22,6 +22,8 @@ In a start at 80%, these were sent in the first 48 s, with the checked build. Th
 2. **Workers pulled up to two steps ahead of their pushes.** At 200%, the set served 2.3 pulls for each part that it saved, and a pull is a quarter of a step's cost.
 3. **Every late push cost eight to twelve packets in questions.** A second question went to a follower after six seconds, for the sake of nodes of 0.4.0, and a third to the leader after 30 s. A real turn takes 46 s.
 4. **Each connection had a pulse every 45 s, even while it was in use.** A job's connections are made together, so their pulses came together, and took a tenth of those ten seconds.
+5. **Pulls were sent round the members.** This showed only in starts in which a lead had moved, and was the worst. A pull waited in a line, was redirected at its turn, and joined the next line.
+   A node remembered a redirect for three seconds, which is less than such a wait. One start had 72,700 declines and 59,500 notices for some 14,000 parts, and saved under half of the capacity for as long as it lasted.
 
 The quicker shards did run ahead of the slowest, as 4620 had guessed, but on the rig's equal servers that was the least of the causes.
 
@@ -33,6 +35,7 @@ The quicker shards did run ahead of the slowest, as 4620 had guessed, but on the
   The price is that a worker which waits in no call notices a lost push, or a hung leader that no follower replaces, 30 s later among 3,000.
 - Pulses only fill gaps, and after a pause a connection asks the kernel to let confirmations travel with replies.
 - Busy members tell each other how long their lines are, and one that is ahead grants one push at a time.
+- Only a pull's first copy is redirected, and only on arrival. The nodes' memory of redirects is gone.
 - The wait in a line no longer counts as a pull's usual latency. That was why 4520's story failed: after some slow pulls, a worker gave a stopped node more than its whole timeout before the first probe.
 
 ## Other ways to keep pulls from running ahead

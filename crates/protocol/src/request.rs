@@ -33,7 +33,7 @@ pub struct Request {
     /// The client's choice; the response repeats it.
     pub id: u64,
     /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. Pushes that come together in this
-    /// way are acknowledged together.
+    /// way are acknowledged together. A pull with it is not declined for a less busy member's sake.
     pub relay: bool,
     /// Of the range that the client believes the [shard](Op::shard) to own. For a request that is
     /// relayed and [needs a fence](Op::needs_fence), the version of the client's map.

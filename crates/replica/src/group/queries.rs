@@ -42,14 +42,12 @@ impl Replica {
 
     /// It must cover no pull that [`Self::handle_pull`] would decline.
     pub(crate) fn read_permit(&self, cx: &Context) -> Option<ReadPermit> {
-        if cx.stopping
-            || self.shard == ShardId::CATALOG
-            || !self.stage.is_joined()
-            || self.redirects_pulls(cx)
-        {
+        if cx.stopping || self.shard == ShardId::CATALOG || !self.stage.is_joined() {
             return None;
         }
-        self.reads.permit(&self.view(cx), self.takes_hedges(cx), || self.leader_for_clients(cx))
+        self.reads.permit(&self.view(cx), (self.takes_hedges(cx), self.redirects_pulls(cx)), || {
+            self.leader_for_clients(cx)
+        })
     }
 
     /// Not if a crowd saturates this node, and no other voter is silent or slow. All pulls are then late, and hedges would double them.

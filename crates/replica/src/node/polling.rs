@@ -130,7 +130,7 @@ impl Node {
         let cx = &mut self.cx;
         cx.delays.line = self.offers.line(cx.env.now);
         cx.delays.strain.tick(cx.env.now, reading);
-        cx.redirects.tick(cx.env.now, cx.env.limits.tick, least.map(|it| (cx.delays.strain.percent(), it)));
+        cx.redirects.tick(cx.env.limits.tick, least.map(|it| (cx.delays.strain.percent(), it)));
     }
 
     fn tick(&mut self) {

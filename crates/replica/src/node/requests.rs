@@ -13,7 +13,7 @@ use crate::asker::{Asker, Route};
 use crate::group::Replica;
 use crate::push::Proposal;
 use crate::push::sessions::opening;
-use crate::read::{Have, Pull, Wanted};
+use crate::read::{Have, Pull, Wanted, may_redirect};
 use crate::{ConnectionId, Output, Screened};
 
 impl Node {
@@ -74,9 +74,16 @@ impl Node {
         if let Op::Recover(order) = &request.op {
             self.join_on_order(order);
         }
+        let redirects =
+            |shard| self.replicas.get(&shard).is_some_and(|it: &Replica| it.redirects_pulls(&self.cx));
+        let is_redirected = may_redirect(&request) && request.op.shard().is_some_and(redirects);
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
                 Some(Err(Decline::WrongCluster(map.cluster)))
+            }
+            _ if is_redirected => {
+                self.cx.cover("a strained node redirects a pull");
+                Some(Err(Decline::Busy))
             }
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
             (_, Op::InspectAncestry) => Some(Ok(Answer::Report(Box::new(self.report_with_ancestry(now))))),
@@ -157,13 +164,6 @@ impl Node {
                 if self.replicas.get(&shard).is_some_and(|replica| !replica.takes_hedges(&self.cx)) =>
             {
                 self.cx.cover("a saturated node declines a hedge");
-                return Some(Err(Decline::Busy));
-            }
-            Op::Pull { shard, hedge: false, .. }
-                if self.replicas.get(&shard).is_some_and(|replica| replica.redirects_pulls(&self.cx))
-                    && self.cx.redirects.admit(self.cx.env.now, asker.connection, shard) =>
-            {
-                self.cx.cover("a strained node redirects a pull");
                 return Some(Err(Decline::Busy));
             }
             Op::Pull { shard, claims, tables_version, keys, .. } => {

@@ -22,4 +22,4 @@ pub use self::permit::{PermittedPull, ReadPermit};
 pub(crate) use self::permits::Permits;
 pub(crate) use self::pulls::{Pull, Wanted};
 pub(crate) use self::reads::Reads;
-pub(crate) use self::redirects::Redirects;
+pub(crate) use self::redirects::{Redirects, may_redirect};

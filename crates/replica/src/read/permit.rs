@@ -14,6 +14,7 @@ use embedps_protocol::{
 };
 use embedps_table::TableSet;
 
+use super::may_redirect;
 use super::pulls::measure_keys;
 use crate::trust::MAX_CLAIMS;
 
@@ -28,6 +29,7 @@ pub struct ReadPermit {
     pub(super) leader: Option<LeaderHint>,
     pub(super) map_version: u64,
     pub(super) takes_hedges: bool,
+    pub(super) redirects: bool,
     /// For the keys and the rows of all the pulls that wait under it.
     pub(super) queue_bytes: usize,
 }
@@ -47,11 +49,11 @@ pub struct PermittedPull {
 impl ReadPermit {
     /// `now` must be read after the request arrived. `waiting_bytes` are those of the permitted pulls that have no answer yet.
     pub fn check(&self, now: Time, request: &Request, waiting_bytes: usize) -> Option<PermittedPull> {
-        let Op::Pull { shard: _, claims, tables_version, hedge, keys } = &request.op else { return None };
+        let Op::Pull { shard: _, claims, tables_version, hedge: _, keys } = &request.op else { return None };
         let is_applied =
             |it: &SignedClaim| it.claim.history == self.applied.history && self.applied.covers(&it.claim);
         let is_covered = now <= self.lease_end
-            && (self.takes_hedges || !hedge)
+            && !self.is_declined(request)
             && request.cluster.is_none_or(|theirs| theirs == self.cluster)
             && request.epoch == self.epoch
             && *tables_version <= self.tables.version
@@ -61,6 +63,12 @@ impl ReadPermit {
         let (rows, row_bytes) = measure_keys(keys, &self.tables, room_bytes).ok()?;
         let (leader, map_version) = (self.leader.clone(), self.map_version);
         Some(PermittedPull { rows, bytes: keys.len() + row_bytes, id: request.id, leader, map_version })
+    }
+
+    /// Whether the node would decline the pull to spare itself.
+    pub(super) fn is_declined(&self, request: &Request) -> bool {
+        (!self.takes_hedges && matches!(request.op, Op::Pull { hedge: true, .. }))
+            || (self.redirects && may_redirect(request))
     }
 
     /// Whether it still holds for the rows that the `later` one is for.
@@ -73,7 +81,7 @@ impl ReadPermit {
     pub(super) fn is_as_good_as(&self, later: &Self) -> bool {
         (self.lease_end, self.applied, &self.leader, self.map_version, self.queue_bytes)
             == (later.lease_end, later.applied, &later.leader, later.map_version, later.queue_bytes)
-            && self.takes_hedges == later.takes_hedges
+            && (self.takes_hedges, self.redirects) == (later.takes_hedges, later.redirects)
     }
 }
 

@@ -134,7 +134,7 @@ impl Reads {
     pub(crate) fn permit(
         &self,
         view: &View,
-        takes_hedges: bool,
+        (takes_hedges, redirects): (bool, bool),
         leader: impl FnOnce() -> Option<LeaderHint>,
     ) -> Option<ReadPermit> {
         let (env, state) = (view.env, view.machine.state());
@@ -152,6 +152,7 @@ impl Reads {
             tables: state.tables.clone(),
             leader: leader(),
             takes_hedges,
+            redirects,
             map_version: view.map_version_of_rows(),
             queue_bytes: env.limits.pull_bytes.min(env.queue_bound(env.limits.pending_pull_bytes) / 4),
         })

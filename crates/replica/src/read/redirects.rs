@@ -6,24 +6,26 @@
 //!
 //! A node that is known to be slow declines them all while it is strained, and acknowledgements tell workers to avoid it.
 //!
-//! No pull is declined twice. A client that cannot get its rows elsewhere comes back, and is served.
+//! Only a pull's first copy is declined, and only before it has waited in a [line](super::line). So no pull is sent round the members,
+//! and a client that cannot get its rows elsewhere comes back, and is served.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embedps_protocol::{ShardId, Time};
+use embedps_protocol::{Op, Request};
 
-use crate::ConnectionId;
+use super::line::ATTEMPT_BITS;
 use crate::link::STRAINED_PERCENT;
 
 /// Equal nodes differ by about so many points.
 const TOLERANCE_PERCENT: f64 = 8.0;
 /// A difference of ten points beyond that changes the share by a fifth in a second.
 const GAIN_PER_POINT_AND_S: f64 = 0.02;
-/// A client that comes back within this time is served. It is longer than a client's pause between tries.
-const MEMORY: Duration = Duration::from_secs(3);
-/// While so many redirects are remembered, there are no more.
-const MAX_REMEMBERED: usize = 1 << 14;
+
+/// Whether the request is a pull that may be declined for another member's sake.
+pub(crate) fn may_redirect(request: &Request) -> bool {
+    let is_first_copy = request.id % (1 << ATTEMPT_BITS) <= 1;
+    matches!(request.op, Op::Pull { hedge: false, .. }) && is_first_copy && !request.relay
+}
 
 #[derive(Default)]
 pub(crate) struct Redirects {
@@ -32,17 +34,11 @@ pub(crate) struct Redirects {
     /// The part of a tick that is owed to that share.
     owed: f64,
     is_due: bool,
-    /// Oldest first.
-    made: VecDeque<(Time, ConnectionId, ShardId)>,
-    remembered: BTreeSet<(ConnectionId, ShardId)>,
 }
 
 impl Redirects {
     /// `percents` say how busy this node is and the least busy of its partners, if there is a crowd and such a partner.
-    pub(crate) fn tick(&mut self, now: Time, tick: Duration, percents: Option<(u8, u8)>) {
-        while let Some((_, connection, shard)) = self.made.pop_front_if(|(at, ..)| now - *at >= MEMORY) {
-            self.remembered.remove(&(connection, shard));
-        }
+    pub(crate) fn tick(&mut self, tick: Duration, percents: Option<(u8, u8)>) {
         self.share = percents.map_or(0.0, |(own, least)| {
             let excess =
                 f64::from(own) - f64::from(STRAINED_PERCENT).max(f64::from(least) + TOLERANCE_PERCENT);
@@ -57,17 +53,12 @@ impl Redirects {
     pub(crate) fn is_due(&self) -> bool {
         self.is_due
     }
-
-    /// Says whether the client may be sent on, and remembers that it was.
-    pub(crate) fn admit(&mut self, now: Time, connection: ConnectionId, shard: ShardId) -> bool {
-        let is_first = self.made.len() < MAX_REMEMBERED && self.remembered.insert((connection, shard));
-        self.made.extend(is_first.then_some((now, connection, shard)));
-        is_first
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use embedps_protocol::{Epoch, ShardId};
+
     use super::*;
 
     const TICK: Duration = Duration::from_millis(25);
@@ -75,7 +66,7 @@ mod tests {
     /// In how many of the 40 ticks after ten seconds pulls are redirected.
     fn due_ticks(redirects: &mut Redirects, percents: Option<(u8, u8)>) -> usize {
         let due = (0..440).map(|_| {
-            redirects.tick(Time::default(), TICK, percents);
+            redirects.tick(TICK, percents);
             redirects.is_due()
         });
         Vec::from_iter(due)[400..].iter().filter(|it| **it).count()
@@ -94,12 +85,12 @@ mod tests {
     }
 
     #[test]
-    fn a_client_that_comes_back_is_served() {
-        let (mut redirects, now) = (Redirects::default(), Time::default());
-        let admitted = [(1, 0), (1, 1), (2, 0), (1, 0)]
-            .map(|(connection, shard)| redirects.admit(now, ConnectionId(connection), ShardId(shard)));
-        assert_eq!(admitted, [true, true, true, false]);
-        redirects.tick(now + MEMORY, TICK, None);
-        assert!(redirects.admit(now + MEMORY, ConnectionId(1), ShardId(0)));
+    fn a_client_that_comes_back_is_served_and_so_is_one_that_has_waited() {
+        let redirected = [(1, false), (2, false), (1, true)].map(|(attempt, relay)| {
+            let ((claims, keys), epoch) = (Default::default(), Epoch::NONE);
+            let op = Op::Pull { shard: ShardId(0), claims, tables_version: 0, hedge: false, keys };
+            may_redirect(&Request { cluster: None, id: 7 << ATTEMPT_BITS | attempt, relay, epoch, op })
+        });
+        assert_eq!(redirected, [true, false, false]);
     }
 }

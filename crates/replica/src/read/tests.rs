@@ -59,7 +59,7 @@ fn a_pull_waits_for_its_clients_push_only_if_that_is_in_the_log() {
 
 fn permit(scene: &mut Scene, reads: &mut Reads) -> Option<ReadPermit> {
     reads.note_arrival(scene.env.now);
-    reads.permit(&scene.parts().0, true, || None)
+    reads.permit(&scene.parts().0, (true, false), || None)
 }
 
 #[test]

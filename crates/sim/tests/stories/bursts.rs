@@ -113,3 +113,24 @@ fn pulls_in_line_fail_in_time_once_their_shard_has_no_majority() {
         world.set_workers_link(WIDE);
     });
 }
+
+/// Two members are busier than the third, and would each send a pull on.
+#[test]
+fn a_pull_is_not_sent_round_the_members_lines() {
+    let stage = |plan: &mut Plan| {
+        behind_link(Some(LINE), true)(plan);
+        plan.limits.time_per_client *= 375;
+    };
+    tell(stage, |world| {
+        [0, 1].into_iter().for_each(|node| world.fill_cores(node, 100));
+        narrow(world);
+        world.run_for(ms(10_000));
+        let (since, before) = (world.now(), count(world, "a strained node redirects a pull"));
+        let (.., served) = watch(world);
+        let redirects = count(world, "a strained node redirects a pull") - before;
+        assert!(redirects > 0 && redirects <= served, "{redirects} redirects for {served} pulls");
+        assert_eq!(world.service(SHARD, since).pulls_failed, 0);
+        world.set_workers_link(WIDE);
+        [0, 1].into_iter().for_each(|node| world.fill_cores(node, 0));
+    });
+}

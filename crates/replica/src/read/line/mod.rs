@@ -43,7 +43,7 @@ const FIRST_TURN_TIME: Duration = Duration::from_millis(2);
 /// One connection may hold this part of all keys.
 const KEY_PARTS: usize = 8;
 /// The bits of an ID in which a client's copies of one pull differ.
-const ATTEMPT_BITS: u32 = 16;
+pub(super) const ATTEMPT_BITS: u32 = 16;
 
 /// The bounds of a [`PullLine`].
 #[derive(Clone, Copy, Debug)]
@@ -261,8 +261,10 @@ impl PullLine {
         let waiter = self.waiters.get_mut(&connection).expect("each in a lane waits");
         let (room_bytes, mut bytes, mut pulls) = (flights.room_of(limits, connection), 0, Vec::new());
         while bytes < room_bytes
-            && let Some(pull) = waiter.pulls.pop_front()
+            && let Some(mut pull) = waiter.pulls.pop_front()
         {
+            // It must not be redirected after its wait.
+            pull.0.relay = true;
             bytes += pull.1;
             pulls.push(pull);
         }

@@ -40,8 +40,8 @@ impl Prospects {
         tables: &TableSet,
         request: &Request,
     ) -> Option<usize> {
-        let Op::Pull { hedge, keys, tables_version, .. } = &request.op else { return None };
-        if self.are_gone(now, permit) || permit.is_some_and(|it| *hedge && !it.takes_hedges) {
+        let Op::Pull { keys, tables_version, .. } = &request.op else { return None };
+        if self.are_gone(now, permit) || permit.is_some_and(|it| it.is_declined(request)) {
             return None;
         }
         if *tables_version > tables.version {

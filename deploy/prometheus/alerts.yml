@@ -59,6 +59,24 @@ groups:
         annotations:
           summary: "No follower of {{ $labels.job }} answers, so its copies grow old"
 
+      # A snapshot is a period old when the next begins, and that one takes time too.
+      - alert: EmbedpsBackupMissed
+        expr: embedps_backup_age_seconds > 3 * embedps_backup_period_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has no recent backup; see the log of {{ $labels.instance }}"
+
+      - alert: EmbedpsBackupsDown
+        expr: |
+          max by (job) (up{job=~"backup.*"}) == 0
+            or (count by (job) (last_over_time(embedps_backup_period_seconds[1d]))
+              unless count by (job) (embedps_backup_period_seconds))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The command of {{ $labels.job }} does not answer, so no backups are taken"
+
       - alert: EmbedpsOutOfMemory
         expr: embedps_out_of_memory == 1
         for: 30s
@@ -165,6 +183,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps requests waiting, and slows workers down"
+
+      # One that stays level is left to EmbedpsOverloaded.
+      - alert: EmbedpsBacklogGrowing
+        expr: |
+          max by (job, set) (avg_over_time(embedps_set_backlog_seconds[1m])) > 0.5
+            and max by (job, set) (avg_over_time(embedps_set_backlog_seconds[1m]))
+              > 1.5 * max by (job, set) (avg_over_time(embedps_set_backlog_seconds[15m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests wait {{ $value | humanizeDuration }} at the replica set of {{ $labels.set }}; `embedps status` shows who loads it"
+
+      - alert: EmbedpsExpiryHeldBack
+        expr: max by (job) (embedps_expiry_wait_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "For {{ $value | humanizeDuration }}, rows of {{ $labels.job }} have been kept from expiring for a push that does not come"
+
+      - alert: EmbedpsUpgradeUnfinished
+        expr: max by (job) (embedps_newest_level) > max by (job) (embedps_level) and max by (job) (embedps_cluster_shards) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has run a new release for a day without `embedps upgrade finalize`"
 
       - alert: EmbedpsLeadersUnstable
         expr: |

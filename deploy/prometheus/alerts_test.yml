@@ -183,3 +183,64 @@ tests:
           - {labels: '{alertname="EmbedpsReplicasMissing", job="short"}', value: 1}
           - {labels: '{alertname="EmbedpsNoNodeAnswers", job="gone"}', value: 1}
           - {labels: '{alertname="EmbedpsFollowerDown", job="copies"}', value: 1}
+
+  - name: one set's backlog grows, another's is level, and a third has a burst
+    interval: 30s
+    input_series:
+      - {series: 'embedps_set_backlog_seconds{job="embedps", instance="a", set="a"}', values: 0x30 0.2+0.2x10}
+      - {series: 'embedps_set_backlog_seconds{job="embedps", instance="b", set="a"}', values: 0x41}
+      - {series: 'embedps_set_backlog_seconds{job="embedps", instance="c", set="c"}', values: 2x41}
+      - {series: 'embedps_set_backlog_seconds{job="embedps", instance="d", set="d"}', values: 0x38 5 5 0}
+    promql_expr_test:
+      - expr: count by (alertname, set) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsBacklogGrowing", set="a"}', value: 1}
+
+  - name: hourly backups go on, keep failing, have never worked, or have lost their command
+    interval: 1m
+    input_series:
+      - {series: 'embedps_backup_age_seconds{job="well"}', values: 600+60x59 600+60x59 600+60x59 600+60x59}
+      - {series: 'embedps_backup_period_seconds{job="well"}', values: 3600x240}
+      - {series: 'embedps_backup_age_seconds{job="failing"}', values: 600+60x240}
+      - {series: 'embedps_backup_period_seconds{job="failing"}', values: 3600x240}
+      - {series: 'embedps_backup_age_seconds{job="never"}', values: Inf+0x240}
+      - {series: 'embedps_backup_period_seconds{job="never"}', values: 3600x240}
+      - {series: 'embedps_backup_period_seconds{job="gone"}', values: 3600x9 stale}
+      - {series: 'up{job="backup-down"}', values: 0x240}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 230m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsBackupMissed", job="failing"}', value: 1}
+          - {labels: '{alertname="EmbedpsBackupMissed", job="never"}', value: 1}
+          - {labels: '{alertname="EmbedpsBackupsDown", job="gone"}', value: 1}
+          - {labels: '{alertname="EmbedpsBackupsDown", job="backup-down"}', value: 1}
+
+  - name: one upgrade is finalized after some hours, and another is forgotten
+    interval: 4m
+    input_series:
+      - {series: 'embedps_level{job="done"}', values: 2x100 3x300}
+      - {series: 'embedps_newest_level{job="done"}', values: 3x400}
+      - {series: 'embedps_cluster_shards{job="done"}', values: 5x400}
+      - {series: 'embedps_level{job="forgotten"}', values: 2x400}
+      - {series: 'embedps_newest_level{job="forgotten"}', values: 3x400}
+      - {series: 'embedps_cluster_shards{job="forgotten"}', values: 5x400}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 23h
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="EmbedpsUpgradeUnfinished", job="forgotten"}', value: 1}
+
+  - name: one cluster's expiry waits for a push that never comes
+    interval: 1m
+    input_series:
+      - {series: 'embedps_expiry_wait_seconds{job="held", instance="a"}', values: 0+60x15}
+      - {series: 'embedps_expiry_wait_seconds{job="busy", instance="b"}', values: 12x15}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsExpiryHeldBack", job="held"}', value: 1}

@@ -12,6 +12,10 @@ scrape_configs:
   # - job_name: follow
   #   static_configs:
   #     - targets: ["host-d:7481"]
+  # One for each `embedps snapshot --every --http`, with a name that starts with "backup".
+  # - job_name: backup
+  #   static_configs:
+  #     - targets: ["host-d:7482"]
   # And one for the gateways' --http addresses.
   # - job_name: gateway
   #   static_configs:

@@ -759,4 +759,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4033: The tests' Ray clusters raced to write one token](4033-ray-clusters-raced-to-write-one-token.md)
 - [4045: Two tests did not wait for their pause](4045-a-test-did-not-wait-for-its-pause.md)
 - [4046: A test's stolen connection ended by its silence](4046-a-stolen-connection-ended-by-its-silence.md)
-- [4047: A push of millions of empty sections unseats its leader (open)](4047-a-push-of-empty-sections-unseats-its-leader.md)
+- [4047: A push of millions of empty sections unseats its leader](4047-a-push-of-empty-sections-unseats-its-leader.md)

@@ -125,8 +125,6 @@ def test_a_node_with_a_full_disk_can_be_replaced_by_its_like(
     cluster.add_node()
     eventually(lambda: len(cluster.status()["nodes"]) == 4, "the new node")
     cluster.wait_settled()
-    # A node that has just handed a replica to the new one still counts as full, until it announces its room.
-    sizes_heard(cluster)
     cluster.run("drain", cluster.nodes[0].address)
     with cluster.connect() as client:
         push(client.table("t"), np.arange(1000))

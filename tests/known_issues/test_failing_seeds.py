@@ -10,7 +10,6 @@ from cluster import PROGRAM
 PAIRS = pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
 CUT_LINK = pytest.mark.open_bug("A broken link between two nodes can cost a shard a voter", always=False)
 SLOW_SPLIT = pytest.mark.open_bug("A split can be very slow beside frequent snapshots", always=False)
-LEFT_OUT = pytest.mark.open_bug("An old node that joins during `upgrade finalize` is ignored", always=False)
 
 
 @pytest.mark.parametrize(
@@ -25,7 +24,7 @@ LEFT_OUT = pytest.mark.open_bug("An old node that joins during `upgrade finalize
         pytest.param("upgrades", 8002010, marks=PAIRS),
         pytest.param("lasting", 8003616, marks=CUT_LINK),
         pytest.param("cuts", 8002520, marks=SLOW_SPLIT),
-        pytest.param("upgrades", 8002393, marks=LEFT_OUT),
+        ("upgrades", 8002393),
     ],
 )
 def test_the_simulated_cluster_keeps_its_promises(mode: str, seed: int) -> None:

@@ -108,8 +108,10 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
                     for target in panel["targets"]:
                         text = target["expr"].replace("$job", "embedps").replace("$__rate_interval", "1m")
                         eventually(partial(query, text), f"data for {text}")
-                # test_follow.py looks for the series of followers.
-                for series in set(re.findall(r"embedps_(?!follow_)\w+(?:\{.*?\})?", RULES.read_text())):
+                # The tests of followers and of backups look for their series.
+                for series in set(
+                    re.findall(r"embedps_(?!follow_|backup_)\w+(?:\{.*?\})?", RULES.read_text())
+                ):
                     assert query(series), f"an alert rests on {series}, which no node exports"
 
                 cluster.nodes[1].kill()

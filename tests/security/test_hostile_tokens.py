@@ -14,8 +14,22 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_READER, AS_TRAINER, prove, token
 from process_memory import peak_mib, status_kib
-from raw import SESSION, Raw, create_table, frame, ids_with_hashes, mix, pull, push, section, text, var
+from raw import (
+    REFUSED,
+    SESSION,
+    Raw,
+    create_table,
+    frame,
+    ids_with_hashes,
+    mix,
+    pull,
+    push,
+    section,
+    text,
+    var,
+)
 from waiting import elapse
+from web import get, open_http
 
 SECRET = secrets.token_hex(32)
 MIB = 1 << 20
@@ -310,6 +324,23 @@ def test_made_up_offers_do_not_stop_expiry(
         assert not table.pull(IDS).any()
 
 
+def test_the_metrics_show_for_how_long_offers_have_held_expiry_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, init_arguments=None)
+    (url,) = open_http(cluster)
+    cluster.init(shards=1, replicas=1)
+    with Raw(cluster.nodes[0], token(cluster, "train"), AS_TRAINER) as trainer:
+        offer = frame(var(23, 0) + trainer.open_session(0) + var(0, 0, 100))
+
+        def wait_s() -> float:
+            trainer.ask(offer)
+            return float(get(f"{url}/metrics")[1].split("\nembedps_expiry_wait_seconds ")[1].split()[0])
+
+        with cluster.connect() as client:
+            assert wait_s() == 0
+            client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
+        eventually(lambda: wait_s() > 3, "the wait to show")
+
+
 @pytest.mark.parametrize("admission", [False, True], ids=["one hash", "one bucket"])
 def test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, admission: bool
@@ -414,12 +445,11 @@ def push_empty_sections(
 def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int, nodes: int
 ) -> None:
-    """The same headers in one push enter the log. Every replica applies them, and again at a start.
+    """The same headers come in one push. If it is logged, every replica applies them, and again at a start.
 
-    With one thread the push may unseat each leader in turn, which the next test is about. The bound must hold
-    even then. A single node cannot be unseated, so it must also answer."""
+    Whether the push is saved or refused, it must be answered."""
     cluster, leader, is_answered = push_empty_sections(start_cluster, monkeypatch, threads, nodes)
-    assert is_answered or (threads, nodes) == (1, 3), "the push got no answer"
+    assert is_answered, "the push got no answer"
     cluster.verify()
     peaks = [peak_mib(node) for node in cluster.nodes]
     leader.restart()
@@ -429,12 +459,26 @@ def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("A hostile push can unseat a leader", always=False)
 def test_a_push_of_empty_sections_is_answered_by_nodes_with_one_thread(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     *_, is_answered = push_empty_sections(start_cluster, monkeypatch, threads=1)
     assert is_answered
+
+
+@pytest.mark.parametrize("ids", [0, 1])
+def test_a_request_may_have_sixteen_sections_for_each_table_that_can_exist(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int
+) -> None:
+    cluster, most = one_node(start_cluster, monkeypatch, 512), 16 * 4096
+    with cluster.connect() as client, Raw(cluster.nodes[0], token(cluster, "train"), AS_TRAINER) as trainer:
+        client.table("t", dim=1)
+        table, session = trainer.table_id("t"), trainer.open_session(0)
+        keys, rows = section(table, np.arange(ids)), section(table, np.arange(ids), 1)
+        for count, is_refused in (most + 1, True), (most, False):
+            for request in pull(0, keys * count), push(0, session, 0, rows * count, table):
+                reply = trainer.ask(request)
+                assert reply.kind is not None and (reply.kind == REFUSED) == is_refused
 
 
 @pytest.mark.parametrize("collide", [False, True], ids=["control", "colliding"])

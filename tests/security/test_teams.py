@@ -251,3 +251,12 @@ def test_a_team_can_free_the_name_of_a_table_that_has_left_its_prefix(
         own.drop_table(old, PATIENCE_S)
         assert own.table(old, 1).stats()["rows"] == 0
     assert (client.table(name).pull(IDS) == -1).all()
+
+
+def test_a_pattern_gets_no_quota_unless_a_table_begins_with_it(start_cluster):
+    cluster = start_cluster(1, replicas=1)
+    assert 'such as "ads."' in cluster.run("quota", "ads.*", "1MiB", check=False).stderr
+    assert "no quotas" in cluster.run("quota").stdout
+    with cluster.connect() as client:
+        client.table("ads.*t", 1, lifetime=embedps.Lifetime(max_rows=1000))
+    assert "ads.*" in cluster.run("quota", "ads.*", "1GiB").stdout

@@ -33,7 +33,13 @@ impl Admin {
         if let Some(why) = map.lacks_nodes_without(nodes, |other| survey.reports.contains_key(other)) {
             return Err(Error::Invalid(why));
         }
-        self.set_node_state(map.clone(), nodes, NodeState::Draining).await?;
+        match self.set_node_state(map.clone(), nodes, NodeState::Draining).await {
+            // A node may just have freed some room, or have returned with more.
+            Err(Error::Refused(_)) if self.await_sizes(&map).await => {
+                self.set_node_state(map.clone(), nodes, NodeState::Draining).await?
+            }
+            verdict => verdict?,
+        }
 
         let named = Address::name_all(nodes);
         let (mut confirmed, mut free_since) = (false, None);
@@ -92,6 +98,26 @@ impl Admin {
             progress(&format!("replicas left on {named}: {held}{remark}"));
             sleep(DRAIN_POLL).await;
         }
+    }
+
+    /// Waits until the catalog judges by sizes that are newer than this call. Says whether it does, which before level 3 nobody can tell.
+    async fn await_sizes(&self, map: &Arc<ClusterMap>) -> bool {
+        // The first to arrive may have been on its way already, and a new limit enters the map a period after it is heard.
+        const ANNOUNCEMENTS: usize = 3;
+        let deadline = Instant::now() + CATALOG_PATIENCE;
+        for _ in 0..ANNOUNCEMENTS {
+            let since = Instant::now();
+            loop {
+                sleep(DRAIN_POLL).await;
+                let (waited, reports) = (since.elapsed(), self.survey_from(map.clone()).await.reports);
+                let heard = reports.values().map(|it| &it.heard).find(|it| !it.is_empty());
+                let Some(heard) = heard.filter(|_| Instant::now() < deadline) else { return false };
+                if reports.keys().filter_map(|node| heard.get(node)).all(|age| *age < waited) {
+                    break;
+                }
+            }
+        }
+        true
     }
 
     /// Lets draining or drained nodes take their share again.

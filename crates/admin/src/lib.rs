@@ -8,6 +8,7 @@ mod ask;
 mod caller;
 mod catalog;
 mod choice;
+mod demand;
 mod disk_room;
 mod feed;
 mod group;
@@ -60,6 +61,7 @@ use embedps_protocol::{Address, ClusterId, NodeReport, Refusal, ShardId, WorkerM
 
 pub use ask::{Question, Reply};
 pub use choice::Fork;
+pub use demand::{ClientStatus, SetStatus};
 pub use embedps_protocol::Source;
 pub use feed::{Feed, FeedPage, FeedRequest};
 pub use histories::Histories;

@@ -146,7 +146,7 @@ fn worst(mut outliers: Vec<Outlier>, others_are: &str) -> Vec<String> {
 }
 
 /// Of two the lower, so that one of two can stand out.
-fn median(values: impl Iterator<Item = f64>) -> f64 {
+pub(crate) fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)

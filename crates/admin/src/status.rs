@@ -14,8 +14,8 @@ use crate::purge::{self, SetAsideStatus};
 use crate::split::{SplitStatus, decided_ranges};
 use crate::upgrade::active_level;
 use crate::{
-    EventStatus, HotIdStatus, ParkedTable, Reports, Silences, Times, lately, outliers, parked, placement,
-    problems,
+    ClientStatus, EventStatus, HotIdStatus, ParkedTable, Reports, SetStatus, Silences, Times, Upgrade,
+    demand, lately, outliers, parked, placement, problems,
 };
 
 /// The whole cluster.
@@ -28,6 +28,8 @@ pub struct Status {
     pub well: bool,
     /// Some replica is still to be built or removed.
     pub moving: bool,
+    /// Waits are far above what is usual, or a replica set does not keep up. A warning says more.
+    pub slowed: bool,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
     /// Slow nodes, hot shards and risks, and what to do about them. They break no promise.
@@ -48,6 +50,9 @@ pub struct Status {
     /// The repairs and drains that wait for memory.
     pub shortfall: Option<Shortfall>,
     pub nodes: Vec<NodeStatus>,
+    pub sets: Vec<SetStatus>,
+    /// The busiest first. Nodes tell them from level 3 on.
+    pub clients: Vec<ClientStatus>,
     /// Those that own IDs. After a split that was given up, their numbers have gaps.
     pub shards: Vec<GroupStatus>,
     pub split: Option<SplitStatus>,
@@ -183,6 +188,8 @@ pub struct TableStatus {
     pub admitted: u64,
     #[serde(flatten)]
     pub tally: Tally,
+    /// It is 0 before level 3.
+    pub load: Load,
 }
 
 impl Status {
@@ -226,6 +233,15 @@ impl Status {
         shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
         let mut warnings = placement::warnings(map, &groups, |node| !reports.contains_key(node));
         warnings.extend(outliers::mark(&mut nodes, &mut shards));
+        let (total, sets) = (demand::total(reports), demand::sets(map, &nodes, &shards));
+        let clients = demand::clients(&total);
+        let slowdown = demand::slowdown(reports, &sets, &clients);
+        let slowed = slowdown.is_some();
+        warnings.extend(
+            [slowdown, demand::held_expiry(reports), Upgrade::assess(map, reports).reminder()]
+                .into_iter()
+                .flatten(),
+        );
         let steward = catalog.leader.as_ref().and_then(|leader| reports.get(leader));
         for node in &mut nodes {
             node.heard_s = steward.and_then(|it| it.heard.get(&node.address)).map(|age| age.as_secs_f64());
@@ -239,16 +255,25 @@ impl Status {
         warnings.extend(parked::warning(&parked));
 
         let usage = ReplicaReport::sum_tables(groups.values().filter_map(Group::foremost));
-        let tables = map
-            .tables
-            .visible()
-            .map(|it| TableStatus::of(it, usage.get(&it.id).copied().unwrap_or_default()));
+        // The rows of a restore count for the table that it will replace.
+        let mut loads = BTreeMap::<_, Load>::new();
+        for (table, load) in total.tables.iter().filter_map(|(id, load)| Some((map.tables.get(*id)?, load))) {
+            *loads.entry(&table.name).or_default() += *load;
+        }
+        let tables = map.tables.visible().map(|it| {
+            TableStatus::of(
+                it,
+                usage.get(&it.id).copied().unwrap_or_default(),
+                loads.get(&it.name).copied().unwrap_or_default(),
+            )
+        });
 
         let takes_pushes = shards.iter().chain([&catalog]).all(|group| group.takes_pushes);
         Self {
             healthy,
             well: healthy && takes_pushes && problems.is_empty(),
             moving: groups.values().any(Group::is_moving),
+            slowed,
             problems,
             warnings,
             alarms: purge::alarms(reports),
@@ -262,6 +287,8 @@ impl Status {
             repairs_paused: map.repairs_paused,
             shortfall,
             nodes,
+            sets,
+            clients,
             shards,
             split,
             catalog,
@@ -356,7 +383,7 @@ impl ReplicaStatus {
 }
 
 impl TableStatus {
-    fn of(table: &Table, usage: Usage) -> Self {
+    fn of(table: &Table, usage: Usage, load: Load) -> Self {
         Self {
             name: table.name.clone(),
             spec: table.present_spec(),
@@ -366,6 +393,7 @@ impl TableStatus {
             reserved_bytes: usage.reserved_bytes,
             admitted: usage.admitted(),
             tally: usage.tally,
+            load,
         }
     }
 }

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use bytesize::ByteSize;
-use embedps_protocol::{Durability, NodeState, Phase, ShardId};
+use embedps_protocol::{Durability, Load, NodeState, Phase, ShardId};
 
 use crate::lately::keep_newest;
-use crate::{GroupStatus, NodeStatus, ParkedTable, ReplicaStatus, Status, TableStatus};
+use crate::{GroupStatus, NodeStatus, ParkedTable, ReplicaStatus, SetStatus, Status, TableStatus};
 
 /// Of a longer list, only this many are named.
 const MAX_NAMED: usize = 8;
 /// Of more nodes or shards than this, only some get a line: those in trouble, and then the busiest.
 const MAX_LINES: usize = 24;
+const MIN_SHOWN_BACKLOG_S: f64 = 0.1;
 const MAX_EVENTS: usize = 8;
 const MAX_HOT_IDS: usize = 5;
 
@@ -25,6 +26,17 @@ impl Display for Count {
             Some((unit, suffix)) => write!(f, "{:.1}{suffix}", self.0 / unit),
             None => write!(f, "{:.0}", self.0),
         }
+    }
+}
+
+/// Seconds, displayed in the largest unit of which they make two.
+pub(crate) struct Age(pub(crate) f64);
+
+impl Display for Age {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let units = [(86_400.0, "d"), (3600.0, "h"), (60.0, "min")];
+        let (seconds, unit) = units.into_iter().find(|unit| self.0 >= 2.0 * unit.0).unwrap_or((1.0, "s"));
+        write!(f, "{:.0} {unit}", self.0 / seconds)
     }
 }
 
@@ -54,6 +66,7 @@ impl Display for Status {
             "BACKLOG",
         ];
         write!(f, "\n{}", columns(head, shown.map(node_line)))?;
+        self.fmt_sets(f)?;
         let shown = select(self.groups(), |group| {
             let is_rebuilt = group.members.iter().any(|member| !member.voter);
             (
@@ -69,6 +82,7 @@ impl Display for Status {
             write!(f, "\n{}", tables_text(&self.tables))?;
         }
         write!(f, "{}", parked_text(&self.parked))?;
+        self.fmt_demand(f)?;
         self.fmt_lately(f)
     }
 }
@@ -84,6 +98,7 @@ impl Status {
             () if full > 0 => format!("FULL, refusing new rows on {full} of {} shards", self.shards.len()),
             () if !self.catalog.serving || !self.catalog.takes_pushes => "WITHOUT ITS CATALOG".into(),
             () if !self.well => "DEGRADED, with every shard serving".into(),
+            () if self.slowed => "healthy, but SLOWED DOWN".into(),
             () => "healthy".into(),
         }
     }
@@ -101,6 +116,49 @@ impl Status {
         format!("Versions: {}{} of this command.", each.collect::<String>(), env!("CARGO_PKG_VERSION"))
     }
 
+    /// One set would only repeat its nodes' lines, and of many only those with a backlog are shown.
+    fn fmt_sets(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_shown =
+            |set: &&SetStatus| self.sets.len() <= MAX_NAMED || set.backlog_s >= MIN_SHOWN_BACKLOG_S;
+        let mut shown = Vec::from_iter(self.sets.iter().filter(is_shown));
+        if self.sets.len() == 1 || shown.is_empty() {
+            return Ok(());
+        }
+        shown.sort_by(|a, b| b.backlog_s.total_cmp(&a.backlog_s));
+        let lines = shown.into_iter().take(MAX_NAMED).map(|set| {
+            let rate = Count(set.load.rows_per_s()).to_string();
+            [listed(&set.nodes), set.shards.to_string(), rate, format!("{:.1} s", set.backlog_s)]
+        });
+        write!(f, "\n{}", columns(["REPLICA SET", "SHARDS", "ROWS/S", "BACKLOG"], lines))
+    }
+
+    fn fmt_demand(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rates =
+            |load: Load| [load.pulled_rows_per_s, load.pushed_rows_per_s].map(|it| Count(it).to_string());
+        let mut tables = Vec::from_iter(self.tables.iter().filter(|table| table.load.rows_per_s() > 0.0));
+        tables.sort_by(|a, b| b.load.rows_per_s().total_cmp(&a.load.rows_per_s()));
+        if !tables.is_empty() {
+            let lines = tables.iter().take(MAX_NAMED).map(|table| {
+                let [pulled, pushed] = rates(table.load);
+                [table.name.clone(), pulled, pushed]
+            });
+            write!(f, "\n{}", columns(["BUSIEST TABLE", "PULLED/S", "PUSHED/S"], lines))?;
+        }
+        if !self.clients.is_empty() {
+            let lines = self.clients.iter().take(MAX_NAMED).map(|client| {
+                let ([pulled, pushed], active) = (rates(client.load), Age(client.active_s).to_string());
+                let prefix = client.prefix.clone().unwrap_or("-".into());
+                [client.name.clone(), pulled, pushed, active, prefix, client.hosts_text()]
+            });
+            write!(
+                f,
+                "\n{}",
+                columns(["BUSIEST CLIENT", "PULLED/S", "PUSHED/S", "FOR", "PREFIX", "FROM"], lines)
+            )?;
+        }
+        Ok(())
+    }
+
     fn fmt_lately(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(ids) = self.hot_ids.as_ref().filter(|ids| !ids.is_empty()) {
             let lines = ids.iter().take(MAX_HOT_IDS).map(|hot| {
@@ -113,12 +171,9 @@ impl Status {
             });
             write!(f, "\n{}", columns(["HOTTEST ID", "TABLE", "SHARD", "IN ITS PULLS"], lines))?;
         }
-        let lines = keep_newest(self.events.clone(), MAX_EVENTS).into_iter().map(|event| {
-            let units = [(86_400.0, "d"), (3600.0, "h"), (60.0, "min")];
-            let (seconds, unit) =
-                units.into_iter().find(|unit| event.age_s >= 2.0 * unit.0).unwrap_or((1.0, "s"));
-            [format!("{:.0} {unit}", event.age_s / seconds), event.source, event.text]
-        });
+        let lines = keep_newest(self.events.clone(), MAX_EVENTS)
+            .into_iter()
+            .map(|event| [Age(event.age_s).to_string(), event.source, event.text]);
         if self.events.is_empty() {
             Ok(())
         } else {

@@ -60,6 +60,15 @@ impl Upgrade {
         Self { level, ready_for: common.filter(|common| *common > level), nodes }
     }
 
+    /// The warning, if only the last step is left. It is easy to forget, and some fixes wait for it.
+    pub(crate) fn reminder(&self) -> Option<String> {
+        Some(format!(
+            "Every node speaks level {}, and the cluster is still at level {}, without some fixes and features. Once you will not \
+             go back to the old release, run `embedps upgrade finalize`",
+            self.ready_for?, self.level
+        ))
+    }
+
     /// What keeps an upgrade that has begun from being finalized.
     fn obstacle(&self) -> Option<String> {
         let silent = self.nodes_that(|node| node.levels.is_none());

@@ -210,7 +210,8 @@ fn a_group_that_may_go_on_by_itself_is_left_alone() {
 
 #[test]
 fn a_host_with_a_majority_is_named_unless_it_is_the_only_one() {
-    let warnings = |nodes| Status::assemble(&map(nodes), &well(nodes)).warnings;
+    let finalized = |nodes| ClusterMap { level: embedps_protocol::Levels::OURS.newest, ..map(nodes) };
+    let warnings = |nodes| Status::assemble(&finalized(nodes), &well(nodes)).warnings;
     assert!(
         warnings(["a:1", "a:2", "b:1"])[0].starts_with("the catalog and shard 0: host a holds a majority")
     );

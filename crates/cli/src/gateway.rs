@@ -42,6 +42,9 @@ pub(crate) struct Gateway {
     /// How long a call waits for the cluster, unless its deadline comes sooner
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = duration)]
     timeout: Duration,
+    /// The most time after which a caller is asked to connect anew, and so finds gateways that have been added
+    #[arg(long, value_name = "TIME", default_value = "45s", value_parser = connection_age)]
+    max_connection_age: Duration,
     /// Threads that serve calls
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=1024))]
     threads: u16,
@@ -57,6 +60,7 @@ pub(crate) fn run(args: Gateway) -> Outcome {
         tls: args.tls_cert.zip(args.tls_key),
         anonymous: args.anonymous,
         insecure: args.insecure,
+        connection_age: args.max_connection_age,
         limits: Limits { ids: args.max_ids as usize, row_bytes: args.max_response, timeout: args.timeout },
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -72,6 +76,11 @@ pub(crate) fn run(args: Gateway) -> Outcome {
     // The lookup of a name may still hang in a thread.
     runtime.shutdown_background();
     outcome
+}
+
+fn connection_age(text: &str) -> Result<Duration, &'static str> {
+    let bounds = Duration::from_secs(1)..=Duration::from_secs(365 * 86_400);
+    duration(text).ok().filter(|age| bounds.contains(age)).ok_or("expected a time from 1s to 365d")
 }
 
 fn response_bytes(text: &str) -> Result<u32, &'static str> {

@@ -20,6 +20,7 @@ pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
             kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
         });
     }
+    let siblings = several_nodes::siblings(&args);
     if let Some(part) = args.part {
         args = several_nodes::share(&args, part, args.port_offset.unwrap_or(part))?;
         logging::sign_as(&args.listen);
@@ -40,6 +41,7 @@ pub(crate) fn run(line: Vec<OsString>, mut args: args::Serve) -> Outcome {
         zone: args.zone.unwrap_or_default(),
         threads: args.threads.map(usize::from),
         memory_limit_bytes: args.memory_limit,
+        siblings,
         set_frugal: crate::allocator::set_frugal,
         log_limit_bytes: args.log_limit,
         http: args.http,

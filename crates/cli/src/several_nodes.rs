@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use embedps_node::Siblings;
 use embedps_protocol::Address;
 
 use crate::args::{MIN_MEMORY_LIMIT, Serve};
@@ -17,6 +19,9 @@ use crate::service::stop_signal;
 
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
+
+/// It names the nodes' [board](Siblings::board). A program that has been rolled back would refuse an option.
+const BOARD_VARIABLE: &str = "EMBEDPS_SIBLINGS";
 
 /// A folder whose node is further above the first port is taken to be of another line.
 const MAX_PORT_OFFSET: usize = 256;
@@ -68,6 +73,11 @@ pub(crate) fn share(all: &Serve, part: usize, port_offset: usize) -> Outcome<Ser
     })
 }
 
+/// The place of this process, if it is one of the nodes of a command.
+pub(crate) fn siblings(all: &Serve) -> Option<Siblings> {
+    Some(Siblings { nth: all.part?, count: all.data.len(), board: std::env::var_os(BOARD_VARIABLE)?.into() })
+}
+
 /// Runs until it is stopped, or until none of its nodes runs. `line` is this program's whole command line.
 pub(crate) async fn run(line: Vec<OsString>, all: Serve) -> Outcome {
     if all.data.iter().collect::<BTreeSet<_>>().len() < all.data.len() {
@@ -77,8 +87,8 @@ pub(crate) async fn run(line: Vec<OsString>, all: Serve) -> Outcome {
     let offsets = port_offsets(all.advertise.as_ref().unwrap_or(&all.listen), &owners);
     let shares =
         (0..all.data.len()).map(|part| share(&all, part, offsets[part])).collect::<Outcome<Vec<_>>>()?;
-    let stop = stop_signal()?;
-    let start = |(part, share): (usize, Serve)| Node::start(&line, part, offsets[part], share.listen);
+    let (stop, (_open, board)) = (stop_signal()?, Siblings::board(all.data.len())?);
+    let start = |(part, share): (usize, Serve)| Node::start(&line, part, offsets[part], share.listen, &board);
     let mut nodes = shares.into_iter().enumerate().map(start).collect::<Outcome<Vec<_>>>()?;
     tokio::select! {
         outcome = keep_running(&mut nodes) => return outcome,
@@ -113,9 +123,16 @@ struct Node {
 }
 
 impl Node {
-    fn start(line: &[OsString], part: usize, port_offset: usize, address: Address) -> Outcome<Self> {
+    fn start(
+        line: &[OsString],
+        part: usize,
+        port_offset: usize,
+        address: Address,
+        board: &Path,
+    ) -> Outcome<Self> {
         let mut command = Command::new(&line[0]);
         command.args(&line[1..]).args(["--part", &part.to_string()]).stdin(Stdio::piped()).process_group(0);
+        command.env(BOARD_VARIABLE, board);
         // A program that has been rolled back lacks the option.
         if port_offset != part {
             command.args(["--port-offset", &port_offset.to_string()]);

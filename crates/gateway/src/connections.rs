@@ -1,6 +1,8 @@
 //! Accepts callers' connections, within a bound, and ends them in good order.
 //!
 //! Until one of its calls has been admitted, a connection has a seat among the [`strangers`], as at a node.
+//!
+//! A gRPC channel looks for gateways only when it has lost a connection. So each is ended at some age, or an added gateway would get no calls.
 
 use std::future::poll_fn;
 use std::io;
@@ -42,6 +44,7 @@ struct Site {
     tls: Option<Tls>,
     routes: Router,
     call_timeout: Duration,
+    max_age: Duration,
     /// Where connections are served. The strangers' thread only greets them.
     workers: Handle,
     admitted: Semaphore,
@@ -53,13 +56,20 @@ pub(crate) async fn serve(
     listener: TcpListener,
     tls: Option<Tls>,
     routes: Router,
-    call_timeout: Duration,
+    (call_timeout, max_age): (Duration, Duration),
     stop: impl Future,
 ) -> io::Result<()> {
     let admitted = Semaphore::new(MAX_ADMITTED.min(descriptor_limit() / 2));
     let (workers, is_stopping) = (Handle::current(), watch::Sender::new(false));
-    let site =
-        Arc::new(Site { tls, routes, call_timeout, workers, admitted, is_stopping: is_stopping.clone() });
+    let site = Arc::new(Site {
+        tls,
+        routes,
+        call_timeout,
+        max_age,
+        workers,
+        admitted,
+        is_stopping: is_stopping.clone(),
+    });
     let seats = (descriptor_limit() / 8).clamp(1, MAX_STRANGERS);
     let accepting = strangers::spawn("listener", listener, seats, move |stream, _, _| {
         let greeting = site.clone().greet(stream);
@@ -137,7 +147,10 @@ impl Site {
                 .serve_connection(TokioIo::new(InTurns { stream, caller: caller.clone() }), service)
         );
         let mut is_stopping = self.is_stopping.subscribe();
+        // Those that were made together should not all come back together.
+        let age = self.max_age.mul_f64(1.0 - embedps_net::random() as f64 / u64::MAX as f64 / 4.0);
         tokio::select! {
+            () = sleep(age) => {}
             () = in_turns(caller, &mut connection) => return,
             Ok(()) = has_outstayed => {}
             _ = is_stopping.wait_for(|it| *it) => {}

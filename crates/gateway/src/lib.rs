@@ -54,6 +54,8 @@ pub struct Options {
     pub anonymous: bool,
     /// Whether it may listen beyond loopback without TLS.
     pub insecure: bool,
+    /// A connection is asked to make way for a new one by this age.
+    pub connection_age: Duration,
     /// Of each call.
     pub limits: Limits,
 }
@@ -87,10 +89,11 @@ pub enum Error {
 
 /// Serves until `stop` is ready, and then finishes the calls that are under way.
 pub async fn serve(options: Options, metrics: Arc<Metrics>, stop: impl Future) -> Result<(), Error> {
-    let Options { listen, cluster, tls, anonymous, insecure, limits } = options;
+    let Options { listen, cluster, tls, anonymous, insecure, connection_age, limits } = options;
     let tls = tls.map(Tls::open).transpose().map_err(Error::Tls)?;
     let cannot_listen = |error| Error::Listen(listen.clone(), error);
     let listener = TcpListener::bind(listen.as_str()).await.map_err(cannot_listen)?;
+    embedps_net::widen_backlog(&listener).map_err(cannot_listen)?;
     let address = listener.local_addr().map_err(cannot_listen)?;
     if !(address.ip().is_loopback() || tls.is_some() || insecure) {
         return Err(Error::Unencrypted);
@@ -108,7 +111,9 @@ pub async fn serve(options: Options, metrics: Arc<Metrics>, stop: impl Future) -
         }
         set_health(&health, false).await;
     };
-    connections::serve(listener, tls, routes, limits.timeout, stopping).await.map_err(cannot_listen)
+    connections::serve(listener, tls, routes, (limits.timeout, connection_age), stopping)
+        .await
+        .map_err(cannot_listen)
 }
 
 fn routes(access: Access, limits: Limits, metrics: Arc<Metrics>) -> (HealthReporter, Router) {

@@ -382,6 +382,14 @@ pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// All the workers of a job, or all rankers, may connect at once.
+pub const LISTEN_BACKLOG: u32 = 4096;
+
+/// Gives a listener that was bound in the usual way the [`LISTEN_BACKLOG`].
+pub fn widen_backlog(listener: &tokio::net::TcpListener) -> io::Result<()> {
+    SockRef::from(listener).listen(LISTEN_BACKLOG as i32)
+}
+
 fn tune(stream: &TcpStream, dead_after: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);

@@ -194,6 +194,15 @@ impl Credentials {
         *self.0.levels.lock().unwrap_or_else(PoisonError::into_inner) = offer;
     }
 
+    /// Fails if a handshake with a node of this offer would now fail.
+    pub fn check_levels(&self, theirs: LevelOffer) -> Result<(), crate::Error> {
+        if theirs.speaks == Levels::OURS {
+            return Ok(());
+        }
+        let ours = self.versions().levels;
+        ours.agree(theirs).map(drop).ok_or(crate::Error::WrongLevel { ours, theirs })
+    }
+
     pub(crate) fn versions(&self) -> Versions {
         Versions {
             levels: *self.0.levels.lock().unwrap_or_else(PoisonError::into_inner),
@@ -345,6 +354,21 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn an_old_node_is_turned_away_once_the_level_has_risen_past_it() {
+        use embedps_protocol::Level;
+        let (credentials, old) =
+            (Credentials::default(), LevelOffer { speaks: Levels::new(1, 2), active: Some(Level::SECOND) });
+        let verdicts = [Level::SECOND, Level::THIRD].map(|level| {
+            credentials.offer_levels(LevelOffer { speaks: Levels::OURS, active: Some(level) });
+            credentials.check_levels(old).map_err(|error| error.to_string())
+        });
+        assert!(
+            matches!(&verdicts, [Ok(()), Err(why)] if why.contains("speaks the cluster's level")),
+            "{verdicts:?}"
+        );
+    }
 
     #[test]
     fn no_slip_keeps_a_withdrawn_secret_or_leaves_none() {

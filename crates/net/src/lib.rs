@@ -43,7 +43,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use chunk::Scattered;
 pub use connection::{
-    Backlog, Connection, accept, accept_anybody, connect, meet, meet_by_address, socket_for,
+    Backlog, Connection, LISTEN_BACKLOG, accept, accept_anybody, connect, meet, meet_by_address, socket_for,
+    widen_backlog,
 };
 pub use credentials::{Credentials, Pass, Reloaded};
 pub use descriptors::{descriptor_limit, raise_descriptor_limit};

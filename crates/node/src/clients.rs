@@ -23,6 +23,7 @@ use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
 use crate::outlets::Outlet;
 use crate::quota::{Arrival, Guest, Read};
 use crate::rows::Shards;
+use crate::watch::Caller;
 
 /// How often the driver hears that large requests are arriving.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(2);
@@ -33,6 +34,7 @@ struct Open<'a> {
     outlet: Outlet,
     access: Access,
     guest: Guest,
+    caller: Caller,
     inbox: &'a Inbox,
     shards: &'a Shards,
 }
@@ -56,7 +58,8 @@ pub(crate) async fn serve(
     shards: &Shards,
 ) -> Result<(), Error> {
     let outlet = Outlet::new(from, access.clone(), guest.reserve(), inbox.answers.clone());
-    let open = Open { id, outlet, access, guest, inbox, shards };
+    let caller = Caller::new(id.0, from.ip(), access.prefix.clone());
+    let open = Open { id, outlet, access, guest, caller, inbox, shards };
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
@@ -209,7 +212,16 @@ impl Open<'_> {
     }
 
     fn hand_on(&self, mut requests: Vec<Request>, permit: Permit) {
-        requests.retain_mut(|request| self.is_allowed(request));
+        requests.retain_mut(|request| {
+            if let Op::Introduce { name } = &request.op {
+                self.caller.introduce(name);
+                return false;
+            }
+            self.is_allowed(request)
+        });
+        for request in &requests {
+            self.inbox.demand.note(&self.caller, request, || Some((now(), self.inbox.map()?)));
+        }
         self.inbox.admission.sift(self.id, &self.outlet, (self.inbox, self.shards), &mut requests);
         self.serve(requests, permit);
     }

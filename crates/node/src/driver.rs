@@ -17,6 +17,7 @@ use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admission::Admission;
+use crate::borrowing::{Borrower, Use};
 use crate::busy_time::BusyTime;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
@@ -50,6 +51,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Driver {
     pub(crate) node: Node,
     pub(crate) memory: Gauge,
+    pub(crate) borrower: Option<Borrower>,
     pub(crate) store: Store,
     pub(crate) clients: Clients,
     pub(crate) peers: Peers,
@@ -281,8 +283,20 @@ impl Driver {
 
     fn look_at_memory(&mut self, now: Time) {
         if let Some(free_bytes) = self.memory.look(now, self.node.replica_count(), self.node.held_bytes()) {
-            self.node.note_process_room(free_bytes);
+            self.node.note_process_room(
+                self.borrower.as_ref().map_or(u64::MAX, Borrower::free_bytes).min(free_bytes),
+            );
         }
+    }
+
+    fn review_loan(&mut self) {
+        let (Some(borrower), gate) = (&mut self.borrower, &self.memory.gate) else { return };
+        self.node.borrow_memory(|row_bytes, is_loading| {
+            let process_bytes = gate.process_bytes().unwrap_or(0);
+            let bytes = borrower.review(Use { row_bytes, process_bytes, is_loaded: !is_loading });
+            gate.borrow(bytes);
+            bytes
+        });
     }
 
     fn poll(&mut self) -> Result<(), Error> {
@@ -295,6 +309,7 @@ impl Driver {
             self.node.note_cpu_times(machine::cpu_times(self.busy.total(now)));
             self.node.note_clients(self.clients.trainers());
             self.node.note_disk_room(self.store.room());
+            self.review_loan();
             self.watch.backlog(now, self.node.oldest_unanswered());
             self.count_permitted_pulls(now);
             self.node.map().into_iter().for_each(|map| self.watch.follow_ranges(&map.ranges));

@@ -21,6 +21,7 @@ use crate::limits::Budget;
 use crate::memory::Gate;
 use crate::outlets::{Answers, Outlet};
 use crate::view::View;
+use crate::watch::DemandMeter;
 
 /// What a frame costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
@@ -66,6 +67,7 @@ pub(crate) struct Inbox {
     pub(crate) answers: Arc<Answers>,
     pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) gate: Arc<Gate>,
+    pub(crate) demand: Arc<DemandMeter>,
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
@@ -109,6 +111,7 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
         answers: Answers::new(budget.response_bytes()),
         huge_pulls: Arc::default(),
         gate,
+        demand: Arc::default(),
         map: map.1,
     };
     (inbox, Inputs { urgent: urgent.1, applied: applied.1, bulk: bulk.1, clients: clients.1, map: map.0 })

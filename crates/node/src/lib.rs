@@ -14,6 +14,7 @@
 mod admission;
 mod allowance;
 mod audit;
+mod borrowing;
 mod busy_time;
 mod cgroups;
 mod clients;
@@ -53,6 +54,8 @@ use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;
 
+use crate::borrowing::Borrower;
+pub use crate::borrowing::Siblings;
 use crate::driver::Driver;
 use crate::express::Express;
 pub use crate::http::serve_metrics;
@@ -91,6 +94,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// For the whole process.
     pub memory_limit_bytes: Option<u64>,
+    /// The other nodes of its command, if that has divided its memory among several.
+    pub siblings: Option<Siblings>,
     /// Tells the allocator how to behave from now on. Unless it may be lavish, it also gives back what is free now.
     pub set_frugal: fn(Frugality),
     /// For the log on disk.
@@ -263,8 +268,12 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     }
     tracing::info!(%address, data = %options.data.display(), threads, "the node is listening");
 
+    let borrower = options.siblings.map(|it| Borrower::open(it, budget.row_bytes, memory.full_bytes));
     let driver = Driver {
-        watch: Watch::new(embedps_net::now()),
+        borrower: borrower
+            .transpose()
+            .map_err(|error| Error::System("hear the command's other nodes", error))?,
+        watch: Watch::new(embedps_net::now(), inbox.demand.clone()),
         node,
         memory,
         store,

@@ -54,7 +54,7 @@ pub(crate) struct Gauge {
     /// From here on the allocator keeps nothing that is free.
     frugal_bytes: u64,
     /// From here on pushes are refused. The rest is for those under way.
-    full_bytes: u64,
+    pub(crate) full_bytes: u64,
     /// While it holds so much more than the node counts, it takes no huge pages. `None` if it never takes any.
     wasteful_bytes: Option<u64>,
     is_wasteful: bool,
@@ -140,6 +140,8 @@ pub(crate) struct Gate {
     /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for the former.
     buffered_bytes: [AtomicU64; 2],
     kept_buffer_bytes: u64,
+    /// See [`crate::borrowing`].
+    borrowed_bytes: AtomicU64,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
     lines: [Line; 2],
 }
@@ -190,6 +192,7 @@ impl Gate {
             coming_bytes: AtomicU64::new(0),
             buffered_bytes: Default::default(),
             kept_buffer_bytes: budget.socket_bytes(),
+            borrowed_bytes: AtomicU64::new(0),
             lines: Default::default(),
         }
     }
@@ -234,8 +237,17 @@ impl Gate {
         self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes)
     }
 
-    /// What is resident, less the pages of files, which the kernel can take back, and the sockets' excess.
+    /// From now on, so much of what the process holds does not count.
+    pub(crate) fn borrow(&self, bytes: u64) {
+        self.borrowed_bytes.store(bytes, Relaxed);
+    }
+
     fn held_bytes(&self) -> Option<u64> {
+        Some(self.process_bytes()?.saturating_sub(self.borrowed_bytes.load(Relaxed)))
+    }
+
+    /// What is resident, less the pages of files, which the kernel can take back, and the sockets' excess.
+    pub(crate) fn process_bytes(&self) -> Option<u64> {
         let mut line = [0; 160];
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);

@@ -162,7 +162,10 @@ impl Exchange {
                 let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
                 drop(coming);
                 if size > 0 {
-                    self.inbox.frame(lane, decode(bytes)?, size).await;
+                    let frame: Frame = decode(bytes)?;
+                    // The level may have risen since the handshake. The next one tells both nodes why they cannot talk.
+                    self.credentials.check_levels(frame.levels)?;
+                    self.inbox.frame(lane, frame, size).await;
                 }
             }
         };

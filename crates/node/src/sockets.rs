@@ -8,9 +8,6 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use crate::Error;
 
-/// All the workers of a job may connect at once.
-const BACKLOG: u32 = 4096;
-
 pub(crate) struct Port {
     given: Address,
     bound: SocketAddr,
@@ -48,7 +45,9 @@ impl Port {
     }
 
     pub(crate) fn listen(self) -> Result<TcpListener, Error> {
-        self.socket.listen(BACKLOG).map_err(|source| Error::Listen { address: self.given, source })
+        self.socket
+            .listen(embedps_net::LISTEN_BACKLOG)
+            .map_err(|source| Error::Listen { address: self.given, source })
     }
 }
 

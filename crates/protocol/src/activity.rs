@@ -7,7 +7,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ShardId};
+use crate::{Address, Demand, ShardId, layout};
 
 /// Measured by the node's driver. A time is `None` if too little happened to tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,24 @@ pub struct Activity {
     pub hot_ids: Vec<HotId>,
     /// The last lines of its log, oldest first.
     pub events: Vec<Event>,
+    /// The loads by table and by client.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub demand: Demand,
+    /// Of the times whose mean is `pull`.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub pull_tail: Option<Tail>,
+    /// Likewise of `push`.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub push_tail: Option<Tail>,
+}
+
+/// The time that one request in twenty exceeds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tail {
+    /// In the last seconds.
+    pub now: Duration,
+    /// In the better parts of the last hour under load.
+    pub usual: Duration,
 }
 
 /// What clients asked for, whether or not they got it.
@@ -51,6 +69,17 @@ impl std::ops::AddAssign for Load {
     fn add_assign(&mut self, other: Self) {
         self.pulled_rows_per_s += other.pulled_rows_per_s;
         self.pushed_rows_per_s += other.pushed_rows_per_s;
+    }
+}
+
+impl std::ops::Div<f64> for Load {
+    type Output = Self;
+
+    fn div(self, by: f64) -> Self {
+        Self {
+            pulled_rows_per_s: self.pulled_rows_per_s / by,
+            pushed_rows_per_s: self.pushed_rows_per_s / by,
+        }
     }
 }
 

@@ -170,7 +170,7 @@ impl Op {
         match self {
             Self::Rule { .. } | Self::WriterIdForgotten { .. } => Level::THIRD,
             Self::SetShards { .. } | Self::Split { .. } | Self::WriterForgotten { .. } => Level::SECOND,
-            Self::MarkLoaded { .. } | Self::CancelPull => Level::THIRD,
+            Self::MarkLoaded { .. } | Self::CancelPull | Self::Introduce { .. } => Level::THIRD,
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } | Self::Purge(_) => Level::THIRD,

@@ -6,6 +6,7 @@ mod access;
 mod activity;
 mod ancestry;
 pub mod codec;
+mod demand;
 pub mod disk;
 pub mod disk_need;
 mod entry;
@@ -26,6 +27,7 @@ mod position;
 mod price;
 mod quota;
 mod ranges;
+mod replica_sets;
 mod report;
 mod request;
 mod room;
@@ -41,8 +43,9 @@ mod writer;
 mod zones;
 
 pub use access::{Access, Admission, Prefix, Role, Team, copies};
-pub use activity::{Activity, Event, HotId, Load};
+pub use activity::{Activity, Event, HotId, Load, Tail};
 pub use ancestry::{Ancestry, CutOrigin};
+pub use demand::{ClientLoad, ClientName, Demand};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use former_nodes::FormerNodes;
 pub use history::{

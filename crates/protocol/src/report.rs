@@ -260,6 +260,9 @@ pub struct Gauges {
     pub change_bytes: u64,
     /// From 0 to 1, while its rows are being copied or loaded.
     pub progress: Option<f32>,
+    /// For how long a leader has kept rows from expiring, for a push that it has declined or been offered.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub expiry_wait: Duration,
 }
 
 /// A checkpoint on a node's disk. `embedps recover` can start from it.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableEdit, TableId, TableSpec};
+use embedps_table::{
+    ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableEdit, TableId, TableSpec, batch,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
@@ -187,6 +189,9 @@ pub enum Op {
     CancelPull,
     /// As [`Op::WriterForgotten`], for [`crate::Change::WriterIdForgotten`].
     WriterIdForgotten { name: Arc<str>, next_id: u64 },
+    /// To any node, at the start of a connection: the name under which to show its [load](crate::ClientLoad). It gets no response.
+    /// Since level 3, and taken at every level.
+    Introduce { name: String },
 }
 
 impl Request {
@@ -208,12 +213,24 @@ impl Request {
 }
 
 impl Op {
+    /// The most sections in one pull or push. A client sends one or two for each table. Every replica reads each section in one turn, and
+    /// millions would keep a leader from its heartbeats.
+    pub const MAX_SECTIONS: usize = 16 * crate::MAX_TABLES;
     /// The most tables in one [`Op::Scan`] or [`Op::Changes`].
     pub const MAX_READ_TABLES: usize = 512;
     /// The most tables in one [`Op::CreateTables`]. With the longest names it still fits into a token's request.
     pub const MAX_CREATED_TABLES: usize = 64;
     /// The most [IDs to check](ChangeQuery::to_check) in one [`Op::Changes`].
     pub const MAX_CHECKED_BYTES: usize = 128 << 10;
+
+    /// Whether it has more than [`Self::MAX_SECTIONS`].
+    pub(crate) fn has_too_many_sections(&self) -> bool {
+        let (Self::Pull { keys: payload, .. } | Self::Push { batch: payload, .. }) = self else {
+            return false;
+        };
+        payload.len() > Self::MAX_SECTIONS * batch::HEADER_BYTES
+            && batch::sections(codec::named_rows(payload)).nth(Self::MAX_SECTIONS).is_some()
+    }
 
     /// The group that it names.
     pub fn shard(&self) -> Option<ShardId> {

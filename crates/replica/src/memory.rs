@@ -41,6 +41,8 @@ pub(crate) struct Memory {
     pub(crate) reserved_bytes: u64,
     /// The most that has been handed to the rows since they were measured.
     unmeasured_bytes: u64,
+    /// What rows may take beyond their limit, since other nodes of the machine leave it unused.
+    pub(crate) borrowed_bytes: u64,
     pub(crate) ledger: Ledger,
     pub(crate) out_of_memory: bool,
     pub(crate) spools: Spools,
@@ -74,12 +76,22 @@ impl Memory {
         self.counted_bytes.saturating_sub(self.reserved_bytes)
     }
 
+    /// From here on the node is full.
+    pub(crate) fn limit_bytes(&self, limits: &Limits) -> u64 {
+        limits.row_bytes.saturating_add(self.borrowed_bytes)
+    }
+
+    /// See [`Limits::most_row_bytes`].
+    pub(crate) fn most_bytes(&self, limits: &Limits) -> u64 {
+        limits.most_row_bytes().saturating_add(self.borrowed_bytes)
+    }
+
     /// What pushes may still add. Buffers and all else may have left less than the count says.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
         // Only a backup gets rows into a full node. See [`embedps_protocol::load_limit_bytes`].
-        let most_bytes = match self.counted_bytes >= limits.row_bytes {
-            true => limits.most_row_bytes(),
-            false => limits.row_bytes.saturating_add(limits.overdraft_bytes),
+        let most_bytes = match self.counted_bytes >= self.limit_bytes(limits) {
+            true => self.most_bytes(limits),
+            false => self.limit_bytes(limits).saturating_add(limits.overdraft_bytes),
         };
         most_bytes.saturating_sub(self.counted_bytes).min(self.ledger.for_rows())
     }
@@ -89,8 +101,8 @@ impl Memory {
     /// This is more generous than any promise, so that what was promised never waits for long. The count rounds up to huge
     /// pages and the process holds buffers too, so it is enough that one of the two has room.
     pub(crate) fn has_room(&self, limits: &Limits, bytes: u64) -> bool {
-        let room_bytes = limits
-            .most_row_bytes()
+        let room_bytes = self
+            .most_bytes(limits)
             .saturating_sub(self.held_bytes())
             .max(self.ledger.free_bytes().unwrap_or(0));
         bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)

@@ -14,11 +14,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use embedps_net::{Backlog, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Reader};
-use embedps_protocol::Address;
+use embedps_protocol::{Address, Level};
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::driver::Driver;
+use super::introduction;
 
 const MAX_BATCH_RESPONSES: usize = 64;
 
@@ -39,9 +40,15 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
                         holds.notified().await;
                     }
                 };
+                let writing = async {
+                    if pass.access.levels.newest >= Level::THIRD {
+                        writer.write(introduction::request()).await?;
+                    }
+                    writer.drain(&outbox).await
+                };
                 tokio::select! {
                     never = releasing => never,
-                    result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
+                    result = writing => result.err().unwrap_or(Error::Closed),
                     error = receive(&driver, &node, reader, &outbox) => error,
                 }
             }

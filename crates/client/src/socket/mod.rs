@@ -8,6 +8,7 @@ mod edits;
 mod failures;
 mod handles;
 mod home;
+mod introduction;
 mod link;
 mod matrices;
 mod panics;

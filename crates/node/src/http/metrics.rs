@@ -1,12 +1,13 @@
 //! The node's metrics, in Prometheus's text format.
 //!
-//! No label names a shard or a client, so a node has some 150 series, and a few for each of its largest tables.
+//! No label names a shard or a connection, so a node has some 160 series, and a few for its largest tables and busiest clients.
 //! Replicas are summed up, or the worst stands for all; `status` and the page then tell which one it is.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Gauges, NodeReport, Phase, ReplicaReport, ShardId};
+use embedps_protocol::{Demand, Gauges, Load, NodeReport, Phase, ReplicaReport, ShardId};
 use embedps_table::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -29,6 +30,7 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
     register_node(&mut registry, view);
     register_replicas(&mut registry, view);
     register_tables(&mut registry, view);
+    register_demand(&mut registry, view);
 
     let sum =
         |bytes: fn(&Gauges) -> u64| node.replicas.iter().map(|at| bytes(&at.gauges)).sum::<u64>() as f64;
@@ -125,6 +127,8 @@ fn register_node(registry: &mut Registry, view: &View) {
         ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
         ("ready", is_ready.into(), "1 while /readyz says so"),
         ("map_version", node.map_version, "Of the cluster map here; 0 before init"),
+        ("level", node.folder_levels.active.0.into(), "The level of the protocol that is active"),
+        ("newest_level", node.levels.newest.0.into(), "The level that `embedps upgrade finalize` would make active"),
         ("row_bytes", node.row_bytes, "Memory held by or reserved for rows, their indexes, sessions and tables"),
         ("row_limit_bytes", node.memory_limit_bytes, "Memory that rows may take"),
         ("resident_bytes", node.counters.resident_bytes, "Memory held by the process"),
@@ -139,6 +143,9 @@ fn register_node(registry: &mut Registry, view: &View) {
     }
     let help = "For how long the oldest request here has lately waited, counting pushes that wait for a grant";
     registry.register("backlog_seconds", help, ConstGauge::new(node.backlog.as_secs_f64()));
+    let set = view.map.as_ref().and_then(|map| map.replica_sets().get(&node.address).map(ToString::to_string));
+    let help = "As backlog_seconds, with the first node of this one's replica set";
+    registry.register("set_backlog_seconds", help, family("set", set.map(|set| (set, node.backlog.as_secs_f64()))));
     let help = "Below 1 while the node is given fewer shards, because it has stayed behind";
     registry.register("replica_share_ratio", help, ConstGauge::new(node.relief.share()));
     let about = [("address", node.address.as_str()), ("zone", &node.zone), ("version", env!("CARGO_PKG_VERSION"))];
@@ -174,6 +181,8 @@ fn register_replicas(registry: &mut Registry, view: &View) {
         ("freshness_age_seconds", age.as_secs_f64(), "Of the oldest freshness proof; at 0.2 pulls stop"),
         ("replication_lag_entries", replicas().map(|at| at.gauges.lag_entries).max().unwrap_or(0) as f64,
             "Committed and not applied, on the replica that is furthest behind"),
+        ("expiry_wait_seconds", replicas().map(|at| at.gauges.expiry_wait).max().unwrap_or_default().as_secs_f64(),
+            "For how long a leader here has kept rows from expiring, for a push that has yet to be saved"),
         ("rebuild_progress_ratio", progress.into(), "Of the replicas being copied or loaded; 1 if there are none"),
         ("rows", replicas().map(ReplicaReport::rows).sum::<u64>() as f64, "In all replicas"),
         ("ceded_rows", replicas().map(|at| at.ceded_rows).sum::<u64>() as f64, "Handed over in splits, and not yet freed"),
@@ -198,6 +207,49 @@ fn register_tables(registry: &mut Registry, view: &View) {
             family("table", values),
         );
     }
+}
+
+/// As among the other metrics, a table has a series only once it has rows here.
+fn register_demand(registry: &mut Registry, view: &View) {
+    let (demand, usage) = (&view.report.activity.demand, ReplicaReport::sum_tables(&view.report.replicas));
+    let (mut tables, mut other_tables) = (BTreeMap::<&str, Load>::new(), Load::default());
+    let mut loads = demand.tables.clone();
+    loads.sort_by(|(_, a), (_, b)| b.rows_per_s().total_cmp(&a.rows_per_s()));
+    for (id, load) in loads {
+        let table = view.map.as_ref().and_then(|map| map.tables.get(id));
+        match table.filter(|_| usage.contains_key(&id) && tables.len() < MAX_TABLES) {
+            Some(table) => *tables.entry(&table.name).or_default() += load,
+            None => other_tables += load,
+        }
+    }
+    let tables = tables.into_iter().chain([(Demand::OTHERS, other_tables)]);
+    let tables = tables.map(|(name, load)| (vec![("table", escaped(name))], load));
+    registry.register("table_rows_per_second", "Lately asked for here, of the busiest tables", rates(tables));
+
+    let labels = |name: &str, prefix: String| vec![("client", escaped(name)), ("prefix", escaped(&prefix))];
+    let clients = demand.clients.iter().map(|it| {
+        (labels(it.title(), it.prefix.as_ref().map(ToString::to_string).unwrap_or_default()), it.load)
+    });
+    let clients = clients.chain([(labels(Demand::OTHERS, String::new()), demand.other_clients)]);
+    registry.register(
+        "client_rows_per_second",
+        "Lately asked for here, by the busiest clients",
+        rates(clients),
+    );
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+fn rates(
+    loads: impl Iterator<Item = (Labels, Load)>,
+) -> Family<Labels, Gauge<f64, std::sync::atomic::AtomicU64>> {
+    let family = Family::<_, Gauge<f64, _>>::default();
+    for (labels, load) in loads {
+        for (kind, rate) in [("pull", load.pulled_rows_per_s), ("push", load.pushed_rows_per_s)] {
+            family.get_or_create(&[&labels[..], &[("kind", kind.into())]].concat()).inc_by(rate);
+        }
+    }
+    family
 }
 
 type Labelled = Family<[(&'static str, String); 1], Gauge<f64, std::sync::atomic::AtomicU64>>;

@@ -3,11 +3,14 @@
 //! It costs a request a few additions and no allocation, never looks at a row, and keeps a bounded amount
 //! whatever the clients do. Where there is more to time than it has room for, it times a sample.
 
+mod demand;
 mod events;
 mod hot;
 mod round_trips;
+mod tails;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -22,9 +25,11 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
+pub(crate) use self::demand::{Caller, DemandMeter};
 pub use self::events::EventRing;
 use self::hot::HotIds;
 use self::round_trips::RoundTrips;
+use self::tails::Tails;
 use crate::rows::Tally;
 
 /// An [`Activity`] covers the window that is open and the one before it.
@@ -81,12 +86,15 @@ pub(crate) struct Watch {
     last_tick: Time,
     round_trips: RoundTrips,
     hot: HotIds,
+    demand: Arc<DemandMeter>,
+    /// Of pulls, and of pushes.
+    tails: [Tails; 2],
     /// Those that the rows were counted for.
     ranges: Option<Ranges>,
 }
 
 impl Watch {
-    pub(crate) fn new(now: Time) -> Self {
+    pub(crate) fn new(now: Time, demand: Arc<DemandMeter>) -> Self {
         // From 125 µs to 8 s.
         let times = std::array::from_fn(|_| Histogram::new(exponential_buckets(125e-6, 2.0, 17)));
         let (hedges, offers, probes, overloaded_s, declines) = Default::default();
@@ -101,6 +109,8 @@ impl Watch {
             last_tick: now,
             round_trips: RoundTrips::default(),
             hot: HotIds::default(),
+            demand,
+            tails: Default::default(),
             ranges: None,
         }
     }
@@ -114,9 +124,12 @@ impl Watch {
             self.windows[0] =
                 std::mem::replace(&mut self.windows[1], Window { began: now, ..Window::default() });
             self.round_trips.forget_silent(now);
+            self.demand.open_window();
+            self.tails.iter_mut().for_each(Tails::open_window);
         }
         self.took(Timed::Stall, now - due);
         self.hot.tick(now);
+        self.demand.tick(now);
     }
 
     /// At each tick, with the arrival of the oldest request that the node's leaders have yet to answer.
@@ -212,6 +225,7 @@ impl Watch {
 
     fn took(&mut self, what: Timed, time: Duration) {
         self.totals.times[what as usize].observe(time.as_secs_f64());
+        self.tails.get_mut(what as usize).into_iter().for_each(|tails| tails.took(time));
         let (sum, count) = &mut self.windows[1].times[what as usize];
         (*sum, *count) = (*sum + time, count.saturating_add(1));
     }
@@ -238,6 +252,9 @@ impl Watch {
             round_trips: self.round_trips.medians(),
             hot_ids: self.hot.hottest(),
             events: events::recent(now),
+            demand: self.demand.demand(now, seconds),
+            pull_tail: self.tails[Timed::Pull as usize].tail(),
+            push_tail: self.tails[Timed::Push as usize].tail(),
         }
     }
 }
@@ -268,7 +285,7 @@ mod tests {
 
     #[test]
     fn load_and_latency_are_those_of_the_last_seconds() {
-        let (mut watch, client) = (Watch::new(at(0)), ConnectionId(1));
+        let (mut watch, client) = (Watch::new(at(0), Arc::default()), ConnectionId(1));
         let keys = [&batch::header(embedps_table::TableId(1), 0, 50)[..], &[0; 400]].concat();
         for id in 0..20 {
             let keys = keys.clone().into();
@@ -308,7 +325,7 @@ mod tests {
 
     #[test]
     fn a_split_shard_keeps_its_share_of_the_load_from_before() {
-        let mut watch = Watch::new(at(0));
+        let mut watch = Watch::new(at(0), Arc::default());
         watch.follow_ranges(&Ranges::even(1));
         watch.permitted_pulls(at(0), ShardId(0), Tally { rows: 8000, ..Tally::default() });
         (0..2).for_each(|_| watch.follow_ranges(&Ranges::even(4)));
@@ -317,7 +334,7 @@ mod tests {
 
     #[test]
     fn the_series_of_a_decline_exists_before_its_first_event() {
-        let declines = Watch::new(Time::default()).totals.declines;
+        let declines = Watch::new(Time::default(), Arc::default()).totals.declines;
         for decline in [
             Decline::NotLeader,
             Decline::Behind,

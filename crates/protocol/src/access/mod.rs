@@ -51,6 +51,13 @@ impl Access {
             }
             return refuse(format!("this needs {needed}, and the client has {}", self.role));
         }
+        // It needs no entry in the log, since no copy of it can be applied.
+        if op.has_too_many_sections() {
+            return refuse(format!(
+                "a request may have {} sections; send one for each table",
+                Op::MAX_SECTIONS
+            ));
+        }
         // Release 0.3.0 takes a shard's number for a fixed range, so after a split its copies would silently lack rows.
         let needs_first_ranges = !self.levels.contains(Level::SECOND)
             && matches!(op, Op::Scan { .. } | Op::Changes { .. } | Op::Cut { .. });

@@ -41,6 +41,20 @@ impl Prefix {
         self.0.starts_with(&*other.0) || other.0.starts_with(&*self.0)
     }
 
+    /// Says why it must not get a quota, if it is a pattern that was taken for a prefix, and so would bind nothing.
+    pub fn check_literal(&self, tables: &TableSet) -> Result<(), String> {
+        match self.0.split_once('*') {
+            Some((start, _)) if !tables.tables.iter().any(|table| self.covers(&table.name)) => {
+                let instead = if start.is_empty() { "ads." } else { start };
+                Err(format!(
+                    "a prefix is no pattern, and no table's name begins with {:?}; give just the start of the names, such as {instead:?}",
+                    self.0
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn has(&self, id: TableId, tables: &TableSet) -> bool {
         tables.get(id).is_some_and(|table| self.covers(&table.name))
     }
@@ -110,6 +124,7 @@ impl Prefix {
             | Op::CloseSession { .. }
             | Op::Offer { .. }
             | Op::CancelPull
+            | Op::Introduce { .. }
             | Op::FindLeader { .. }
             | Op::DiskSize
             | Op::AwaitTables { .. } => Continue(()),

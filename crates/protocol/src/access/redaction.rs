@@ -5,7 +5,7 @@ use std::sync::Arc;
 use embedps_table::{Table, TableSet};
 
 use super::Prefix;
-use crate::{Activity, Answer, ClusterMap, MapUpdate, NodeReport, WriterPage};
+use crate::{Activity, Answer, ClientLoad, ClusterMap, MapUpdate, NodeReport, WriterPage};
 
 impl Prefix {
     /// `map` is the node's.
@@ -83,13 +83,16 @@ impl Prefix {
             stray_tables,
             later_tables,
             replicas,
-            activity: Activity { hot_ids, events, .. },
+            activity: Activity { hot_ids, events, demand, .. },
             ..
         } = report;
         stray_tables.retain_mut(|(_, table)| table.doubt().is_none() && self.shows(table));
         later_tables.iter_mut().for_each(|set| self.redact_tables(set));
         replicas.iter_mut().for_each(|replica| replica.tables.retain(|(id, _)| self.has(*id, tables)));
         hot_ids.retain(|hot| self.has(hot.table, tables));
+        demand.tables.retain(|(id, _)| self.has(*id, tables));
+        let is_stranger = |client: &mut ClientLoad| client.prefix.as_ref() != Some(self);
+        demand.clients.extract_if(.., is_stranger).for_each(|client| demand.other_clients += client.load);
         // The lines of a node's log may name any table.
         events.clear();
     }

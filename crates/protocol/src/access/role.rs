@@ -49,6 +49,7 @@ impl Op {
             | Self::Inspect => Kind::Operate(Role::Read),
             Self::Pull { .. }
             | Self::CancelPull
+            | Self::Introduce { .. }
             | Self::Scan { .. }
             | Self::Changes { .. }
             | Self::Barrier { .. }

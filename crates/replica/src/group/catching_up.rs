@@ -369,6 +369,10 @@ impl Replica {
         matches!(self.stage, Stage::Replaying)
     }
 
+    pub(crate) fn is_loading(&self) -> bool {
+        matches!(self.stage, Stage::Loading(_) | Stage::Replaying)
+    }
+
     pub(crate) fn takes_pieces(&self) -> bool {
         match &self.stage {
             Stage::Copying(copy) => !copy.awaits_turn(),
@@ -390,7 +394,7 @@ impl Replica {
         matches!(self.stage, Stage::Copying(_))
             && !self.has_all_rows()
             && !self.machine.has_room_for_piece(cx, &cx.memory)
-            && cx.memory.held_bytes() >= cx.limits.row_bytes
+            && cx.memory.held_bytes() >= cx.memory.limit_bytes(&cx.limits)
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {

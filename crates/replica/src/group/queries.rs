@@ -372,6 +372,11 @@ impl Replica {
             change_bytes: self.machine.rows().change_bytes(),
             apply_bytes: self.machine.rows().applying_bytes() as u64,
             progress,
+            expiry_wait: self
+                .leader
+                .as_ref()
+                .map(|it| it.expiry_wait(now, &self.machine.state().tables))
+                .unwrap_or_default(),
         }
     }
 

@@ -338,6 +338,16 @@ impl Leader {
         self.aging.poll(view.env.now, &shard)
     }
 
+    /// See [`Aging::wait`]. It is zero if no table's rows expire.
+    pub(crate) fn expiry_wait(&self, now: Time, tables: &TableSet) -> std::time::Duration {
+        let wait = self.aging.wait(now);
+        if wait.is_zero() || tables.tables.iter().any(|it| it.spec.expire_after_s.is_some()) {
+            wait
+        } else {
+            Default::default()
+        }
+    }
+
     /// At each tick. The members' disks say [how fast](crate::grants::LogPace) it may log.
     pub(crate) fn throttle_pushes(&mut self, view: &View, own_rate: Option<LogRate>) {
         let rate = |member: &Member| match member.id == view.meta.id {

@@ -184,8 +184,8 @@ impl Node {
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
-            // The driver keeps the line.
-            Op::CancelPull => return None,
+            // The driver keeps the line, and the clients' names.
+            Op::CancelPull | Op::Introduce { .. } => return None,
             Op::Offer { shard, tag, bytes } => {
                 if self.replicas.get(&shard).is_some_and(Replica::is_leader) {
                     self.offers.note(asker, shard, tag.session);
@@ -337,6 +337,9 @@ impl Node {
                 return self.ask_catalog(map, asker, |it| it.rule(tables_version, ruling));
             }
             Op::SetQuota { prefix, max_bytes } => {
+                if let Some(Err(why)) = max_bytes.map(|_| prefix.check_literal(&map.tables)) {
+                    return refuse(why);
+                }
                 return self.ask_catalog(map, asker, |it| it.set_quota(prefix, max_bytes));
             }
             Op::WriterForgotten { name } => match embedps_protocol::check_writer_name(&name) {

@@ -75,6 +75,13 @@ impl Node {
         self.cx.memory.held_bytes()
     }
 
+    /// Lets rows take so much beyond their limit. The catalog is not told, so it still moves replicas away. `decide` gets what
+    /// counts against the limit, and whether replicas are still being read from the disk.
+    pub fn borrow_memory(&mut self, decide: impl FnOnce(u64, bool) -> u64) {
+        let is_loading = self.replicas.values().any(Replica::is_loading);
+        self.cx.memory.borrowed_bytes = decide(self.memory_bytes(), is_loading);
+    }
+
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
     pub fn note_process_room(&mut self, free_bytes: u64) {
         let memory = &mut self.cx.memory;
@@ -112,8 +119,8 @@ impl Node {
         let restores =
             replicas.values().filter(|_| staged_bytes > 0).filter_map(|it| it.machine().staged_restore());
         let key = restores.max().map(|(_, key)| key);
-        let is_at_limit =
-            memory_bytes >= cx.limits.row_bytes || cx.memory.ledger.for_restores(&cx.limits) == 0;
+        let is_at_limit = memory_bytes >= cx.memory.limit_bytes(&cx.limits)
+            || cx.memory.ledger.for_restores(&cx.limits) == 0;
         // Tables that are still empty would free next to nothing.
         let could_make_room = |key| {
             staged_bytes > cx.limits.row_bytes / 256
@@ -267,8 +274,8 @@ impl Node {
         let staged_bytes = self.replicas.values().map(|it| it.machine().rows().staged_bytes()).sum();
         // A node must be able to start again, whatever its logs lead through.
         let start_bytes = row_bytes + self.replicas.values().map(Replica::shrunken_bytes).sum::<u64>();
-        let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
-            || start_bytes.saturating_sub(staged_bytes) > limits.most_row_bytes()
+        let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= self.cx.memory.limit_bytes(limits)
+            || start_bytes.saturating_sub(staged_bytes) > self.cx.memory.most_bytes(limits)
             || self.cx.memory.ledger.is_full()
             || self.replicas.values().any(|replica| replica.machine().lacks_room(&self.cx));
         if out_of_memory != self.cx.memory.out_of_memory {

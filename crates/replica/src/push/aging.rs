@@ -65,6 +65,8 @@ pub(crate) struct Aging {
     all_back: Time,
     /// Whether the shard is a child that has opened in this term.
     has_opened: bool,
+    /// Since when the oldest of the awaited pushes has waited.
+    awaited_since: Option<Time>,
 }
 
 impl Aging {
@@ -79,6 +81,7 @@ impl Aging {
             awaited: BTreeMap::new(),
             all_back: now + RETRY_PATIENCE,
             has_opened: false,
+            awaited_since: None,
         }
     }
 
@@ -136,6 +139,12 @@ impl Aging {
         self.awaited.values_mut().for_each(|it| it.logged(now, tag));
     }
 
+    /// For how long some rows have been kept for an awaited push. Nothing tells a client that never sends its push from one whose link
+    /// loses it, so only an operator can end that.
+    pub(crate) fn wait(&self, now: Time) -> Duration {
+        self.awaited_since.map_or(Duration::ZERO, |since| now - since.min(now))
+    }
+
     /// The sweep that is due, if any.
     pub(crate) fn poll(&mut self, now: Time, shard: &Standing) -> Option<Command> {
         let sweep = self.last.and_then(Sweep::next_part).or_else(|| self.begin_second(now, shard))?;
@@ -164,6 +173,7 @@ impl Aging {
         };
         let waits = BTreeMap::from_iter(self.awaited.iter_mut().filter_map(review));
         self.awaited.retain(|team, _| waits.contains_key(team));
+        self.awaited_since = waits.values().copied().min();
         let (confined, others): (BTreeMap<_, _>, _) =
             waits.into_iter().partition(|(team, _)| shard.may_lag && *team != Team::UNCONFINED);
         let inherited = (now < self.all_back).then(Time::default);

@@ -39,6 +39,8 @@ backup:
   location: ""
   every: 1h
   keep: 24
+  # Whether most backups hold only what has changed.
+  incremental: true
   # The default is all tables.
   tables: []
   # An existing volume claim, which is mounted at /backups.

@@ -97,7 +97,7 @@ class Release:
         self.environment = {"EMBEDPS_ADDRESS": self.address, **(environment or {})}
 
     def apply(self, *options: str, waits: bool = True) -> None:
-        waiting = ["--wait", "--wait-for-jobs"] if waits else []
+        waiting = ["--wait", "--wait-for-jobs", "--timeout=10m"] if waits else []
         self.api.helm("upgrade", "--install", self.name, CHART, *SMALL, *waiting, *options)
 
     def start(self, command: list[str], secret: str = "") -> subprocess.Popen[str]:
@@ -142,7 +142,7 @@ class Release:
 def kubelet(tmp_path: Path, marks: Path) -> Iterator[Kubelet]:
     with ExitStack() as cleanup:
         yield Kubelet(ControlPlane(tmp_path, cleanup), marks, cleanup)
-    for log in sorted(tmp_path.glob("*-setup-*.log")):
+    for log in sorted(tmp_path.glob("*.log")):
         print(log.name, log.read_text()[-2000:], sep="\n")
 
 

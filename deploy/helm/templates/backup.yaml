@@ -31,6 +31,9 @@ spec:
             # With a name, the series stays the same when the two options above change.
             - --series={{ $name }}
             - --http=0.0.0.0:7480
+            {{- if .incremental }}
+            - --incremental
+            {{- end }}
             {{- include "embedps.args" (concat .extraArgs .tables) | indent 12 }}
           env:
             {{- include "embedps.token" (print $name "-train") | nindent 12 }}

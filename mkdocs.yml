@@ -28,7 +28,9 @@ nav:
   - Train:
       - pytorch.md
       - torchrec.md
+      - jax.md
       - checkpoints.md
+      - experiments.md
       - tables.md
       - python.md
       - life.md
@@ -49,6 +51,7 @@ nav:
   - Reference:
       - reference/embedps.md
       - reference/torch.md
+      - reference/save-and-load.md
       - reference/ray.md
       - reference/commands.md
       - reference/errors.md

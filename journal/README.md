@@ -375,3 +375,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4841: What the server enforces, and what it cannot](4841-what-the-server-enforces.md)
 - [4842: A node borrows the memory of a new disk's node](4842-borrowed-memory.md)
 - [4843: Connections to a gateway do not last](4843-connections-that-end.md)
+- [4821: Checkpoints of a model as a whole](4821-a-model-as-a-whole.md)
+- [4822: One update for all ranks' gradients](4822-merging-the-ranks.md)

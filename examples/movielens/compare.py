@@ -83,11 +83,12 @@ def train_plain(data: MovieLens, seed: int, address: str) -> Curve:
     return curve
 
 
-def train_on_cluster(seed: int, servers: dict[str, int]) -> Curve:
+def train_on_cluster(seed: int, servers: dict[str, int], is_separate: bool) -> Curve:
     address = ",".join(servers)
     victim = busiest_server(address)
     torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr", "127.0.0.1"]
     train = ["--nproc-per-node", str(WORKERS), str(Path(__file__).with_name("train.py")), "--seed", str(seed)]
+    train += ["--separate"] * is_separate
     curve = {}
     with running(
         torchrun + train, EMBEDPS_ADDRESS=address, OMP_NUM_THREADS="1", GLOO_SOCKET_IFNAME="lo"
@@ -121,12 +122,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--plot", type=Path, default=Path("movielens.png"))
+    parser.add_argument("--separate", action="store_true", help="train without merge_ranks")
     arguments = parser.parse_args()
     torch.set_num_threads(1)
     data, runs, gaps = MovieLens(), [], []
     for seed in range(arguments.seeds):
         with local_cluster() as servers:
-            plain, ours = train_plain(data, seed, ",".join(servers)), train_on_cluster(seed, servers)
+            plain = train_plain(data, seed, ",".join(servers))
+            ours = train_on_cluster(seed, servers, arguments.separate)
         runs.append((plain, ours))
         last = max(plain)
         gaps.append(ours[last] - plain[last])

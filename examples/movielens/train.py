@@ -20,7 +20,9 @@ from data import MovieLens
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
-    seed = parser.parse_args().seed
+    parser.add_argument("--separate", action="store_true", help="each worker pushes its own gradients")
+    options = parser.parse_args()
+    seed = options.seed
     distributed.init_process_group("gloo")
     rank, workers = distributed.get_rank(), distributed.get_world_size()
     data = MovieLens()
@@ -31,6 +33,8 @@ def main() -> None:
         # Adam updates the dense layers. Its step pushes the rows' gradients to the tables' optimizer.
         parallel = DistributedDataParallel(model)
         optimizer = torch.optim.Adam(model.parameters(), click.DENSE_LR)
+        # A row then takes one step of Adagrad for the whole batch, and not one for each worker.
+        embedps.torch.attach(optimizer, merge_ranks=not options.separate)
 
         batches = data.batches(seed, click.EPOCHS, click.BATCH_SIZE, rank, workers)
         for step, batch in enumerate(

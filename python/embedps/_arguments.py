@@ -4,6 +4,7 @@ An array that is in that form already is not copied, and no conversion loses any
 """
 
 import operator
+import sys
 from typing import Any
 
 import numpy as np
@@ -29,9 +30,21 @@ def as_ids(ids: ArrayLike) -> Ids:
     array = _from_integers(ids) if isinstance(ids, _SEQUENCES) else np.asarray(ids)
     if (kind := array.dtype.kind) not in "iu":
         raise TypeError(f"IDs must be integers, not {array.dtype}")
+    if array.itemsize < 8 or (isinstance(ids, _SEQUENCES) and ids):
+        _refuse_narrowed(ids[0] if isinstance(ids, _SEQUENCES) else ids)
     if array.ndim != 1:
         raise ValueError(f"IDs must have one dimension, not the shape {array.shape}; flatten them")
     return _plain(array, _INT64).view(_UINT64) if kind == "i" else _plain(array, _UINT64)
+
+
+def _refuse_narrowed(ids: Any) -> None:
+    """By default, JAX cuts whatever it is given to 32 bits, with no error."""
+    of_jax: Any = getattr(sys.modules.get("jax"), "Array", ())
+    if isinstance(ids, of_jax) and ids.dtype.itemsize < 8:
+        raise TypeError(
+            "these IDs are in a JAX array of at most 32 bits, which may have cut them; keep the IDs in "
+            "NumPy, outside jit, or turn jax_enable_x64 on. If all are below 2**31, give np.asarray(ids)"
+        )
 
 
 def _plain(array: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:

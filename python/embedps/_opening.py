@@ -9,7 +9,13 @@ from typing import Any
 from embedps import _native
 from embedps._connection import Connection
 from embedps._definitions import Definition, check_name, given_parts
+from embedps._errors import ShardUnavailable
 from embedps._table import Table, renew_all
+
+_IF_RESERVED = (
+    "A table that a restore has dropped is also waited for. If that restore has died, run it again, or for "
+    "a roll-back call embedps.torch.Checkpoints.finish_roll_back"
+)
 
 
 def open_tables(
@@ -27,7 +33,12 @@ def open_tables(
     }
     if missing := [name for name in wanted if name not in tables]:
         new = [(name, Definition(1, _seed_of(name)).with_parts(wanted[name])) for name in missing]
-        created = native.create_missing(new, max(0.0, deadline - time.monotonic()))
+        try:
+            created = native.create_missing(new, max(0.0, deadline - time.monotonic()))
+        except ShardUnavailable as error:
+            if not error.shards:
+                error.args = (f"{error}. {_IF_RESERVED}",)
+            raise
         # Another worker may have come first, with another definition.
         tables |= {it.name: _checked(connection, it, wanted[it.name]) for it in created}
     renew_all(connection, [table._native for table in tables.values()])

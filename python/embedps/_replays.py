@@ -16,7 +16,7 @@ class Replays:
 
     def __init__(self, max_unacknowledged: int) -> None:
         # One shard may lack that many of a worker's steps, and its rank may be behind the others.
-        self._allowed = max(LEAST_ALLOWED, 2 * max_unacknowledged)
+        self.allowed = max(LEAST_ALLOWED, 2 * max_unacknowledged)
         self._replayed: set[int] = set()
         self._asked_for: list[int] = []
         # Whether the last batch was new to the rows.
@@ -39,9 +39,9 @@ class Replays:
         self._is_past = not is_replay
         if not is_replay or number in self._asked_for or number in self._replayed:
             return
-        if len(self._replayed) >= self._allowed:
+        if len(self._replayed) >= self.allowed:
             raise ValueError(
-                f"nothing was pushed, because the rows have had batch {number} and the {self._allowed} "
+                f"nothing was pushed, because the rows have had batch {number} and the {self.allowed} "
                 "before it. They have seen its labels, so a longer replay would damage the dense layers. Go "
                 "on from client.resume(), or take the rows back too, with embedps.torch.load outside "
                 "keep_rows(). If you need this replay, use `with client.batch(n, replay=True):`"

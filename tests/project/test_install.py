@@ -56,7 +56,7 @@ def run_examples(python: Path, address: str, folder: Path, subtests: pytest.Subt
     assert {"README.md", "python/embedps/__init__.py:top"} <= {place for place, _, _ in found}
     for nth, (place, text, arguments) in enumerate(found):
         with subtests.test(place), embedps.connect(address) as client:
-            for package in ("torch", "torchrec"):
+            for package in ("jax", "lightning", "torch", "torchrec"):
                 if re.search(rf"(import|from) {package}\b", text) and not importlib.util.find_spec(package):
                     pytest.skip(f"{place} needs {package}; run `make torch`")
             for table in client.tables():

@@ -9,6 +9,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from snapshots import s3  # noqa: F401
 
 pytest.importorskip("torch")
 
@@ -279,8 +280,9 @@ def test_a_rank_without_modules_adds_no_tables_to_those_of_the_others(
     on_two_ranks(_go_back_unevenly, tmp_path, cluster.address, name, tmp_path)
 
 
-def test_the_dense_half_is_read_from_any_file_system(name: str) -> None:
-    dense, ranks, state = Dense(f"memory://{name}"), Ranks(None), {"weight": torch.zeros(2), "step": 0}
+@pytest.mark.usefixtures("s3")
+def test_the_dense_half_is_read_from_a_bucket(name: str) -> None:
+    dense, ranks, state = Dense(f"s3://bucket/{name}"), Ranks(None), {"weight": torch.zeros(2), "step": 0}
     dense.save({"weight": torch.ones(2), "step": 5}, {}, ranks)
     dense.check(ranks)
     with dense.loaded(state, ranks, weights_only=True):

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -73,33 +74,31 @@ def test_the_job_is_killed_resumed_and_moved(
     assert positions == {writer: dict.fromkeys(TABLES, steps) for writer in WRITERS}
 
     new = start_cluster(1, shards=2, replicas=1)
-    assert run(new, tmp_path, f"--steps={steps}")[0] != 0
-    assert "restore them with --roll-back" in capfd.readouterr().err
-    moved = run(new, tmp_path, f"--steps={steps}", "--roll-back")
+    moved = run(new, tmp_path, f"--steps={steps}")
+    assert "the cluster lacks the rows" in capfd.readouterr().err
     assert moved == (0, f"starting at step {steps}, with the dense layers of step {steps}\n")
     assert_array_equal(rows_and_positions(new)[0], rows)
 
 
-def test_another_number_of_workers_is_refused_before_any_roll_back(
-    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str]
-) -> None:
+def test_another_number_of_workers_goes_back_and_on(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, replicas=1)
     assert run(cluster, tmp_path, "--steps=5")[0] == 0
+    rows, _ = rows_and_positions(cluster)
     with cluster.connect() as client:
         client.table("users").load(np.ones((1, 16)))
-    rows, _ = rows_and_positions(cluster)
-    assert run(cluster, tmp_path, "--steps=5", "--roll-back", workers=1)[0] != 0
-    assert "need 2 workers" in capfd.readouterr().err
+    assert run(cluster, tmp_path, "--steps=5", "--roll-back", workers=1)[0] == 0
     assert_array_equal(rows_and_positions(cluster)[0], rows)
+    assert run(cluster, tmp_path, "--steps=7", workers=1)[1].startswith("starting at step 5,")
 
 
 def test_a_job_that_is_killed_in_its_last_save_makes_that_checkpoint(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     cluster = start_cluster(1, replicas=1)
-    assert run(cluster, tmp_path, "--steps=5", "--save-every=3")[0] == 0
-    (tmp_path / "latest").write_text(next(tmp_path.glob("step-3-*")).name)
+    assert run(cluster, tmp_path / "job", "--steps=3")[0] == 0
+    shutil.copytree(tmp_path / "job", tmp_path / "killed")
+    assert run(cluster, tmp_path / "job", "--steps=5")[0] == 0
     rows, _ = rows_and_positions(cluster)
-    assert run(cluster, tmp_path, "--steps=5")[0] == 0
-    assert (tmp_path / "latest").read_text().startswith("step-5-")
+    assert run(cluster, tmp_path / "killed", "--steps=5")[0] == 0
+    assert any(tmp_path.glob("killed/step-5-*/_manifest-*"))
     assert_array_equal(rows_and_positions(cluster)[0], rows)

@@ -14,6 +14,7 @@
 import torch  # noqa: F401
 
 from embedps.torch._checkpoint import load, save
+from embedps.torch._checkpoints import Checkpoint, Checkpoints
 from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection
 from embedps.torch._loop import accumulate, prefetch
 from embedps.torch._modules import Embedding, EmbeddingBag
@@ -23,6 +24,8 @@ from embedps.torch._state_dict import keep_rows
 from embedps.torch._torchrec import KeyedTensor
 
 __all__ = [
+    "Checkpoint",
+    "Checkpoints",
     "Embedding",
     "EmbeddingBag",
     "EmbeddingBagCollection",

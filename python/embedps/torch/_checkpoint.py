@@ -19,8 +19,9 @@ from embedps._connection import Connection
 from embedps._errors import Error, SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
+from embedps._store import Store
 from embedps._table import Table
-from embedps.torch._dense import Dense, open_folder, unwrap
+from embedps.torch._dense import Dense, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
 from embedps.torch._state_dict import keeps_rows, note_load, refuse_late_load
@@ -113,6 +114,7 @@ def load(
     *,
     tables: Iterable[Table | str] | None = None,
     weights_only: bool = True,
+    drop_first: bool = False,
     process_group: Any = None,
     timeout: float = PATIENCE_S,
 ) -> Any:
@@ -127,6 +129,7 @@ def load(
             saved. But a table that this model lacks or has frozen may be another job's, so its rows are
             replaced only if it is named here, or was named in `save` by a model that did not train it either.
         weights_only: As for `torch.load`. If it is false, whoever can write to the folder can run code here.
+        drop_first: As for `Client.restore`. A cluster that is over half full needs it.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
@@ -167,7 +170,7 @@ def load(
             # A model that was built on a name means whichever table the checkpoint has under that.
             objects = {it.name: it for it in [*model.renamed(), *(given or ())] if isinstance(it, Table)}
             chosen = [objects.get(it, it) for it in sorted(restored)]
-            _snapshots.restore(client._connection, folder, timeout, chosen, (0, 1), False, model.origins)
+            _snapshots.restore(client._connection, folder, timeout, chosen, (0, 1), drop_first, model.origins)
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
@@ -206,12 +209,8 @@ def _attempts(folder: str) -> Iterator[tuple[str, bool]]:
     None is ever cleared away, since no folder can tell a run that is dead from one that is slow.
     """
     while True:
-        files, place = open_folder(folder)
-        files.invalidate_cache(place)
-        try:
-            names = [os.path.basename(it.rstrip("/")) for it in files.ls(place, detail=False)]
-        except FileNotFoundError:
-            return
+        files, subfolders = Store(folder).list()
+        names = [*files, *subfolders]
         parts = Counter(int(match[1]) for match in map(_MANIFEST.fullmatch, names) if match)
         # Somebody may have removed the files of a failed one.
         if not parts and {_CLAIM, _NEXT_ATTEMPT}.isdisjoint(names):

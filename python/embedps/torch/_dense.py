@@ -10,16 +10,16 @@ import io
 import json
 import os
 import pickle
+import tempfile
 import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import fsspec
 import torch
-from fsspec.implementations.local import LocalFileSystem
 
 from embedps._errors import SnapshotError
+from embedps._store import Store
 from embedps.torch._new_optimizers import expect_saved_state
 from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
@@ -48,23 +48,16 @@ def unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def open_folder(location: str) -> tuple[Any, str]:
-    """A local path means what it does to a snapshot and to PyTorch. fsspec would interpret `~` and `::`."""
-    if "://" not in location:
-        return LocalFileSystem(), str(Path(location).absolute())
-    files, folder = fsspec.url_to_fs(location)
-    return files, folder
-
-
 class Dense:
     def __init__(self, location: str) -> None:
-        self._location = location
-        self._files, self._folder = open_folder(location)
+        self._location, self._store = location, Store(location)
+        self._is_local = "://" not in location
 
     def save(self, state: dict[str, Any], frozen: dict[str, str], ranks: Ranks) -> None:
         # They take a second to import.
         from torch.distributed.checkpoint.api import CheckpointException
         from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
+        from torch.distributed.checkpoint.filesystem import FileSystemWriter
         from torch.distributed.checkpoint.state_dict_saver import save
 
         objects = []
@@ -79,14 +72,15 @@ class Dense:
                 return data
 
         def write() -> None:
-            with keep_rows(), warnings.catch_warnings():
+            with keep_rows(), warnings.catch_warnings(), self._staged() as folder:
                 warnings.filterwarnings("ignore", "torch.distributed is disabled")
                 try:
-                    save(state, checkpoint_id=self._location, planner=Planner(), process_group=ranks.group)
+                    writer = FileSystemWriter(folder)
+                    save(state, storage_writer=writer, planner=Planner(), process_group=ranks.group)
                 except CheckpointException as error:
                     raise SnapshotError(f"the dense half could not be saved: {error}") from error
             if ranks.own == 0:
-                self._files.pipe_file(f"{self._folder}/{_FROZEN}", json.dumps(frozen).encode())
+                self._store.write(_FROZEN, json.dumps(frozen).encode())
             if objects:
                 warnings.warn(
                     f"load will refuse {objects}, which are not plain data; {_TO_TRUST}", stacklevel=1
@@ -95,26 +89,58 @@ class Dense:
         ranks.together(write)
         self._seal(ranks)
 
+    @contextlib.contextmanager
+    def _staged(self) -> Iterator[Path]:
+        """Where PyTorch writes this rank's files."""
+        if self._is_local:
+            yield Path(self._location).absolute()
+            return
+        with tempfile.TemporaryDirectory() as folder:
+            yield Path(folder)
+            for file in Path(folder).iterdir():
+                self._store.write(file.name, file.read_bytes())
+
     def frozen(self) -> Any:
         """What `save` was given, or None if an older release wrote the folder."""
-        path = f"{self._folder}/{_FROZEN}"
-        return json.loads(self._files.cat_file(path)) if self._files.exists(path) else None
+        with contextlib.suppress(FileNotFoundError):
+            return json.loads(self._store.read(_FROZEN))
 
     def discard(self) -> None:
         """For one that no snapshot names. It only takes room."""
-        with contextlib.suppress(OSError):
-            self._files.rm(self._folder, recursive=True)
+        with contextlib.suppress(SnapshotError):
+            parent, name = os.path.split(self._location)
+            Store(parent).delete_folder(name)
+
+    def contents(self) -> dict[str, Any]:
+        """PyTorch's description of each value, by its key."""
+        try:
+            return dict(self._reader().read_metadata().state_dict_metadata)
+        except Exception as error:
+            raise SnapshotError(f"{_UNFIT}: {error}") from error
 
     def model_keys(self) -> set[str]:
         """Those of the saved tensors, apart from the optimizers', without which a model is still whole."""
-        try:
-            saved = self._reader().read_metadata().state_dict_metadata
-        except Exception as error:
-            raise SnapshotError(f"{_UNFIT}: {error}") from error
+        saved = self.contents()
         optimizers = {key.partition("param_groups.")[0] for key in saved if "param_groups." in key}
         theirs = tuple(it + part for it in optimizers for part in ("state.", "param_groups."))
         keys = {key for key, it in saved.items() if hasattr(it, "size") and not key.startswith(theirs)}
         return keys - _of_keyed_optimizers(keys)
+
+    def read(self, state: dict[str, Any], ranks: Ranks, weights_only: bool = True) -> None:
+        """Into the tensors of `state`."""
+        from torch.distributed.checkpoint.api import CheckpointException
+        from torch.distributed.checkpoint.state_dict_loader import load
+
+        def read() -> None:
+            try:
+                load(state, storage_reader=reader, planner=_planner(weights_only), process_group=ranks.group)
+            except CheckpointException as error:
+                raise SnapshotError(str(error)) from error
+
+        reader = ranks.together(self._reader)
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "torch.distributed is disabled")
+            ranks.together(read)
 
     @contextlib.contextmanager
     def loaded(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool) -> Iterator[None]:
@@ -122,21 +148,15 @@ class Dense:
 
         Only an object's own `load_state_dict` can tell whether a state fits it.
         """
-        from torch.distributed.checkpoint.api import CheckpointException
-        from torch.distributed.checkpoint.state_dict_loader import load
         from torch.distributed.checkpoint.stateful import Stateful
 
         objects = {key: it for key, it in sorted(state_dict.items()) if isinstance(it, Stateful)}
         touched: list[str] = []
 
-        def read() -> None:
+        def expect() -> None:
             for key, it in objects.items():
                 if isinstance(it, torch.optim.Optimizer):
                     expect_saved_state(it, key, state[key], reader.read_metadata())
-            try:
-                load(state, storage_reader=reader, planner=_planner(weights_only), process_group=ranks.group)
-            except CheckpointException as error:
-                raise SnapshotError(str(error)) from error
 
         def hand_over() -> None:
             for key, it in objects.items():
@@ -150,13 +170,13 @@ class Dense:
                     objects[key].load_state_dict(state[key])
 
         with contextlib.ExitStack() as on_failure:
-            with keep_rows(), warnings.catch_warnings():
-                warnings.filterwarnings("ignore", "torch.distributed is disabled")
+            with keep_rows():
                 try:
                     state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader()))
                     undo = ranks.together(lambda: Undo(state))
                     on_failure.callback(take_back)
-                    ranks.together(read)
+                    ranks.together(expect)
+                    self.read(state, ranks, weights_only)
                     ranks.together(hand_over)
                 except Exception as error:
                     raise SnapshotError(f"{_UNFIT}: {error}") from error
@@ -167,23 +187,23 @@ class Dense:
     def _reader(self) -> Any:
         from torch.distributed.checkpoint.filesystem import FileSystem, FileSystemReader
 
-        files, folder = self._files, self._folder
-        metadata = read_metadata(files.cat_file(f"{folder}/.metadata"))
+        store = self._store
+        metadata = read_metadata(store.read(".metadata"))
 
         class Files(FileSystem):
             def concat_path(self, _: object, name: str) -> str:
-                return f"{folder}/{name}"
+                return name
 
             def create_stream(self, path: str, mode: str) -> Any:
-                return files.open(path, mode)
+                return store.open(path)
 
-        reader = FileSystemReader(folder)
+        reader = FileSystemReader(self._location)
         reader.fs, reader.read_metadata = Files(), lambda: metadata
         return reader
 
     def _seal(self, ranks: Ranks) -> None:
         def sum_share() -> dict[str, str]:
-            names = sorted(os.path.basename(file) for file in self._files.ls(self._folder, detail=False))
+            names = sorted(self._store.list()[0])
             return {name: self._sha256(name) for name in names[ranks.own :: ranks.count]}
 
         sums = {name: it for share in ranks.gather(ranks.together(sum_share)) for name, it in share.items()}
@@ -191,12 +211,11 @@ class Dense:
         ranks.together(lambda: self._write_seal(text) if ranks.own == 0 else None)
 
     def _write_seal(self, text: bytes) -> None:
-        self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text)
-        if isinstance(self._files, LocalFileSystem):
+        self._store.write(CHECKSUMS, text)
+        if self._is_local:
             # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
-            seal = Path(self._folder, CHECKSUMS)
-            folders = (it for it in seal.parents if os.access(it, os.R_OK | os.W_OK))
-            for path in seal.with_name(_FROZEN), seal, *folders:
+            parents = Path(self._location, CHECKSUMS).absolute().parents
+            for path in (it for it in parents if os.access(it, os.R_OK | os.W_OK)):
                 descriptor = os.open(path, os.O_RDONLY)
                 try:
                     os.fsync(descriptor)
@@ -206,7 +225,7 @@ class Dense:
     def check(self, ranks: Ranks) -> None:
         """This rank's share of the files."""
         try:
-            sums = json.loads(self._files.cat_file(f"{self._folder}/{CHECKSUMS}"))
+            sums = json.loads(self._store.read(CHECKSUMS))
             for name in sorted(sums)[ranks.own :: ranks.count]:
                 if self._sha256(name) != sums[name]:
                     raise ValueError(f"{name} does not match its checksum")
@@ -217,7 +236,7 @@ class Dense:
 
     def _sha256(self, name: str) -> str:
         digest = hashlib.sha256()
-        with self._files.open(f"{self._folder}/{name}", "rb") as file:
+        with self._store.open(name) as file:
             while block := file.read(1 << 20):
                 digest.update(block)
         return digest.hexdigest()

@@ -57,7 +57,7 @@ class Layout(NamedTuple):
         ids, positions = self.keys()
         new_positions = tables.positions_of(self.tables.positions)[positions]
         kept = np.flatnonzero(new_positions >= 0)
-        layout, places = _lay_out_keys(tables, ids[kept], new_positions[kept])
+        layout, places = lay_out_keys(tables, ids[kept], new_positions[kept])
         sources = np.empty_like(kept)
         sources[places] = kept
         return layout, sources
@@ -78,10 +78,10 @@ def unite(layouts: Sequence[Layout]) -> tuple[Layout, list[Places]]:
     positions = [
         tables.positions_of(it.tables.positions)[each] for it, each in zip(layouts, own, strict=True)
     ]
-    layout, places = _lay_out_keys(tables, np.concatenate(ids), np.concatenate(positions))
+    layout, places = lay_out_keys(tables, np.concatenate(ids), np.concatenate(positions))
     return layout, np.split(places, np.cumsum([len(it) for it in ids[:-1]], dtype=np.int64))
 
 
-def _lay_out_keys(tables: Tables, ids: SignedIds, positions: NDArray[np.int64]) -> tuple[Layout, Places]:
+def lay_out_keys(tables: Tables, ids: SignedIds, positions: NDArray[np.int64]) -> tuple[Layout, Places]:
     ends, places = np.flatnonzero(np.diff(positions, append=-1)) + 1, np.empty(len(ids), np.int32)
     return lay_out(tables, ids, positions[ends - 1], ends, places), places

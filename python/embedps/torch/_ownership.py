@@ -45,8 +45,8 @@ class ModelTables:
         of_client = [it for it in living if it._link.connection is client._connection]
         self._possible = of_client if has_copies else []
         self._keys = set[str]().union(*ranks.gather(set(tensors)))
-        self._is_part, has_modules = False, any(map(is_stand_in, self._keys))
-        self._modules = modules = self._certain + (self._possible if has_modules else of_client)
+        self._is_part, self.has_modules = False, any(map(is_stand_in, self._keys))
+        self._modules = modules = self._certain + (self._possible if self.has_modules else of_client)
 
         # After another client's rename, a name may be another table's.
         ranks.together(lambda: names_of(self._tables(), timeout))
@@ -78,6 +78,14 @@ class ModelTables:
 
     def _tables(self) -> list[Table]:
         return [table for it in self._modules for table in it._link.tables if self._is_here(table)]
+
+    def trained_objects(self) -> list[Table]:
+        """This rank's."""
+        return _trained_by(self._certain)
+
+    def steps(self) -> int:
+        """How often this rank's modules have stepped."""
+        return max((it._link.held.steps for it in self._certain), default=0)
 
     def renamed(self) -> list[Table]:
         """This rank's tables that have had another name since they were opened."""

@@ -41,3 +41,8 @@ class Ranks:
             if failure is not None:
                 raise SnapshotError(f"rank {rank} has failed: {failure}")
         return result
+
+    def first(self, step: Callable[[], T]) -> T:
+        """Only rank 0 takes the step, and all get its result."""
+        (result,) = self.gather(self.together(lambda: [step()] if self.own == 0 else []))[0]
+        return result

@@ -18,7 +18,7 @@ import torch
 from torch import Tensor
 
 from embedps._connection import Connection
-from embedps.torch import _joins
+from embedps.torch import _joins, _merging
 from embedps.torch._backward import BackwardPass, is_in_backward
 from embedps.torch._declared import Watch, unwatched
 from embedps.torch._gradient import Gradient
@@ -139,15 +139,24 @@ class _PlainStep:
 
     def push(self) -> None:
         optimizer, helds = self._optimizer, {it.link.held for it in self._members}
+
+        def own(member: Member) -> list[Gradient]:
+            held = member.link.held
+            if held.gradients and any(it.gradients and it not in helds for it in held.sharers()):
+                held.refuse("are a part of their table's; give all of its modules to one optimizer")
+            return _of_step(optimizer, member, held.due())
+
         with _noting_failure(optimizer, self._members):
             if (half := _half_steps.pop(optimizer, None)) is not None:
                 half.refuse_new_pass()
             # An earlier try of this step may have pushed some, and then raised.
             members = [member for member in self._members if member.link.held.stepping is None]
-            for held in helds:
-                if held.gradients and any(it.gradients and it not in helds for it in held.sharers()):
-                    held.refuse("are a part of their table's; give all of its modules to one optimizer")
-            gradients = [it for each in members for it in _of_step(optimizer, each, each.link.held.due())]
+            if _merging.is_due(optimizer):
+                clients = {it.link.connection for it in members}
+                merged = _merging.of_all_ranks(optimizer, self._members, own)
+                gradients = [it for it in merged if it.tables.connection in clients]
+            else:
+                gradients = [it for member in members for it in own(member)]
             is_within = getattr(_thread, "is_within", False)
             if self._is_declared:
                 prepare(gradients)

@@ -1,0 +1,303 @@
+"""The calls of `Checkpoints`. Each leaves the dense layers, rows and writers fit to go on together."""
+
+import json
+import operator
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from datetime import datetime
+from typing import Any
+
+from torch import nn
+
+from embedps import _exit_code
+from embedps._arguments import as_batch, as_seconds
+from embedps._client import Client
+from embedps._errors import SnapshotError
+from embedps._handles import Handle
+from embedps._snapshots import PATIENCE_S, Location
+from embedps._table import Table
+from embedps.torch._checkpoints import forking
+from embedps.torch._checkpoints.going_back import go_back, read_dense, restore
+from embedps.torch._checkpoints.history import Checkpoint, Entry
+from embedps.torch._checkpoints.job import Folder, Job
+from embedps.torch._checkpoints.offsets import Offsets, Partition
+from embedps.torch._checkpoints.positions import Plan, Span
+from embedps.torch._checkpoints.state import DenseState
+from embedps.torch._ranks import Ranks
+
+
+class Checkpoints:
+    """Saves, resumes, rolls back and forks a model: its dense layers, its rows and its place in the data.
+
+    Every rank makes the same calls, between two steps. Only `offsets` is each rank's own. If a call fails on
+    one rank, it raises on all.
+
+    Args:
+        path: A folder that all ranks share, or "s3://bucket/prefix". It is for this job alone.
+        client: The one that the model trains through. Give it a `writer`, and number the steps with
+            `client.batch(step)`, so that a restart keeps the rows. Restoring them needs the cluster's secret
+            or a team's token, on every rank.
+        optimizer: One, several in a list, or None.
+        keep: How many checkpoints to keep, or None for all.
+        extra: Other objects with `state_dict` and `load_state_dict` that are alike on all ranks, such as a
+            scheduler or a `GradScaler`, by any names.
+        tables: By default those that the model trains. Name them all to have frozen ones saved too.
+        timeout: How long a shard or the storage may fail to serve, not how long a call may take.
+
+    Attributes:
+        loaded: The checkpoint that the dense layers last came from, if any. The rows may be of a later step.
+
+    Examples:
+        >>> import tempfile, torch, embedps.torch
+        >>> model = embedps.torch.Embedding(client.table("ads", dim=1, optimizer=embedps.SGD(lr=1.0)))
+        >>> optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        >>> checkpoints = embedps.torch.Checkpoints(tempfile.mkdtemp(), client, model, optimizer)
+        >>> for step in range(checkpoints.resume(), 3):
+        ...     optimizer.zero_grad()
+        ...     model(torch.tensor([7])).backward()
+        ...     optimizer.step()
+        ...     saved = checkpoints.save(step + 1)
+        >>> checkpoints.roll_back(step=2), model.table.pull([7]).item()
+        (2, -2.0)
+    """
+
+    def __init__(
+        self,
+        path: Location,
+        client: Client,
+        model: nn.Module,
+        optimizer: Any = None,
+        *,
+        keep: int | None = 24,
+        extra: Mapping[str, Any] | None = None,
+        tables: Iterable[Table | str] | None = None,
+        process_group: Any = None,
+        timeout: float = PATIENCE_S,
+    ) -> None:
+        if keep is not None and operator.index(keep) < 1:
+            raise ValueError(f"keep must be at least 1, or None for all, not {keep}")
+        if isinstance(tables, str):
+            raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
+        optimizers = optimizer if isinstance(optimizer, list | tuple) else [optimizer]
+        self._state = DenseState(model, [it for it in optimizers if it is not None], extra or {})
+        self._client, self._keep, self._tables = client, keep, None if tables is None else list(tables)
+        self._ranks, self._timeout = Ranks(process_group), as_seconds(timeout)
+        self._path, self._folder = path, Folder(path, self._ranks, self._timeout)
+        self._writing: Handle[None] | None = None
+        self._offsets: Offsets | None = None
+        # The step at which the model last was in a call, and how often its modules had stepped by then.
+        self._last: tuple[int, int] | None = None
+        self.loaded: Checkpoint | None = None
+
+    def resume(self) -> int:
+        """Loads the dense layers of the last checkpoint, and returns the step to go on from.
+
+        With writers that is the rows' position. The rows go back to the checkpoint instead if nothing else
+        would count each batch once: without writers, in a new cluster, or if other ranks than these have died
+        in the middle of a step. The model may have gained or lost tables, and dense layers with them.
+        In an empty folder, this saves the model as it starts.
+        """
+        job, folder = self._begin(anew=True), self._folder
+        record = folder.record
+        if record.roll_back is not None:
+            plan = Plan(record.entry(record.roll_back.target), None, "a roll-back had not been finished")
+        else:
+            plan = self._plan(job)
+        if plan.entry is not None and plan.span is None:
+            self._warn(f"the rows go back to the checkpoint of step {plan.entry.step}, since {plan.warning}")
+            return self._go_back(job, plan.entry)
+        assert plan.span is not None
+        if plan.entry is not None:
+            self._warn(plan.warning)
+            self._ranks.together(read_dense(job, folder, plan.entry))
+        elif plan.span.start:
+            self._warn(f"{self._path} has no checkpoint, so only the rows are of step {plan.span.start}")
+        job.follow(())
+        job.positions.begin(plan.span)
+        head = None if plan.entry is None else plan.entry.name
+        folder.write(replace(folder.record.with_job(job.positions.writers), head=head))
+        self._note_start(job, plan.entry, plan.span)
+        # A fork's own rates must outlive a roll-back.
+        if plan.entry is None or (not record.has_run and plan.entry.tables != job.describe(job.names)):
+            self.save(plan.span.start)
+        return plan.span.start
+
+    def _plan(self, job: Job) -> Plan:
+        record = self._folder.record
+        if record.has_run and record.writers and not job.positions.writers:
+            raise SnapshotError(
+                f"the job of this folder has writers, such as {record.writers[0]!r}, and this client has "
+                "none; connect with writer=. To evaluate a checkpoint, use embedps.torch.load inside "
+                "keep_rows(), or fork()"
+            )
+        if (head := record.entry(record.head)) is not None and record.prefix and not record.has_run:
+            present = job.describe(head.tables)
+            if head.cluster == self._client._connection.cluster and all(
+                present.get(name, {}).get("origin") == it["origin"] for name, it in head.tables.items()
+            ):
+                return Plan(head, Span(head.position, head.position))
+        return job.positions.plan(record, job.empty)
+
+    def save(self, step: int, metadata: Any = None, *, wait: bool = True) -> bool:
+        """Saves the dense layers and the rows, and then deletes the checkpoints beyond `keep`.
+
+        Returns False, and saves nothing, in the few steps after a crash in which some shards are still ahead.
+
+        Args:
+            step: The step to go on from, which is one more than the last that was trained.
+            metadata: Anything that `json.dumps` takes. Each rank's is kept.
+            wait: If false, training goes on while the rows are written. The next call waits for them.
+        """
+        step, text = self._ranks.together(lambda: (_as_step(step), json.dumps(metadata, allow_nan=False)))
+        job, folder = self._begin(anew=False), self._folder
+        steps, texts = zip(*self._ranks.gather((step, text)), strict=True)
+        if len(set(steps)) > 1:
+            raise ValueError(f"nothing was saved, since the ranks give different steps: {list(steps)}")
+        if folder.record.roll_back is not None:
+            raise SnapshotError("nothing was saved, since a roll-back has not been finished; call resume()")
+        if (position := job.positions.settle(step)) is None:
+            return False
+        entry, handle = job.start_save(folder, folder.record, step, position, list(map(json.loads, texts)))
+        folder.write(replace(folder.record.with_job(entry.writers), draft=entry))
+        self._writing, self._last = handle, (position, job.model.steps())
+        if wait:
+            self.wait()
+        return True
+
+    def wait(self) -> None:
+        """Returns once the last `save` is complete."""
+        if self._writing is None:
+            return
+        handle, self._writing, folder = self._writing, None, self._folder
+        self._ranks.together(handle.result)
+        assert folder.record.draft is not None
+        folder.write(folder.record.with_head(folder.record.draft, self._keep))
+
+    def roll_back(self, *, before: datetime | None = None, step: int | None = None) -> int:
+        """Takes the dense layers, the rows and the writers to a checkpoint. Returns the step to go on from.
+
+        A later `resume` stays on that line. The tables get the rates and settings of that time, and one that
+        was added since is as it was before its first step. If the cluster has no room for the old rows and
+        the new, the old ones are dropped first, and nobody can read them until this returns.
+
+        Args:
+            before: The newest checkpoint up to that time. A time without a zone is local.
+            step: The checkpoint that was saved with this step, even if a roll-back has left it behind.
+                Without either, it is the last one.
+        """
+        job = self._begin(anew=True)
+        return self._go_back(job, self._ranks.first(lambda: self._folder.record.find(before, step)))
+
+    @staticmethod
+    def finish_roll_back(
+        path: Location, client: Client, *, process_group: Any = None, timeout: float = PATIENCE_S
+    ) -> None:
+        """Restores the tables of a roll-back whose job has died, if there is one. `resume` does the rest.
+
+        Call it before you build the model. Tables that were dropped for lack of room cannot be opened before.
+        """
+        folder = Folder(path, Ranks(process_group), as_seconds(timeout))
+        if folder.open(anew=True) and (begun := folder.record.roll_back) is not None:
+            restore(folder, client, as_seconds(timeout), {})
+            folder.change(roll_back=replace(begun, is_restored=True))
+
+    def fork(
+        self, prefix: str, path: Location, *, before: datetime | None = None, step: int | None = None
+    ) -> int:
+        """Copies the model to tables whose names begin with `prefix`, and to a new folder. Returns its step.
+
+        An experiment builds its model on those tables, and resumes from that folder, with writers of its own.
+        This job's tables, writers and folder stay as they are.
+
+        Args:
+            before: As for `roll_back`. Without it and `step`, the model is copied as it is now. A process
+                that has neither resumed nor trained copies the last checkpoint, so it can run beside the job.
+        """
+        self.wait()
+        job, ranks = self._job(), self._ranks
+        own, other = Folder(self._path, ranks, self._timeout), Folder(path, ranks, self._timeout)
+        record = own.record if own.open(anew=True) else job.new_record()
+        job.refuse_other_job(record)
+        is_training = self._last is not None or any(ranks.gather(job.model.steps()))
+        if before is None and step is None and is_training:
+            position = self._present_position(job, record.roll_back is not None)
+            forking.claim(job, record, prefix, other)
+            (entry, handle), source = job.start_save(other, record, position, position, [None]), other
+            ranks.together(handle.result)
+        else:
+            entry, source = ranks.first(lambda: record.find(before, step)), own
+            forking.claim(job, record, prefix, other)
+        forking.fork(job, record, source, entry, other)
+        return entry.position
+
+    def _present_position(self, job: Job, is_going_back: bool) -> int:
+        step, steps = self._last or (0, 0)
+        # Without writers, only the modules have counted.
+        counted = None if job.positions.writers else max(self._ranks.gather(step + job.model.steps() - steps))
+        if is_going_back or (position := job.positions.settle(counted)) is None:
+            raise SnapshotError(
+                "nothing was forked, since the rows are not of the dense layers' step, as just after a "
+                "crash; resume and train for a few steps first, or name a checkpoint with step="
+            )
+        return position
+
+    def offsets(
+        self, step: int, available: Mapping[Partition, range], most: int | None = None
+    ) -> dict[Partition, range]:
+        """Returns what this rank is to read from each of its partitions for a step.
+
+        Each range begins where the partition's last one ended, on any rank and before any restart. A step
+        that a crash has left half pushed gets the same ranges again. So every sample counts once. The call
+        waits until the cluster has saved the ranges. A loader may make it up to 400 steps ahead.
+
+        Args:
+            available: The offsets that each partition has now. To skip some, begin its range after them.
+                A partition is a string, a number or a tuple of those. Give all of this rank's in each step.
+                One can go to another rank only at a restart, and after a crash only if the writers change.
+            most: How many to take from each partition at most.
+        """
+        if self._offsets is None:
+            raise RuntimeError("call resume() before offsets()")
+        if most is not None and operator.index(most) < 0:
+            raise ValueError(f"most must not be negative, but is {most}")
+        return self._offsets.take(_as_step(step), available, most)
+
+    def list(self) -> list[Checkpoint]:
+        """Returns those of the present line, oldest first. It changes nothing."""
+        self.wait()
+        folder = Folder(self._path, self._ranks, self._timeout)
+        line = folder.record.line() if folder.open(anew=True) else []
+        return [folder.history.describe(it) for it in reversed(line)]
+
+    def _job(self) -> Job:
+        return Job(self._client, self._state, self._tables, self._ranks, self._timeout)
+
+    def _begin(self, anew: bool) -> Job:
+        self.wait()
+        job, folder = self._job(), self._folder
+        if not folder.open(anew, self._keep):
+            folder.write(job.new_record())
+        job.refuse_other_job(folder.record)
+        return job
+
+    def _go_back(self, job: Job, entry: Entry) -> int:
+        go_back(job, self._folder, entry)
+        self._note_start(job, entry, Span(entry.position, entry.position))
+        return entry.position
+
+    def _note_start(self, job: Job, entry: Entry | None, span: Span) -> None:
+        self.loaded = None if entry is None else self._folder.history.describe(entry)
+        self._last = span.start, job.model.steps()
+        self._offsets = Offsets(
+            self._client, self._folder.record.offsets, self._ranks.own, span.end, self._timeout
+        )
+
+    def _warn(self, message: str) -> None:
+        if message and self._ranks.own == 0:
+            _exit_code.warn(message)
+
+
+def _as_step(step: int) -> int:
+    if (number := as_batch(step)) is None:
+        raise TypeError("a step must be a whole number, not None")
+    return number

@@ -1,0 +1,71 @@
+"""Copies a checkpoint to other tables and another folder, so that an experiment goes on from it.
+
+The new folder knows only the prefixed tables and writers, so nothing that is done with it reaches the
+originals. It counts as a fork once its history has the checkpoint. Until then the call can be repeated.
+"""
+
+import time
+from dataclasses import replace
+from functools import partial
+
+from embedps import _snapshots
+from embedps._errors import SnapshotError
+from embedps.torch._checkpoints.history import Entry, Record, new_folder
+from embedps.torch._checkpoints.job import Folder, Job
+
+
+def claim(job: Job, record: Record, prefix: str, other: Folder) -> None:
+    """Refuses a folder or names that are in use, except by an earlier try of this fork."""
+    if not isinstance(prefix, str) or not prefix:
+        raise ValueError(f"a fork needs a prefix for its tables, such as 'exp7.', not {prefix!r}")
+    own = {*job.names, *job.model.frozen, record.offsets}
+    names = [prefix + it for it in own]
+    if other.open(anew=True):
+        if other.record.entries or other.record.prefix != prefix:
+            raise SnapshotError("nothing was forked, since that folder is another job's; name an empty one")
+    elif taken := (job.describe(names).keys() - job.empty(names)) | own.intersection(names):
+        raise SnapshotError(
+            f"nothing was forked, since that would replace {sorted(taken)}; drop those tables, or choose "
+            "another prefix"
+        )
+    other.write(Record(offsets=prefix + record.offsets, prefix=prefix))
+
+
+def fork(job: Job, record: Record, source: Folder, entry: Entry, other: Folder) -> None:
+    """`entry` is in `source`, and `other` has been claimed."""
+    client, ranks, timeout, prefix = job.client, job.ranks, job.timeout, other.record.prefix
+    connection, part = client._connection, (ranks.own, ranks.count)
+    own = sorted(entry.tables.keys() & {*job.names, *job.model.frozen})
+    names, location = own + [record.offsets] * entry.has_offsets, source.store.location(entry.name)
+    dense, name = source.dense_name(entry), ranks.first(lambda: new_folder(entry.step))
+    ranks.together(partial(source.dense(entry).check, ranks))
+
+    def copy_dense() -> None:
+        for file in sorted(source.store.list(f"{entry.name}/{dense}")[0])[ranks.own :: ranks.count]:
+            other.store.write(f"{name}/{dense}/{file}", source.store.read(f"{entry.name}/{dense}/{file}"))
+
+    def clone_frozen() -> None:
+        """A checkpoint lacks them, but the experiment's model reads them under its prefix."""
+        existing = client.tables(timeout)
+        for it in sorted(job.model.frozen - entry.tables.keys()):
+            if prefix + it in existing:
+                client.drop_table(prefix + it, timeout)
+            client.clone_table(it, prefix + it, timeout=timeout)
+
+    ranks.together(copy_dense)
+    ranks.together(lambda: client.restore(location, timeout, tables=names, part=part, prefix=prefix))
+    ranks.first(clone_frozen)
+    copies = [prefix + it for it in names]
+    ticket = ranks.first(lambda: _snapshots.cut(connection, entry.metadata[0], copies, timeout, dense))
+    folder = other.store.location(name)
+    ranks.together(lambda: _snapshots.write_part(connection, folder, ticket, part, timeout).result())
+    first = replace(
+        entry,
+        name=name,
+        parent=None,
+        time=ranks.first(time.time),
+        writers=[prefix + it for it in entry.writers],
+        cluster=connection.cluster,
+        tables=job.describe([prefix + it for it in own]),
+    )
+    other.write(replace(other.record.with_head(first, None), writers=first.writers))

@@ -1,0 +1,163 @@
+"""A job's folder and tables as all ranks see them during one call, and the steps that the calls share."""
+
+import time
+import uuid
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any
+
+from embedps import _native, _snapshots
+from embedps._client import Client
+from embedps._errors import SnapshotError
+from embedps._handles import Handle
+from embedps._snapshots import Location
+from embedps._table import Table
+from embedps.torch._checkpoint import save
+from embedps.torch._checkpoints.history import Entry, History, Record, new_folder
+from embedps.torch._checkpoints.positions import Positions
+from embedps.torch._checkpoints.state import DenseState
+from embedps.torch._dense import Dense
+from embedps.torch._ownership import ModelTables
+from embedps.torch._ranks import Ranks
+
+
+class Folder:
+    """A history, with a copy of its record on every rank."""
+
+    def __init__(self, path: Location, ranks: Ranks, timeout: float) -> None:
+        self.history, self.ranks = History(path, timeout), ranks
+        self.store = self.history.store
+        self._record: Record | None = None
+
+    @property
+    def record(self) -> Record:
+        assert self._record is not None
+        return self._record
+
+    def open(self, anew: bool, keep: int | None = None) -> bool:
+        """Returns whether it has a history. A draft whose rows are all there counts as a checkpoint."""
+
+        def read() -> Record | None:
+            if self._record is not None and not anew:
+                return self._record
+            if (record := self.history.read()) is None or record.draft is None:
+                return record
+            is_whole = self.store.has_snapshot(record.draft.name)
+            return record.with_head(record.draft, keep) if is_whole else replace(record, draft=None)
+
+        self._record = self.ranks.first(read)
+        return self._record is not None
+
+    def write(self, record: Record) -> None:
+        self.ranks.first(lambda: self.history.write(record))
+        self._record = record
+
+    def write_alone(self, record: Record) -> None:
+        """For rank 0, between two calls."""
+        self.history.write(record)
+        self._record = record
+
+    def change(self, **fields: Any) -> None:
+        self.write(replace(self.record, **fields))
+
+    def dense_name(self, entry: Entry) -> str:
+        """Relative to the checkpoint's folder."""
+        return str(self.ranks.first(lambda: _native.snapshot_notes(self.store.location(entry.name), None)[1]))
+
+    def dense(self, entry: Entry) -> Dense:
+        return Dense(self.store.location(f"{entry.name}/{self.dense_name(entry)}"))
+
+
+class Job:
+    """Every rank makes one at the start of a call, since a model can gain, freeze or rename tables."""
+
+    def __init__(
+        self, client: Client, state: DenseState, given: list[Table | str] | None, ranks: Ranks, timeout: float
+    ) -> None:
+        self.client, self.state, self.ranks, self.timeout = client, state, ranks, timeout
+        self.model = model = ModelTables(ranks.together(state.of_model), client, ranks, timeout)
+        self.given = None if given is None else set(ranks.first(lambda: _snapshots.names_of(given, timeout)))
+        # Those that go into a checkpoint.
+        self.names = sorted(model.trained if self.given is None else self.given)
+        ranks.together(self._check)
+        self.positions = Positions(client, ranks, self._trained(), timeout)
+
+    def _check(self) -> None:
+        if not self.model.has_modules or not self.model.trained:
+            raise ValueError("the model has no module of embedps.torch that trains a table")
+        if lacking := self.model.lacking(self.names):
+            raise ValueError(f"the checkpoints would lack {lacking}")
+        if any(it._connection is not self.client._connection for it in self.model.trained_objects()):
+            raise ValueError("give Checkpoints the client through which the model trains its tables")
+
+    def _trained(self) -> list[Table]:
+        """Also those that only other ranks have a module for."""
+        own = {it.name: it for it in self.model.trained_objects()}
+        others = self.ranks.together(lambda: self._open(self.model.trained - own.keys()))
+        return [it for _, it in sorted((own | others).items())]
+
+    def _open(self, names: Iterable[str]) -> dict[str, Table]:
+        """Unlike `open_tables`, it does not tell the client's objects that a restore is known."""
+        existing = self.client.tables(self.timeout) if (names := list(names)) else {}
+        return {name: existing[name] for name in names if name in existing}
+
+    def follow(self, restored: Iterable[str]) -> None:
+        self.ranks.together(lambda: self.model.follow(set(restored), self.timeout))
+        self.positions = Positions(self.client, self.ranks, self._trained(), self.timeout)
+
+    def new_record(self) -> Record:
+        """The name of its offsets begins as a table's does, so that a team's token covers it."""
+        return Record(offsets=f"{self.names[0][:100]}.offsets-{self.ranks.first(uuid.uuid4).hex[:8]}")
+
+    def describe(self, names: Iterable[str]) -> dict[str, dict[str, Any]]:
+        """Those that exist, as for `Entry.tables`."""
+        return self.ranks.first(lambda: {name: _describe(it) for name, it in self._open(names).items()})
+
+    def empty(self, names: Iterable[str]) -> set[str]:
+        def find() -> set[str]:
+            return {name for name, it in self._open(names).items() if it.stats(self.timeout)["rows"] == 0}
+
+        return self.ranks.first(find)
+
+    def start_save(
+        self, folder: Folder, record: Record, step: int, position: int, metadata: list[Any]
+    ) -> tuple[Entry, Handle[None]]:
+        """Into `folder`, of the job that has `record`. The positions must have settled."""
+        ranks, cluster = self.ranks, self.client._connection.cluster
+        tables, name = self.describe([*self.names, record.offsets]), ranks.first(lambda: new_folder(step))
+        has_offsets = tables.pop(record.offsets, None) is not None
+        handle = save(
+            ranks.together(self.state.to_save),
+            folder.store.location(name),
+            self.client,
+            metadata=metadata[0],
+            tables=self.names + [record.offsets] * has_offsets,
+            process_group=ranks.group,
+            timeout=self.timeout,
+        )
+        now, writers = ranks.first(time.time), self.positions.writers
+        entry = Entry(name, record.head, step, position, now, writers, metadata, cluster, tables, has_offsets)
+        return entry, handle
+
+    def refuse_other_job(self, record: Record) -> None:
+        """Before anything is fenced or written."""
+        if others := [it for it in self.model.trained if not it.startswith(record.prefix)]:
+            raise SnapshotError(
+                f"this folder is of a fork, whose tables begin with {record.prefix!r}, but the model trains "
+                f"{sorted(others)}; build it on the fork's tables"
+            )
+        if record.prefix and not record.entries:
+            raise SnapshotError("the fork into this folder has not been finished; call fork() again")
+        if (head := record.entry(record.head)) and head.tables.keys().isdisjoint(self.names):
+            raise SnapshotError(
+                f"this folder is of a job with the tables {sorted(head.tables)}, of which the model trains "
+                "none; give each job a folder of its own, as fork() does"
+            )
+
+
+def _describe(table: Table) -> dict[str, Any]:
+    return {
+        "origin": table._native.origin,
+        "shape": f"dim={table.dim}, {type(table.optimizer).__name__}, {table.storage}",
+        "settings": repr((table.lr, table.optimizer, table.lifetime, table.wire)),
+    }

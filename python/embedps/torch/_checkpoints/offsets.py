@@ -1,0 +1,122 @@
+"""A write-ahead log of which part of each partition a step reads.
+
+A range is saved before its batch is pushed. So a batch that a crash has left on some shards is made of the
+same samples again, and a later one begins where the last has ended, whichever rank has the partition then.
+The log is a table, so it goes into checkpoints and forks with the rows.
+"""
+
+import hashlib
+import json
+import time
+from collections.abc import Mapping
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from embedps import _native
+from embedps._client import Client
+from embedps._errors import SnapshotError
+from embedps._table import Table
+
+Partition = TypeVar("Partition")
+
+# A partition has so many rows, which it fills in turn. They cover a replay and a loader's lead.
+SLOTS = 512
+# A pull may lack another process's writes for so long.
+_STALENESS_S = 0.2
+# A float32 holds 16 bits exactly.
+_PIECE, _DIM = np.dtype("<u2"), 20
+
+
+class _Read(NamedTuple):
+    # From 1, in the order of writing.
+    serial: int
+    step: int
+    rank: int
+    start: int
+    stop: int
+
+
+class Offsets:
+    """Those of one rank, from a resume on. The steps below `replay_end` may have reached some shards."""
+
+    def __init__(self, client: Client, name: str, rank: int, replay_end: int, timeout: float) -> None:
+        self._client, self._name, self._timeout = client, name, timeout
+        self._rank, self._replay_end = rank, replay_end
+        self._fresh_at, self._process = time.monotonic() + _STALENESS_S, _native.this_process()
+        self._table: Table | None = None
+        # By the ID of a partition's first row, and in the order of their steps.
+        self._logs: dict[int, list[_Read]] = {}
+
+    def take(
+        self, step: int, available: Mapping[Partition, range], most: int | None
+    ) -> dict[Partition, range]:
+        firsts = {it: _first_id(it) for it in available}
+        self._check(available, set(firsts.values()))
+        if self._table is None:
+            self._table = self._client.table(self._name, _DIM, timeout=self._timeout)
+        ranges, new = {}, {}
+        for partition, offered in available.items():
+            if (first := firsts[partition]) not in self._logs:
+                self._logs[first] = self._load(self._table, first)
+            log = self._logs[first]
+            if (own := self._recall(log, step, partition)) is None:
+                start = max(offered.start, next((it.stop for it in reversed(log) if it.step < step), 0))
+                own = range(start, max(start, offered.stop))[:most]
+                new[first] = _Read((log[-1].serial if log else 0) + 1, step, self._rank, own.start, own.stop)
+            ranges[partition] = own
+        if new:
+            ids = np.array([first + it.serial % SLOTS for first, it in new.items()], np.uint64)
+            rows = np.array(list(new.values()), "<u8").view(_PIECE).astype(np.float32)
+            self._table.assign(ids, rows, timeout=self._timeout).result()
+        for first, read in new.items():
+            _append(self._logs[first], read)
+        return ranges
+
+    def _check(self, available: Mapping[Partition, range], firsts: set[int]) -> None:
+        """This object must be the only writer of its partitions' logs."""
+        if self._process != _native.this_process():
+            raise RuntimeError("call offsets() in the rank's own process, and not in a DataLoader's worker")
+        if not firsts.issuperset(self._logs):
+            raise ValueError("a partition cannot leave a rank until it resumes; give it an empty range")
+        for partition, it in available.items():
+            if not isinstance(it, range) or it.step != 1 or not 0 <= it.start <= it.stop < 2**64:
+                raise ValueError(f"partition {partition!r} needs a range of offsets, not {it!r}")
+
+    def _recall(self, log: list[_Read], step: int, partition: object) -> range | None:
+        """For a replay. A step after the last in the log has not been pushed by this rank."""
+        if log and log[-1].serial > SLOTS and step <= log[0].step:
+            raise SnapshotError(f"the offsets of {partition!r} go back only to step {log[0].step + 1}")
+        if step >= self._replay_end or not log or step > log[-1].step:
+            return None
+        read = next(it for it in log if it.step >= step)
+        if read.rank != self._rank:
+            raise ValueError(
+                f"partition {partition!r} was rank {read.rank}'s in step {step}, which a crash has left half "
+                "pushed; give it to that rank again, or call roll_back() instead of resume()"
+            )
+        return range(read.start, read.stop if read.step == step else read.start)
+
+    def _load(self, table: Table, first: int) -> list[_Read]:
+        time.sleep(max(0.0, self._fresh_at - time.monotonic()))
+        rows, found = table.lookup(np.uint64(first) + np.arange(SLOTS, dtype=np.uint64), self._timeout)
+        log: list[_Read] = []
+        for it in sorted(rows[found].astype(_PIECE).view("<u8").tolist()):
+            _append(log, _Read(*it))
+        return log
+
+
+def _append(log: list[_Read], new: _Read) -> None:
+    """It replaces what an earlier job had planned from that step on, and never trained on."""
+    while log and log[-1].step >= new.step:
+        log.pop()
+    log.append(new)
+    del log[:-SLOTS]
+
+
+def _first_id(partition: object) -> int:
+    try:
+        text = json.dumps(partition, default=lambda it: it.__index__())
+    except AttributeError:
+        raise TypeError(f"a partition must be a string, a number or a tuple, not {partition!r}") from None
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest(), "little") // SLOTS * SLOTS

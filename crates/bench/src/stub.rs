@@ -112,6 +112,7 @@ impl Stub {
             loop {
                 let Request { id, op, .. } = reader.read().await?;
                 match op {
+                    Op::Introduce { .. } => {}
                     Op::Push { .. } => acks.push(self.respond(id, op)),
                     _ => _ = outbox.queue(self.respond(id, op)),
                 }

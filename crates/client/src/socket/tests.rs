@@ -22,6 +22,8 @@ async fn connect() -> Client {
             let accepted = embedps_net::accept(stream, own.clone(), &Credentials::default()).await;
             let (Connection { mut reader, mut writer, .. }, map) = (accepted.unwrap().1, map.clone());
             tokio::spawn(async move {
+                let introduction = reader.read().await;
+                assert!(matches!(introduction, Ok(Request { op: Op::Introduce { .. }, .. }) | Err(_)));
                 while let Ok(Request { id, op: Op::WorkerMap { .. }, .. }) = reader.read().await {
                     let _ = writer
                         .write(Response::bare(id, Ok(Answer::WorkerMap(WorkerMapUpdate::whole(&map).into()))))

@@ -43,9 +43,20 @@ So the resume that first sees it saves only the new tables and parameters.
 - Loading the optimizer's groups would have given a fork production's rate. Only what training has changed is loaded.
 - We assumed that a resume could finish any roll-back. After `drop_first` the names are reserved, so the job cannot even build its model. Empty tables in their place would be served as if they were rows. Hence `finish_roll_back`, which the error names.
 - After a restore by hand, we first took the checkpoint's writers for those of the rows. A job in between may never have saved, so the record keeps all jobs' names.
+- We first began at the checkpoint's position at the least. After `recover --from` a backup a few steps older than that, a shard then missed batches with no error. Such a shard now takes the job back.
+- A partition that was new at a restart got samples in a replayed step, which some shards skip. It now waits until the replay is past.
 - A fork writes its rows twice, or three times from the present step, so that its folder never names production's tables.
 
 ## Checks
 
 The tests crash a save, a roll-back and a fork before each of their changes to the folder or the cluster, and compare rows, dense layers and momentum with a serial run.
 We also killed a job with `SIGKILL` at random, 96 times in eight runs, between one and three ranks, with six partitions, roll-backs, an added table and, in half of them, `merge_ranks`. At the end of each run, every sample had counted once.
+
+Seconds for rows of 32 floats, in single runs of the checked build on a machine with six times more threads than cores. Nothing grows faster than its input. A call of `offsets` took 30 ms there.
+
+| model | save | resume | roll back | fork |
+|---|--:|--:|--:|--:|
+| 3 tables of 1,000 rows | 0.5 | 0.2 | 1.3 | 2.0 |
+| 300 such tables | 0.9 | 0.9 | 1.8 | 2.6 |
+| one table of a million rows | 1.1 | 0.3 | 3.2 | 4.9 |
+| 16 million dense parameters, with Adam | 1.4 | 1.0 | 1.9 | 4.0 |

@@ -209,6 +209,16 @@ def test_a_resume_does_not_undo_a_restore(life, client, tmp_path):
             job.assert_rows(range(9))
 
 
+def test_a_restore_may_lie_between_the_checkpoint_and_the_last_start(life, client, tmp_path):
+    for end in 3, 5, 7:
+        with life() as job:
+            job.train(job.checkpoints.resume(), end)
+            job.client.snapshot(tmp_path / str(end), tables=job.tables.values()).result()
+    client.restore(tmp_path / "3")
+    with life() as job:
+        assert job.checkpoints.resume() == 3
+
+
 def test_what_does_not_fit_is_refused(life, name):
     with life() as job:
         job.train(job.checkpoints.resume(), 3, every=2)
@@ -323,6 +333,15 @@ def test_each_sample_of_several_partitions_counts_once(life, name, tmp_path):
             for number in range(job.checkpoints.roll_back(step=target), 8):
                 read(job, number, ends)
             assert_each_once(job, ends)
+
+
+def test_a_new_partition_waits_for_the_end_of_a_replay(life):
+    with life() as job:
+        read(job, job.checkpoints.resume(), {0: 3}, keys="a")
+    with life() as job:
+        for number in range(job.checkpoints.resume(), 2):
+            read(job, number, {0: 4, 1: 4})
+        assert_each_once(job, {0: 4, 1: 4})
 
 
 def test_a_partition_stays_with_its_rank(life):

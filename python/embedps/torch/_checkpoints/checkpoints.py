@@ -115,7 +115,7 @@ class Checkpoints:
         job.follow(())
         job.positions.begin(plan.span)
         head = None if plan.entry is None else plan.entry.name
-        folder.write(replace(folder.record.with_job(job.positions.writers), head=head))
+        folder.write(replace(folder.record.with_job(job.positions.writers, plan.span.start), head=head))
         self._note_start(job, plan.entry, plan.span)
         # A fork's own rates must outlive a roll-back.
         if plan.entry is None or (not record.has_run and plan.entry.tables != job.describe(job.names)):
@@ -158,7 +158,7 @@ class Checkpoints:
         if (position := job.positions.settle(step)) is None:
             return False
         entry, handle = job.start_save(folder, folder.record, step, position, list(map(json.loads, texts)))
-        folder.write(replace(folder.record.with_job(entry.writers), draft=entry))
+        folder.write(replace(folder.record.with_job(entry.writers, position), draft=entry))
         self._writing, self._last = handle, (position, job.model.steps())
         if wait:
             self.wait()

@@ -79,7 +79,7 @@ def go_back(job: Job, folder: Folder, entry: Entry) -> None:
     job.positions.begin(Span(entry.position, entry.position))
     # An operator's process need not have the job's names.
     writers = job.positions.writers or (entry.writers if record.has_run and record.writers else [])
-    folder.write(replace(folder.record.with_job(writers), roll_back=None, head=entry.name))
+    folder.write(replace(folder.record.with_job(writers, entry.position), roll_back=None, head=entry.name))
 
 
 def restore(folder: Folder, client: Client, timeout: float, objects: dict[str, Table]) -> None:

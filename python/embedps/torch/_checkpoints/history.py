@@ -93,8 +93,9 @@ class Record:
     draft: Entry | None = None
     additions: list[Addition] = field(default_factory=list)
     roll_back: RollBack | None = None
-    # Those of the last job.
+    # Those of the last job, and the position that they have all had.
     writers: Writers = field(default_factory=list)
+    start: int = 0
     # Those of the jobs before it, in case somebody restores their rows.
     earlier_writers: list[Writers] = field(default_factory=list)
     # That of a fork's tables.
@@ -132,9 +133,9 @@ class Record:
             raise SnapshotError(f"there is no checkpoint{wanted}; the folder has the steps {kept}")
         return found[0]
 
-    def with_job(self, writers: Writers) -> "Record":
+    def with_job(self, writers: Writers, start: int) -> "Record":
         earlier = [it for it in [*self.earlier_writers, self.writers] if it and it != writers]
-        return replace(self, writers=writers, earlier_writers=earlier, has_run=True)
+        return replace(self, writers=writers, start=start, earlier_writers=earlier, has_run=True)
 
     def with_head(self, new: Entry, keep: int | None) -> "Record":
         """Beyond `keep`, those that were left behind go first."""

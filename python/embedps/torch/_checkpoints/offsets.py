@@ -61,7 +61,7 @@ class Offsets:
                 self._logs[first] = self._load(self._table, first)
             log = self._logs[first]
             if (own := self._recall(log, step, partition)) is None:
-                start = max(offered.start, next((it.stop for it in reversed(log) if it.step < step), 0))
+                start = max(offered.start, _end_before(log, step))
                 own = range(start, max(start, offered.stop))[:most]
                 new[first] = _Read((log[-1].serial if log else 0) + 1, step, self._rank, own.start, own.stop)
             ranges[partition] = own
@@ -84,18 +84,19 @@ class Offsets:
                 raise ValueError(f"partition {partition!r} needs a range of offsets, not {it!r}")
 
     def _recall(self, log: list[_Read], step: int, partition: object) -> range | None:
-        """For a replay. A step after the last in the log has not been pushed by this rank."""
+        """For a replay. A partition that the step did not have gets nothing, since shards may skip it."""
         if log and log[-1].serial > SLOTS and step <= log[0].step:
             raise SnapshotError(f"the offsets of {partition!r} go back only to step {log[0].step + 1}")
-        if step >= self._replay_end or not log or step > log[-1].step:
+        if step >= self._replay_end:
             return None
-        read = next(it for it in log if it.step >= step)
+        if (read := next((it for it in log if it.step == step), None)) is None:
+            return range(_end_before(log, step), _end_before(log, step))
         if read.rank != self._rank:
             raise ValueError(
                 f"partition {partition!r} was rank {read.rank}'s in step {step}, which a crash has left half "
                 "pushed; give it to that rank again, or call roll_back() instead of resume()"
             )
-        return range(read.start, read.stop if read.step == step else read.start)
+        return range(read.start, read.stop)
 
     def _load(self, table: Table, first: int) -> list[_Read]:
         time.sleep(max(0.0, self._fresh_at - time.monotonic()))
@@ -104,6 +105,10 @@ class Offsets:
         for it in sorted(rows[found].astype(_PIECE).view("<u8").tolist()):
             _append(log, _Read(*it))
         return log
+
+
+def _end_before(log: list[_Read], step: int) -> int:
+    return next((it.stop for it in reversed(log) if it.step < step), 0)
 
 
 def _append(log: list[_Read], new: _Read) -> None:

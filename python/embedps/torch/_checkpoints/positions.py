@@ -63,12 +63,13 @@ class Positions:
         if head is None:
             span = self._join(spans) or Span(0, 0)
             return Plan(None, span if earlier == self.writers else Span(span.end, span.end))
-        if (older := _older(spans, head)) and older == head.tables.keys() & known:
+        least = max(head.position, record.start)
+        if (older := _older(spans, head, least)) and older == head.tables.keys() & known:
             if older == find_empty(older):
                 return Plan(head, None, "the cluster lacks the rows")
             return self._after_restore(record, known)
-        warning = f"the tables {sorted(older)} are older than the checkpoint, and stay so" if older else ""
-        return self._from(head, spans, earlier, warning)
+        warning = f"the tables {sorted(older)} were taken back, and stay so" if older else ""
+        return self._from(head, least, spans, earlier, warning)
 
     def _after_restore(self, record: Record, names: list[str]) -> Plan:
         """Somebody has taken the rows back by other means, which a resume does not undo."""
@@ -78,23 +79,26 @@ class Positions:
         # The job of that time has got furthest. If others had some of its names, they seem to as well.
         found = [it for it, end in zip(read, ends, strict=True) if end == max(ends)]
         writers, spans = next((it for it in found if it[0] == self.writers), found[0])
-        for entry in (it for it in line if not _older(spans, it)):
+        for entry in (it for it in line if not _older(spans, it, it.position)):
             if len({self._join(it) for _, it in found}) > 1:
                 return Plan(entry, None, "they were restored, and it is unclear which writers' they are")
             warning = f"the rows were taken back, so the checkpoints after step {entry.step} are left out"
-            return self._from(entry, spans, writers, warning)
+            return self._from(entry, entry.position, spans, writers, warning)
         raise SnapshotError(
             f"the rows are older than every checkpoint, of which the first is of step {line[-1].step}; call "
             "roll_back() to restore one, or start in an empty folder to keep these rows"
         )
 
-    def _from(self, entry: Entry, spans: Spans, earlier: Writers, warning: str) -> Plan:
+    def _from(self, entry: Entry, least: int, spans: Spans, earlier: Writers, warning: str) -> Plan:
+        """All shards have had the batches below `least`, unless one was recovered from a backup."""
         span = self._join(spans)
         if span is None or span.end - span.start > self._client._connection.replays.allowed:
             return Plan(entry, None, "the shards are too far apart for a replay")
+        if any(it and it.start < min(it.end, least) for own in spans for it in own.values()):
+            return Plan(entry, None, "some shards have lost batches")
         if span.start < span.end and earlier != self.writers:
             return Plan(entry, None, "other writers than these have left batches half pushed")
-        return Plan(entry, Span(*(max(entry.position, it) for it in span)), warning)
+        return Plan(entry, Span(*(max(least, it) for it in span)), warning)
 
     def _join(self, spans: Spans) -> Span | None:
         # A shard that refuses one table's push lets those of the others go on for so long.
@@ -189,7 +193,7 @@ class Positions:
             self._client.flush(self._timeout)
 
 
-def _older(spans: Spans, entry: Entry) -> set[str]:
-    """The tables in which no writer has got as far as the checkpoint."""
+def _older(spans: Spans, entry: Entry, position: int) -> set[str]:
+    """Those of its tables in which no writer has got so far."""
     names = entry.tables.keys() & spans[0].keys()
-    return {name for name in names if all((it := own[name]) and it.end < entry.position for own in spans)}
+    return {name for name in names if all((it := own[name]) and it.end < position for own in spans)}

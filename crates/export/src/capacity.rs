@@ -3,7 +3,7 @@
 //! A table evicts pool by pool, so it goes by the very IDs and not by their number. Rows that workers add meanwhile may still
 //! evict some, as they would just after the load.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use embedps_client::Error;
 use embedps_protocol::{Routing, ShardId, WorkerMap};
 use embedps_table::{Occupancy, Portion, Table, TableSpec};
@@ -17,12 +17,28 @@ use crate::repeats::Search;
 pub(crate) enum Keep {
     Own,
     All,
+    /// Likewise. They have been within such a capacity before, so they may overfill some pools, as in a restore.
+    AllOfAnExport,
+}
+
+/// How rows that fit are to be assigned.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Assignment {
+    Plain,
+    /// They must [spare rows](embedps_table::batch::Section::spares_rows).
+    Sparing,
+}
+
+/// Whether sparing assignments keep so many rows, which chance has dealt out to the pools.
+pub(crate) fn can_spare(map: &WorkerMap, spec: &TableSpec, rows: u64) -> bool {
+    let portions = map.shard_ids().filter_map(|shard| map.ranges.of(shard)).map(Portion::from);
+    rows <= portions.map(|portion| spec.most_spared_rows(portion)).sum()
 }
 
 /// The IDs of a load.
 pub(crate) struct Demand {
     routing: Routing,
-    max_rows: u64,
+    spec: TableSpec,
     own: Distinct,
     /// It gets the table's IDs too, if their number does not settle the question.
     all: Distinct,
@@ -57,9 +73,8 @@ impl Distinct {
 impl Demand {
     /// `None` for a table without a capacity.
     pub(crate) fn new(map: &WorkerMap, spec: &TableSpec) -> Option<Self> {
-        let (max_rows, own, all) =
-            (spec.capacity?.max_rows, Distinct::new(map, spec)?, Distinct::new(map, spec)?);
-        Some(Self { routing: map.routing.clone(), max_rows, own, all })
+        let (own, all) = (Distinct::new(map, spec)?, Distinct::new(map, spec)?);
+        Some(Self { routing: map.routing.clone(), spec: *spec, own, all })
     }
 
     pub(crate) fn add(&mut self, ids: &[u64]) -> Result<()> {
@@ -67,9 +82,9 @@ impl Demand {
     }
 
     /// Fails unless they fit into the table, or into a new one.
-    pub(crate) async fn check(self, job: &Job<'_>, table: Option<&Table>, keep: Keep) -> Result<()> {
-        let Self { routing, max_rows, own, mut all } = self;
-        let (rows, own) = own.finish(&routing)?;
+    pub(crate) async fn check(self, job: &Job<'_>, table: Option<&Table>, keep: Keep) -> Result<Assignment> {
+        let Self { routing, spec, own, mut all } = self;
+        let ((rows, own), max_rows) = (own.finish(&routing)?, spec.max_rows());
         let fit = |shards: &[Occupancy]| shards.iter().all(|it| it.fits_beside(0));
         let remedy = table.map_or("create the table with a higher one first", |_| "raise it");
         let refusal = |beside: &str| {
@@ -78,10 +93,17 @@ impl Demand {
             ))
         };
         if !fit(&own) {
-            bail!(refusal(""));
+            ensure!(keep == Keep::AllOfAnExport && can_spare(&job.client.map(), &spec, rows), refusal(""));
+            // Those that other parts or an earlier run have loaded take no more room.
+            if let Some(table) = table {
+                read_held_ids(job, table, &mut all.search).await?;
+                let others = all.finish(&routing)?.0 - rows;
+                ensure!(others == 0, refusal(&format!(" beside its {others} other rows")));
+            }
+            return Ok(Assignment::Sparing);
         }
         let is_safe = keep == Keep::Own && own.iter().all(Occupancy::displaces_only_others);
-        let Some(table) = table.filter(|_| !is_safe) else { return Ok(()) };
+        let Some(table) = table.filter(|_| !is_safe) else { return Ok(Assignment::Plain) };
         let (mut others, mut has_room) = (0, true);
         for (shard, usage) in job.admin.usage(job.client.map(), table.id, job.patience).await {
             let held = usage?.rows;
@@ -89,14 +111,14 @@ impl Demand {
             has_room &= own.get(shard.0 as usize).is_some_and(|it| it.fits_beside(held));
         }
         if has_room {
-            return Ok(());
+            return Ok(Assignment::Plain);
         }
         read_held_ids(job, table, &mut all.search).await?;
         let (all_rows, all) = all.finish(&routing)?;
         if all_rows > others && !fit(&all) {
             bail!(refusal(&format!(" beside its {} other rows", all_rows - rows)));
         }
-        Ok(())
+        Ok(Assignment::Plain)
     }
 }
 
@@ -105,5 +127,5 @@ pub async fn check_load(job: &Job<'_>, table: &Table, ids: &[u64]) -> Result<()>
     let Some(mut demand) = Demand::new(&job.client.map(), &table.spec) else { return Ok(()) };
     demand.add(ids)?;
     job.client.settle(job.patience).await?;
-    demand.check(job, Some(table), Keep::Own).await
+    demand.check(job, Some(table), Keep::Own).await.map(drop)
 }

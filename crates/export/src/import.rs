@@ -9,13 +9,13 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Import;
 use embedps_client::Error;
-use embedps_protocol::MAX_STALENESS;
+use embedps_protocol::{Level, MAX_STALENESS};
 use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::capacity::{Demand, Keep};
+use crate::capacity::{Assignment, Demand, Keep};
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
 use crate::job::{Job, PARALLEL_LOADS, Part, progress_bar};
@@ -77,15 +77,19 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         if let Some(demand) = Demand::new(&map, &spec) {
             // The catalog has found memory for all of that, or will be asked to.
             let demand = read_ids(&folder, &sources, &layout.names, demand, Demand::add).await?;
-            return demand.check(job, existing.as_ref(), Keep::All).await;
+            let has_fitted = exported.is_some_and(|it| it.max_rows() <= spec.max_rows());
+            let may_spare = has_fitted && job.admin.level(&map).await >= Level::SECOND;
+            return demand
+                .check(job, existing.as_ref(), if may_spare { Keep::AllOfAnExport } else { Keep::All })
+                .await;
         }
         let import = Import { table: existing.as_ref(), spec: &spec, is_export: manifest.is_some() };
         let read = async || {
             read_ids(&folder, &sources, &layout.names, Search::default(), |it, ids| it.add(ids, 0)).await
         };
-        new_rows::check(job, import, all_ids, read).await
+        new_rows::check(job, import, all_ids, read).await.map(|()| Assignment::Plain)
     };
-    checking.await.context("nothing was imported")?;
+    let assignment = checking.await.context("nothing was imported")?;
     // Workers may have created the table while the files were checked.
     let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
     if is_new && spec.capacity.is_some() {
@@ -106,7 +110,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         let targets = Targets {
             names: layout.names.clone(),
             tables: vec![(layout.widths, Some(table.clone()))],
-            spared: [].into(),
+            spared: (assignment == Assignment::Sparing).then_some(table.id).into_iter().collect(),
         };
         Arc::new(targets).load(job, &folder, &own, &progress_bar("Importing", rows)).await?;
         histories.check(job.admin, job.patience).await?;

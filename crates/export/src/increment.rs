@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use embedps_admin::{PageRun, Pages};
-use embedps_table::Order;
+use embedps_table::{Order, TableId};
 use futures_util::future::try_join3;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -32,6 +32,7 @@ pub(crate) struct Parent {
     pub(crate) name: String,
     source: String,
     ranges: Vec<ShardRange>,
+    rows: BTreeMap<TableId, u64>,
     pub(crate) chain: Arc<Chain>,
 }
 
@@ -48,18 +49,18 @@ impl fmt::Display for BadParent {
 impl Parent {
     pub(crate) async fn open(name: &str, snapshot: &Finished) -> Result<Self> {
         let chain = Arc::new(Chain::open(&snapshot.folder, &snapshot.parts).await?);
-        Ok(Self {
-            name: name.into(),
-            source: snapshot.parts[0].source.clone(),
-            ranges: snapshot.ranges(),
-            chain,
-        })
+        let (source, counts) = (snapshot.parts[0].source.clone(), snapshot.count_rows());
+        let rows = snapshot.tables().iter().map(|it| counts.get(&*it.table).copied().unwrap_or(0));
+        let rows = Ticket::tables_in(&source).zip(rows).collect();
+        Ok(Self { name: name.into(), source, ranges: snapshot.ranges(), rows, chain })
     }
 
-    /// After a split, many rows would be compared with another shard's.
-    pub(crate) fn has_shards_of(&self, ticket: &Ticket) -> bool {
+    /// Rows are compared only within one shard and table. So after a split, or a restore of most rows, few would match.
+    pub(crate) fn suits(&self, ticket: &Ticket) -> bool {
         let own = BTreeMap::from_iter(self.ranges.iter().map(|it| (it.shard, it)));
+        let still_there: u64 = ticket.tables.iter().filter_map(|(id, _)| self.rows.get(id)).sum();
         ticket.cuts.iter().all(|(range, _)| own.get(&range.shard) == Some(&range))
+            && still_there >= self.rows.values().sum::<u64>() / 2
     }
 
     pub(crate) fn increment(&self, sequences: Vec<(Sequence, Digest)>) -> Increment {

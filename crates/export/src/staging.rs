@@ -17,6 +17,7 @@ use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
+use crate::capacity::can_spare;
 use crate::job::{Job, PARALLEL_LOADS};
 use crate::positions::Dealer;
 
@@ -231,10 +232,7 @@ impl Staging<'_> {
     /// with such pools may be a little above its capacity itself. One that is far above it was shrinking, and its copy finishes that.
     pub(crate) fn spared(&self, staged: &Staged<'_>, tables: &[Table]) -> BTreeSet<TableId> {
         let bounded = tables.iter().filter(|it| it.spec.capacity.is_some() && staged.can_spare_rows());
-        let owners = Owner::all(&self.job.client.map());
-        let can_keep = |table: &&Table| {
-            (self.rows)(table) <= owners.iter().map(|it| table.spec.most_spared_rows(it.range.into())).sum()
-        };
+        let can_keep = |table: &Table| can_spare(&self.job.client.map(), &table.spec, (self.rows)(table));
         bounded.filter(|table| !self.lowers_capacity && can_keep(table)).map(|table| table.id).collect()
     }
 

@@ -156,7 +156,7 @@ impl<'a> Series<'a> {
             ticket.cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
         let writing = async {
             marks.add(&name).await?;
-            let mut parent = parent.filter(|parent| parent.has_shards_of(&ticket));
+            let mut parent = parent.filter(|parent| parent.suits(&ticket));
             if let Some(Parent { name: older, .. }) = &parent {
                 marks.add_need(&name, older).await?;
                 // A run that has finished a newer one may have looked for that note too early.

@@ -8,13 +8,8 @@ import pytest
 import embedps
 from cluster import StartCluster
 
-OPEN = pytest.mark.open_bug("The export of a full `max_rows` table may not fit a new one", always=False)
 
-
-@pytest.mark.parametrize(
-    "where",
-    [pytest.param("another_cluster", marks=OPEN), pytest.param("after_a_split", marks=OPEN), "control"],
-)
+@pytest.mark.parametrize("where", ["another_cluster", "after_a_split", "control"])
 def test_a_full_tables_export_can_be_imported(
     start_cluster: StartCluster, tmp_path: Path, where: str
 ) -> None:
@@ -23,6 +18,8 @@ def test_a_full_tables_export_can_be_imported(
         table = client.table("t", 32, lifetime=embedps.Lifetime(max_rows=1_000_000))
         for part in np.split(np.arange(2_000_000), 100):
             table.push(part, np.ones((len(part), 32), np.float32))
+        client.flush()
+        rows = table.stats()["rows"]
     cluster.run("export", "t", str(tmp_path))
     cluster.run("tables", "drop", "t")
     if where == "another_cluster":
@@ -30,3 +27,7 @@ def test_a_full_tables_export_can_be_imported(
     elif where == "after_a_split":
         cluster.run("split", "--shards", "24")
     cluster.run("import", str(tmp_path))
+    # As for a part that comes second, the table now has some of these rows.
+    assert "evicted" not in cluster.run("import", str(tmp_path), "--part", "1/2").stdout
+    with cluster.connect() as client:
+        assert client.table("t").stats()["rows"] == rows

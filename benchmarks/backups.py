@@ -117,8 +117,27 @@ class Run:
         with self.timed("verify"):
             self.run(address, ["verify"])
         assert (client.table(tables[-1].name).pull(sample) == expected).all()
+        if options.increments:
+            self.chain(address, client, ids)
         if options.follow:
             self.follow(address)
+
+    def chain(self, address: str, client: embedps.Client, ids: np.ndarray) -> None:
+        """Another hundredth of the rows changes before each snapshot. The figures are the last one's."""
+        series, tables = self.folder / "series", list(client.tables().values())
+        self.run(address, ["snapshot", str(series), "--incremental"])
+        for nth in range(self.options.increments):
+            some = ids[nth::100]
+            client.push_many(dict.fromkeys(tables, (some, np.ones((len(some), DIM), np.float32))))
+            client.flush(PATIENCE_S)
+            with self.timed("incremental"):
+                self.run(address, ["snapshot", str(series), "--incremental"])
+        sizes = [sum(file.stat().st_size for file in it.iterdir()) for it in sorted(series.glob("[0-9]*"))]
+        self.figures["incremental_percent"] = round(100 * sizes[-1] / sizes[0], 2)
+        expected = tables[-1].pull(some)
+        with self.timed("restore_of_chain"):
+            self.run(address, ["restore", str(series)])
+        assert (client.table(tables[-1].name).pull(some) == expected).all()
 
     def follow(self, source: str) -> None:
         destination, http = self.cluster(), free_address()
@@ -153,6 +172,7 @@ def main() -> None:
         "--parts", type=int, nargs="*", default=[], help="also snapshot and restore in so many"
     )
     parser.add_argument("--part-cores", type=int, default=0, help="give each part so many, as its machine")
+    parser.add_argument("--increments", type=int, default=0, help="also take so many, and restore them")
     parser.add_argument("--durability", default="disk")
     parser.add_argument("--program", default=PROGRAM)
     parser.add_argument("--folder", help="for the nodes and the snapshot")

@@ -17,7 +17,7 @@ use crate::repeats::Search;
 pub(crate) enum Keep {
     Own,
     All,
-    /// Likewise. They have been within such a capacity before, so they may overfill some pools, as in a restore.
+    /// Likewise. They make a new table with the capacity that they had, and may overfill some pools as in a restore.
     AllOfAnExport,
 }
 
@@ -25,7 +25,7 @@ pub(crate) enum Keep {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Assignment {
     Plain,
-    /// They must [spare rows](embedps_table::batch::Section::spares_rows).
+    /// They must [spare rows](embedps_table::batch::Section::spares_rows), which only a staged table allows.
     Sparing,
 }
 
@@ -94,12 +94,6 @@ impl Demand {
         };
         if !fit(&own) {
             ensure!(keep == Keep::AllOfAnExport && can_spare(&job.client.map(), &spec, rows), refusal(""));
-            // Those that other parts or an earlier run have loaded take no more room.
-            if let Some(table) = table {
-                read_held_ids(job, table, &mut all.search).await?;
-                let others = all.finish(&routing)?.0 - rows;
-                ensure!(others == 0, refusal(&format!(" beside its {others} other rows")));
-            }
             return Ok(Assignment::Sparing);
         }
         let is_safe = keep == Keep::Own && own.iter().all(Occupancy::displaces_only_others);

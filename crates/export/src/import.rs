@@ -3,14 +3,15 @@
 //! Nothing is changed before this part's files have all been read once and found sound, and no ID has been found in two
 //! files of any parts. It succeeds only if no `embedps recover` can have lost any of its rows meanwhile.
 
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::Import;
+use embedps_admin::{Import, Purpose};
 use embedps_client::Error;
 use embedps_protocol::{Level, MAX_STALENESS};
-use embedps_table::{Table, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -23,8 +24,10 @@ use crate::load::{Source, Targets, open, open_column};
 use crate::manifest::{Manifest, ROWS_PREFIX};
 use crate::new_rows;
 use crate::plain;
+use crate::positions::{Dealer, ShardPositions};
 use crate::reader::{ColumnNames, Layout};
 use crate::repeats::{Repeats, Search};
+use crate::staging::{Filler, Staging};
 use crate::subject::Described;
 
 /// What an import may be told.
@@ -77,8 +80,8 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         if let Some(demand) = Demand::new(&map, &spec) {
             // The catalog has found memory for all of that, or will be asked to.
             let demand = read_ids(&folder, &sources, &layout.names, demand, Demand::add).await?;
-            let has_fitted = exported.is_some_and(|it| it.max_rows() <= spec.max_rows());
-            let may_spare = has_fitted && job.admin.level(&map).await >= Level::SECOND;
+            let is_alone = existing.is_none() && job.part == Part::WHOLE;
+            let may_spare = is_alone && job.admin.level(&map).await >= Level::SECOND;
             return demand
                 .check(job, existing.as_ref(), if may_spare { Keep::AllOfAnExport } else { Keep::All })
                 .await;
@@ -90,6 +93,14 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         new_rows::check(job, import, all_ids, read).await.map(|()| Assignment::Plain)
     };
     let assignment = checking.await.context("nothing was imported")?;
+    if let Some(manifest) = manifest.as_ref().filter(|_| assignment == Assignment::Sparing) {
+        let export = WholeExport { folder: &folder, sources: &own, rows };
+        export
+            .load_as_new(job, (name.into(), spec, manifest.rate()))
+            .await
+            .context("the import has failed")?;
+        return Ok(format!("Imported {rows} rows into {name:?} (part {}).", job.part));
+    }
     // Workers may have created the table while the files were checked.
     let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
     if is_new && spec.capacity.is_some() {
@@ -110,7 +121,7 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
         let targets = Targets {
             names: layout.names.clone(),
             tables: vec![(layout.widths, Some(table.clone()))],
-            spared: (assignment == Assignment::Sparing).then_some(table.id).into_iter().collect(),
+            spared: [].into(),
         };
         Arc::new(targets).load(job, &folder, &own, &progress_bar("Importing", rows)).await?;
         histories.check(job.admin, job.patience).await?;
@@ -137,6 +148,38 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let evictions = (evicted > 0).then(|| format!(" Meanwhile other pushes had {evicted} rows evicted."));
     let remarks = String::from_iter(rate.into_iter().chain(repeats).chain(evictions));
     Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{remarks}", job.part))
+}
+
+/// One that is loaded as a clone would be, so that its table appears with all its rows.
+struct WholeExport<'a> {
+    folder: &'a Folder,
+    sources: &'a [Source],
+    rows: u64,
+}
+
+impl WholeExport<'_> {
+    async fn load_as_new(&self, job: &Job<'_>, table: (String, TableSpec, Rate)) -> Result<()> {
+        let staging = Staging {
+            job,
+            purpose: Purpose::Clone,
+            is_own: false,
+            positions: &Dealer::new(ShardPositions::default(), None),
+            rows: &|_| self.rows,
+            lowers_capacity: false,
+            evicted: 0.into(),
+            has_dropped: false.into(),
+        };
+        // Its future is large, and most imports never need it.
+        Box::pin(staging.run(vec![table], self)).await.map(drop)
+    }
+}
+
+impl Filler for WholeExport<'_> {
+    async fn fill(&self, job: &Job<'_>, tables: &[Table], spared: &BTreeSet<TableId>) -> Result<()> {
+        let tables = Vec::from_iter(tables.iter().map(|it| (Widths::whole(&it.spec), Some(it.clone()))));
+        let targets = Arc::new(Targets { names: ColumnNames::default(), tables, spared: spared.clone() });
+        targets.load(job, self.folder, self.sources, &progress_bar("Importing", self.rows)).await
+    }
 }
 
 /// Those of all parts.

@@ -19,6 +19,10 @@ def await_line(process, words):
     assert any(words in line for line in process.stderr), f"it has ended without {words!r}"
 
 
+def metric(http, name):
+    return float(re.search(rf"(?m)^embedps_backup_{name} (\S+)", get(f"http://{http}/metrics")[1])[1])
+
+
 def test_parts_agree_on_a_full_snapshot_if_one_finds_the_chain_broken(cluster, client, name, tmp_path):
     table, _ = counters(client, name)
 
@@ -64,18 +68,25 @@ def test_it_goes_on_without_a_named_table_and_shows_its_age(cluster, client, nam
     table, other = counters(client, name)
     command = "snapshot", str(tmp_path), table.name, other.name, "--incremental", "--series=a"
     with free_address() as http, running(cluster, *command, "--every=200ms", "--http", http) as schedule:
-
-        def metric(name):
-            return float(re.search(rf"(?m)^embedps_backup_{name} (\S+)", get(f"http://{http}/metrics")[1])[1])
-
         await_line(schedule, "Wrote")
-        assert metric("age_seconds") < PATIENCE_S and metric("period_seconds") == 0.2
+        assert metric(http, "age_seconds") < PATIENCE_S and metric(http, "period_seconds") == 0.2
         client.drop_table(other.name)
         await_line(schedule, "no table has that name")
         await_line(schedule, "in 1 tables")
-        failures = metric("failures_total")
+        failures = metric(http, "failures_total")
         client.rename_table(table.name, name)
-        eventually(lambda: metric("failures_total") > failures, "a round that fails")
+        eventually(lambda: metric(http, "failures_total") > failures, "a round that fails")
     client.rename_table(name, f"{name}-0")
     assert "in 1 tables" in cluster.run(*command).stdout
     assert "typo" in cluster.run(*command[:3], "typo", "--incremental", check=False).stderr
+
+
+def test_it_waits_for_the_first_table(start_cluster, tmp_path):
+    cluster = start_cluster(1, shards=1, replicas=1)
+    command = "snapshot", str(tmp_path), "--every=1h", "--incremental", "--http"
+    with free_address() as http, running(cluster, *command, http) as schedule:
+        await_line(schedule, "no table yet")
+        assert metric(http, "age_seconds") < PATIENCE_S
+        with cluster.connect() as client:
+            client.table("t", 1)
+        await_line(schedule, "Wrote")

@@ -16,7 +16,7 @@ BUGS = [
     Bug(
         "damaged-file-loaded",
         "A file of rows is loaded though it does not match its checksum.",
-        [Edit("crates/export/src/load.rs", "actual == *expected", "@ || true")],
+        [Edit("crates/export/src/manifest.rs", "sha256(&*file)? == expected", "@ || true")],
         PythonTest("tests/backups/test_export.py", DAMAGED, "Imported|assert 'damaged' in"),
     ),
 ]

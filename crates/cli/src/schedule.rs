@@ -14,6 +14,7 @@ use crate::output::{Outcome, tell};
 use crate::service::serve_metrics;
 
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(60);
+const TABLE_WATCH_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 struct Metrics(Arc<Mutex<Readings>>);
@@ -34,12 +35,16 @@ pub(crate) async fn run(
     schedule: &Schedule,
     http: Option<Address>,
 ) -> Outcome<String> {
+    let takes_all = tables.is_none();
     let series = Series::open(job, tables, schedule).map_err(|error| format!("{error:#}"))?;
     let (metrics, leads) = (Metrics::default(), job.part.is_first());
     let (shown, period) = (metrics.clone(), schedule.period.filter(|_| leads));
     if http.is_some() {
         metrics.lock().time = series.last_time().await.unwrap_or(None);
         serve_metrics(http, move || shown.text(period)).await?;
+    }
+    if let Some(period) = period.filter(|_| takes_all) {
+        await_first_table(job, period.min(TABLE_WATCH_PERIOD), &metrics).await?;
     }
     let take = async || {
         let (began, taken) =
@@ -57,6 +62,17 @@ pub(crate) async fn run(
         tokio::time::sleep(pause.unwrap_or_default().saturating_sub(began.elapsed())).await;
         (began, is_written, result) = take().await;
     }
+}
+
+/// A schedule may be started with its cluster, before any job. Until then no backup is missing.
+async fn await_first_table(job: &Job<'_>, pause: Duration, metrics: &Metrics) -> Outcome {
+    let mut notice = Some("There is no table yet. The first snapshot waits for one.");
+    while job.client.tables(job.patience).await?.is_empty() {
+        metrics.lock().time = Some(SystemTime::now());
+        notice.take().into_iter().for_each(tell);
+        tokio::time::sleep(pause).await;
+    }
+    Ok(())
 }
 
 impl Metrics {

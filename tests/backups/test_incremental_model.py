@@ -15,11 +15,12 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, eventually
 from series import parent_of, rows_of, take
 from test_large_backups import running
+from test_recover_from_snapshot import destroy
 
-ROUNDS = int(os.environ.get("EMBEDPS_TEST_ROUNDS", "11"))
+ROUNDS = int(os.environ.get("EMBEDPS_TEST_ROUNDS", "13"))
 OPERATIONS = [
     "delete",
     "swap",
@@ -32,6 +33,8 @@ OPERATIONS = [
     "wipe",
     "flood",
     "abort",
+    "expire",
+    "recover",
 ]
 # Faults that leave the rows alone, and so can strike while a snapshot is written.
 FAULTS = {"split", "crash", "wipe"}
@@ -96,6 +99,22 @@ class Run:
         expiry = None if table.lifetime.expire_after else 3600
         table.alter(lifetime=embedps.Lifetime(expire_after=expiry), timeout=PATIENCE_S)
 
+    def expire(self):
+        table = self.client.table(name := self.any_name())
+        table.alter(lifetime=embedps.Lifetime(expire_after=1), timeout=PATIENCE_S)
+        eventually(lambda: table.stats(PATIENCE_S)["rows"] == 0, "all rows to expire")
+        table.alter(lifetime=embedps.Lifetime(), timeout=PATIENCE_S)
+        self.rows[name] = {}
+        self.push(name, np.arange(500, 2000))
+
+    def recover(self):
+        """The one node that is left has every push."""
+        self.cluster.wait_settled()
+        self.cluster.verify()
+        destroy(self.cluster.nodes[1:])
+        self.cluster.run("recover", "--yes")
+        self.cluster.wait_settled()
+
     def drop(self):
         if len(self.rows) > 2:
             self.client.drop_table(name := self.any_name(), timeout=PATIENCE_S)
@@ -142,6 +161,7 @@ class Run:
         self.saved.append((Path(folder), datetime.now(), copy.deepcopy(self.rows)))
 
 
+@pytest.mark.filterwarnings("ignore::embedps.PushesLost")
 @pytest.mark.timeout(60 * ROUNDS)
 def test_every_snapshot_that_is_kept_is_the_models(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)

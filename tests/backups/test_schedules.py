@@ -1,13 +1,16 @@
 """A schedule runs in parts, outlasts a dropped table and a dead part, and shows its newest snapshot's age."""
 
 import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+import embedps
 from cluster import PATIENCE_S, eventually
-from series import parent_of, take
+from series import parent_of, rows_of, take
 from snapshots import IDS, count, counters, counts, flip, remote, s3
 from test_large_backups import running
 from web import free_address, get
@@ -90,3 +93,38 @@ def test_it_waits_for_the_first_table(start_cluster, tmp_path):
         with cluster.connect() as client:
             client.table("t", 1)
         await_line(schedule, "Wrote")
+
+
+def test_a_writer_replays_exactly_from_a_chain_that_was_taken_under_training(start_cluster, tmp_path):
+    cluster, stop = start_cluster(), threading.Event()
+    command = "snapshot", str(tmp_path), "--every=100ms", "--incremental"
+
+    def train(client, name, is_done):
+        table = client.table(name, 4, optimizer=embedps.Adam(lr=0.1), seed=1)
+        batch = client.resume(table)
+        while not is_done(batch):
+            random = np.random.default_rng(batch)
+            ids = random.integers(0, 100_000, 20 if batch else 100_000)
+            table.push(ids, random.random((len(ids), 4), np.float32), PATIENCE_S, batch=batch).result(
+                PATIENCE_S
+            )
+            batch += 1
+        return batch
+
+    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client, ThreadPoolExecutor() as pool:
+        train(client, "t", lambda batch: batch == 1)
+        training = pool.submit(train, client, "t", lambda _: stop.is_set())
+        try:
+            with running(cluster, *command) as schedule:
+                for fault in cluster.nodes[0].kill, cluster.nodes[0].start, stop.set:
+                    await_line(schedule, "It is incremental")
+                    fault()
+        finally:
+            stop.set()
+        batches, expected = training.result(), rows_of(client.table("t"))
+    finished = sorted(it.parent for it in tmp_path.glob("*/_manifest-*"))
+    for nth, folder in enumerate(finished[1:4]):
+        cluster.run("restore", str(folder), "--prefix", f"{nth}.")
+        with embedps.connect(cluster.address, PATIENCE_S, writer=f"{nth}.w") as client:
+            train(client, f"{nth}.t", lambda batch: batch == batches)
+            assert rows_of(client.table(f"{nth}.t")) == expected

@@ -377,3 +377,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4843: Connections to a gateway do not last](4843-connections-that-end.md)
 - [4821: Checkpoints of a model as a whole](4821-a-model-as-a-whole.md)
 - [4822: One update for all ranks' gradients](4822-merging-the-ranks.md)
+- [4800: An incremental snapshot compares rows, and servers keep nothing for it](4800-incremental-snapshots-compare-rows.md)
+- [4801: Why a restore is slower than a snapshot](4801-why-a-restore-is-slower-than-a-snapshot.md)

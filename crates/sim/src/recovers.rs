@@ -29,6 +29,11 @@ impl World {
         loop {
             let draw = async |io: &_| Recovery::new(io).plan(&options).await;
             let plan = self.run_command(Circumstances::default(), &mut |_, _, _| (), draw)?;
+            if plan.as_ref().is_err_and(|error| error.to_string().contains("an earlier release runs on")) {
+                self.count("recover: the operator upgrades the nodes first");
+                self.replace_old_release();
+                continue;
+            }
             let plan = plan.inspect_err(|error| info!("recover draws no plan: {error}")).ok()?;
             let mut answered = choose_sources(&plan, &options);
             if plan.lines.is_undecided && !options.keep.contains_key(&ShardId::CATALOG) {

@@ -69,6 +69,14 @@ impl World {
         self.finalize();
     }
 
+    /// Restarts the running nodes that have come back with the old release, as `recover` asks. None does so again.
+    pub(crate) fn replace_old_release(&mut self) {
+        self.finalize_from = self.finalize_from.map(|from| from.min(self.now));
+        for (address, _) in self.reports().into_iter().filter(|(_, it)| it.levels.newest < NEW.newest) {
+            assert!(self.restart_as(self.numbers[&address], NEW), "the next release refuses a folder");
+        }
+    }
+
     /// Stops the node in good order, and says whether this release has then started on its folder.
     pub fn restart_as(&mut self, node: usize, release: Levels) -> bool {
         self.stop(node);

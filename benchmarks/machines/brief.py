@@ -20,7 +20,7 @@ SETTLING_S = 5
 # A group that measures the reference. One more machine observes it.
 GROUP_SERVERS, GROUP_WORKERS = 12, 8
 # Its search begins at this share of what it saves without a pause, and goes on in such steps.
-FIRST_SHARE, SHARE_STEP = 0.8, 0.1
+FIRST_SHARE, SHARE_STEP = 0.9, 0.1
 LEAST_PERCENT, LEAST_OVERLOAD_SHARE = 75, 0.85
 # A backlog is gone once it has been less than the reference's work of one second for so long.
 CALM_S = 10
@@ -138,7 +138,7 @@ def rate(machine: Machine, percent: str = "85", tries: str = "2") -> None:
     reference = brief.reference()
     for now in itertools.islice(tried, int(tries)):
         run = brief.hold(f"rate{now}", reference * now / 100)
-        holds = machine.announce(results.holds(run) and not any(steps(run, "skipped")))
+        holds = machine.announce(results.holds(run) and keeps_up_to_the_end(run))
         if machine.is_observer:
             figures = f"{now}% of the reference {'held' if holds else 'did not hold'}, "
             figures += f"and {1e3 * results.rate(run) / reference:.0%} was saved"
@@ -147,6 +147,13 @@ def rate(machine: Machine, percent: str = "85", tries: str = "2") -> None:
                 brief.remember("capacity", max(reference * now / 100, brief.rates.get("capacity", 0)))
         if (following := now + (10 if holds else -10)) not in tried:
             tried.append(following)
+
+
+def keeps_up_to_the_end(run: results.Run) -> bool:
+    """The warm-up's backlog is saved early in the window, and could hide one that grows later."""
+    job, saved = run["job"], steps(run, "saved")
+    saved_share = statistics.mean(saved[len(saved) // 2 :]) * job["period_ms"] / 1e3 / job["workers"]
+    return saved_share >= results.LEAST_SAVED_SHARE and not any(steps(run, "skipped"))
 
 
 def at_once(machine: Machine, percent: str = str(LEAST_PERCENT)) -> None:

@@ -32,3 +32,6 @@ No time is too long in itself, so each node keeps the 95th percentile of every f
 
 **A wrong guess:** that one rule, threefold and over 10 ms, would do for both pulls and pushes. On three nodes of one thread, a backfill raised three workers' median wait from 2.6 to 9 ms, and only one survey in five warned.
 Pulls took 0.9 ms in the node in place of 0.2, far below that floor, since their wait in the socket is not timed. Pushes only doubled, from 18 to 40 ms, since most of their time is a sync. Each now has its own factor and floor.
+With those, no survey of six warned before the backfill, and all five did during it. That run was on a busier machine, where the workers' median wait rose from 5 to between 12 and 58 ms. Both were single runs.
+
+The cost of the counting was not timed against the commit before.

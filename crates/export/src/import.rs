@@ -95,10 +95,9 @@ pub async fn import(job: &Job<'_>, options: ImportOptions) -> Result<String> {
     let assignment = checking.await.context("nothing was imported")?;
     if let Some(manifest) = manifest.as_ref().filter(|_| assignment == Assignment::Sparing) {
         let export = WholeExport { folder: &folder, sources: &own, rows };
-        export
-            .load_as_new(job, (name.into(), spec, manifest.rate()))
-            .await
-            .context("the import has failed")?;
+        export.load_as_new(job, (name.into(), spec, manifest.rate())).await.context(
+            "so full a table must be imported as a clone, unless you create it with a higher max_rows first",
+        )?;
         return Ok(format!("Imported {rows} rows into {name:?} (part {}).", job.part));
     }
     // Workers may have created the table while the files were checked.

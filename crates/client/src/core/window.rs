@@ -110,6 +110,8 @@ pub(super) struct Window {
     lacks_leader: bool,
     /// For how long the last part to be answered was the oldest.
     last_wait: Duration,
+    /// For how long the last part to be sent had waited for its grant, if it needed one.
+    grant_wait: Duration,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
@@ -196,6 +198,7 @@ impl Window {
             enquiries: 0,
             lacks_leader: false,
             last_wait: Duration::ZERO,
+            grant_wait: Duration::ZERO,
             is_slow: false,
             busy_since: None,
             attempt: 0,
@@ -292,9 +295,11 @@ impl Window {
         }
     }
 
-    /// The node at which its oldest part waits for its turn, if that part or the last has waited beyond the target.
+    /// The node for whose grant a part waits, if that grant or the last has taken beyond the target. A slow transfer does not count,
+    /// since a pull can use the other direction meanwhile.
     pub(super) fn long_line(&self, cx: &Context) -> Option<&Address> {
-        let is_long = self.last_wait.max(cx.now - self.waiting_since) >= cx.limits.push_target;
+        let wait = if let Offer::Made(_) = self.offer { cx.now - self.waiting_since } else { Duration::ZERO };
+        let is_long = self.in_flight < self.parts.len() && wait.max(self.grant_wait) >= cx.limits.push_target;
         Some(self.flight.as_ref().filter(|_| is_long && self.awaits_turn(cx))?.way.first_stop())
     }
 
@@ -460,7 +465,7 @@ impl Window {
                     match self.offer {
                         Offer::Granted(parts) if parts > 1 => self.offer = Offer::Granted(parts - 1),
                         Offer::Granted(_) => self.offer = Offer::None,
-                        _ if fits => self.offer = Offer::None,
+                        _ if fits => (self.offer, self.grant_wait) = (Offer::None, Duration::ZERO),
                         Offer::None if self.in_flight == 0 => {
                             let serial = part.serial;
                             let is_short = credit_bytes < part.cost_bytes();
@@ -529,6 +534,7 @@ impl Window {
                 if let (0, Offer::Made(parts)) = (at, self.offer) {
                     (self.offer, self.credit_bytes, self.busy_since) =
                         (Offer::Granted(parts), Some(credit_bytes as usize), None);
+                    self.grant_wait = cx.now - self.waiting_since;
                     self.wait_anew(cx);
                 }
                 Ended::new()

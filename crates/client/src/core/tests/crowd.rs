@@ -221,9 +221,9 @@ fn a_crowd_that_waits_for_the_catalog_asks_one_follower_once_and_nothing_else() 
     assert_eq!(story.take().len(), 1, "a request that was lost is sent again");
 }
 
-/// A push has waited for three seconds at a leader with so many clients.
+/// A push has waited for three seconds for the grant of a leader with so many clients.
 fn behind_a_push(clients: u32) -> (Story, Sent) {
-    let mut story = Story::new(1, Limits::default());
+    let mut story = Story::new(1, Limits { first_credit_bytes: 0, ..Limits::default() });
     story.clients = clients;
     story.push(&[0], Skip::Nothing).unwrap();
     let [open] = story.expect();
@@ -245,7 +245,7 @@ fn pull_patiently(story: &mut Story, is_lookup: bool) -> CallId {
 }
 
 #[test]
-fn only_a_crowds_patient_pull_waits_for_its_push_and_it_then_has_that_push() {
+fn only_a_crowds_patient_pull_waits_for_its_push_and_only_until_that_is_granted() {
     for (clients, is_lookup) in [(30, false), (3000, true)] {
         let (mut story, _) = behind_a_push(clients);
         pull_patiently(&mut story, is_lookup);
@@ -255,8 +255,18 @@ fn only_a_crowds_patient_pull_waits_for_its_push_and_it_then_has_that_push() {
     pull_patiently(&mut story, false);
     story.wait_ms(10_000);
     story.expect::<0>();
-    story.reply(&push, super::pushes::saved());
-    assert!(matches!(&story.expect::<1>()[0].1.op, Op::Pull { claims, .. } if claims.len() == 1));
+    story.reply(&push, Ok(Answer::Granted { credit_bytes: 0 }));
+    let [push, pull] = story.expect();
+    story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+    story.wait_ms(3000);
+    pull_patiently(&mut story, false);
+    story.expect::<1>();
+
+    // The line was long, so the next pull waits from the start.
+    story.reply(&push, Ok(Answer::Saved { claim: claim(9), credit_bytes: 0 }));
+    story.push(&[0], Skip::Nothing).unwrap();
+    pull_patiently(&mut story, false);
+    assert!(matches!(story.expect::<1>()[0].1.op, Op::Offer { .. }));
 }
 
 #[test]

@@ -45,6 +45,8 @@ const MAX_TRIAL_BYTES: usize = 128;
 const MAX_COPIES: usize = 8;
 /// A part is taken for lost when its node has had so many times as long as it needs to answer a probe.
 const SILENCES_UNTIL_LOST: u32 = 8;
+/// So a crowd's first pull still has time to go round a node that hangs.
+const START_LULLS_PER_TIMEOUT: u32 = 5;
 
 const UNVERIFIED: &str = "it has changed its leader too often since this client's last push to tell whether it still \
                           holds that; the next pull goes ahead without the check";
@@ -58,7 +60,7 @@ pub(super) struct Pulls {
     canaries: BTreeMap<ShardId, u64>,
     latency: Latency,
     /// When rows last arrived, and the [least patience](super::crowd::Crowd::idle_patience) that follows from it.
-    last_answer: Time,
+    last_answer: Option<Time>,
     least_patience: Duration,
     /// How long a node took to say that it had queued the last part, or zero if that was served without.
     notice_time: Duration,
@@ -71,7 +73,10 @@ struct Call {
     pulled: Pulled,
     /// Hundreds of answers queue for the client's own core. None is late while the others still come in.
     lull_at: Time,
-    has_shared_messages: bool,
+    /// How long after an answer that is.
+    lull: Duration,
+    /// When it last got rows. A timeout that nobody has chosen begins anew then, since the client itself may be slow to read.
+    served_at: Time,
 }
 
 #[derive(Clone)]
@@ -146,7 +151,8 @@ impl Pulls {
         let deadline = called + timeout;
         let tables_version =
             if plan.is_probe { plan.tables[0].version } else { cx.map.tables_version(&plan.tables) };
-        self.least_patience = cx.crowd.idle_patience(cx.now - self.last_answer, &cx.limits);
+        self.least_patience =
+            cx.crowd.idle_patience(cx.now - self.last_answer.unwrap_or_default(), &cx.limits);
         let (messages, rotation) = (entry_nodes(cx, plan), usize::from(cx.rng.random::<u8>()));
         let call_bytes = messages.iter().map(|message| message.bytes).sum();
         messages.iter().for_each(|message| self.latency.expect(message.bytes, call_bytes));
@@ -203,11 +209,19 @@ impl Pulls {
         cx.budget.share_with_crowd(cx.crowd.share(&cx.limits));
         cx.budget.pull_began(serials.len(), &cx.limits);
         let (tables, pulled) = (plan.tables.clone(), Pulled::default());
-        let (lull_at, has_shared_messages) = (cx.now, messages.iter().any(|it| it.parts.len() > 1));
+        // As a job starts, its connections are being made and all its workers read at once. Copies would only add to that.
+        let is_start = self.last_answer.is_none() && cx.crowd.is_large(&cx.limits);
+        let (lull_at, lull) = if is_start {
+            let lull = cx.crowd.period(&cx.limits).min(timeout / START_LULLS_PER_TIMEOUT);
+            (cx.now + lull, lull)
+        } else {
+            let has_shared_messages = messages.iter().any(|it| it.parts.len() > 1);
+            (cx.now, self.least_patience.max(cx.limits.min_hedge / 2 * u32::from(has_shared_messages)))
+        };
         if let Some(late_after) = messages.iter().map(|message| self.late_after(cx, message.bytes)).min() {
             cx.timers.set(Task::Call(call), deadline.min(cx.now + late_after));
         }
-        self.calls.insert(call, Call { tables, serials, pulled, lull_at, has_shared_messages });
+        self.calls.insert(call, Call { tables, serials, pulled, lull_at, lull, served_at: called });
         self.record(cx, Some(call), |_| {});
     }
 
@@ -247,6 +261,10 @@ impl Pulls {
             self.reroute(cx, serial);
             return None;
         }
+        if let Some((timeout, call)) = part.renewed_timeout.zip(part.call.and_then(|it| self.calls.get(&it)))
+        {
+            part.deadline = part.deadline.max(call.served_at + timeout);
+        }
         // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
         let skip_at = match cx.route(part.shard).unavailable_at {
             Some(at) if part.skip != Skip::Nothing => at.max(part.started + late_after),
@@ -273,7 +291,7 @@ impl Pulls {
         }
         if let Some(&Call { lull_at, .. }) = part.call.and_then(|call| self.calls.get(&call))
             && now < lull_at
-            && !part.copies.is_empty()
+            && part.copies.iter().any(|it| it.connection == cx.nodes.connection(&it.node))
         {
             return Some(lull_at.min(give_up_at));
         }
@@ -322,7 +340,7 @@ impl Pulls {
                 if !part.is_told {
                     self.notice_time = Duration::ZERO;
                 }
-                (cx.route(shard).unavailable_at, self.last_answer) = (None, cx.now);
+                (cx.route(shard).unavailable_at, self.last_answer) = (None, Some(cx.now));
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.note_if_last(cx, serial);
                 self.remove(cx, serial);
@@ -414,9 +432,10 @@ impl Pulls {
     /// Adds to a call's result, and ends the call if that was all it lacked.
     fn record(&mut self, cx: &mut Context, call: Option<CallId>, add: impl FnOnce(&mut Pulled)) {
         let Some((id, call)) = call.and_then(|id| Some((id, self.calls.get_mut(&id)?))) else { return };
+        let served = call.pulled.rows.len();
         add(&mut call.pulled);
-        if call.has_shared_messages && !call.pulled.rows.is_empty() {
-            call.lull_at = cx.now + cx.limits.min_hedge / 2;
+        if call.pulled.rows.len() > served {
+            (call.served_at, call.lull_at) = (cx.now, cx.now + call.lull);
         }
         if call.pulled.len() == call.serials.len() {
             cx.outputs.push(Output::Pulled(id, Ok(std::mem::take(&mut call.pulled))));

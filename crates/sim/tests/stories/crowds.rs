@@ -190,6 +190,8 @@ fn a_crowd_does_not_pull_ahead_of_pushes_that_wait_in_line() {
             plan.limits.slow_margin = Duration::from_secs(3600);
             (plan.settings.shards, plan.workload.heavy_workers) = (1, WORKERS);
             (plan.limits.pending_push_bytes, plan.limits.working_push_bytes) = (32 << 10, 4 << 10);
+            // These workers push on while their pulls are held, and a whole window would take minutes.
+            plan.client_limits.max_unacknowledged = 2;
             plan.workers_link =
                 may_wait.then_some(WorkersLink { bytes_per_s: 1e9, line: None, takes_notices: true });
         };

@@ -309,3 +309,25 @@ fn a_push_in_a_crowds_line_costs_one_question_in_two_turns() {
     story.wait_ms(2 * TURN_MS - 3000 - SLACK_MS);
     assert!(story.swallowed.is_empty() && story.sent.is_empty());
 }
+
+#[test]
+fn a_crowds_first_pull_is_neither_hedged_nor_timed_out_while_its_rows_keep_coming() {
+    let mut story = Story::new(8, Limits::default());
+    story.clients = 3000;
+    story.core.table(story.now, TableCall::List, FOREVER);
+    story.settle();
+    let [look] = story.expect();
+    story.reply(&look, Ok(story.whole_map()));
+    story.running.clear();
+    let ids = story.ids(&Vec::from_iter(0..8));
+    let mut plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
+    plan.waits_in_line = true;
+    story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_secs(30));
+    story.settle();
+    for part in story.expect::<8>() {
+        story.wait_ms(5000);
+        story.reply(&part, Ok(Answer::Rows(vec![0; 4].into())));
+    }
+    assert!(story.sent.is_empty() && story.swallowed.is_empty());
+    assert!(matches!(story.ended.last(), Some(Output::Pulled(_, Ok(it))) if it.rows.len() == 8));
+}

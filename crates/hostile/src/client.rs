@@ -180,7 +180,10 @@ impl Client {
             26 if self.tag.sequence % 4 == 3 => Op::DiskSize,
             26 => Op::Barrier { shard },
             27 if dice.one_in(2) => Op::WorkerMap { known, claims: self.map_claim.into_iter().collect() },
-            27 if dice.one_in(2) => Op::LatestWorkerMap { known },
+            27 if dice.one_in(2) => match self.tag.sequence % 2 {
+                0 => Op::LatestWorkerMap { known },
+                _ => Op::FreshWorkerMap { known },
+            },
             27 => Op::Map { have: 0, claims: self.map_claim.into_iter().collect() },
             28 => Op::StartDigest { shard, from: Cursor::START },
             29 => Op::CreateTable { name: NAMES[dice.below(NAMES.len())].into(), spec: Box::new(self.spec) },

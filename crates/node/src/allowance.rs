@@ -19,6 +19,7 @@ pub(crate) fn least_time(op: &Op) -> Option<Duration> {
         | Op::LatestMap { .. }
         | Op::WorkerMap { .. }
         | Op::LatestWorkerMap { .. }
+        | Op::FreshWorkerMap { .. }
         | Op::DiskSize
         | Op::Inspect => Some(Duration::from_micros(200)),
         // A client may ask this about every shard at once.

@@ -254,6 +254,7 @@ impl Driver {
                 | Op::LatestMap { .. }
                 | Op::WorkerMap { .. }
                 | Op::LatestWorkerMap { .. }
+                | Op::FreshWorkerMap { .. }
                 | Op::Inspect
         );
         if is_costly && self.clients.has_had_its_time(id, now) {

@@ -7,7 +7,7 @@
 //! [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`]. A worker of level 1 is told that every table's
 //! state is float32, which is the form in which it gets and gives state anyway.
 //!
-//! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`RestoreStep::Replace`], and a definition's
+//! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`Op::FreshWorkerMap`], [`RestoreStep::Replace`], and a definition's
 //! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
 
 use std::sync::Arc;
@@ -174,7 +174,7 @@ impl Op {
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } | Self::Purge(_) => Level::THIRD,
-            Self::KeyedEdit(_) | Self::CreateTables(_) => Level::THIRD,
+            Self::KeyedEdit(_) | Self::CreateTables(_) | Self::FreshWorkerMap { .. } => Level::THIRD,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),

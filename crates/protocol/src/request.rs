@@ -192,6 +192,9 @@ pub enum Op {
     /// To any node, at the start of a connection: the name under which to show its [load](crate::ClientLoad). It gets no response.
     /// Since level 3, and taken at every level.
     Introduce { name: String },
+    /// As [`Op::LatestWorkerMap`], but to any voter of the catalog. The map has every change that was acknowledged before, and may
+    /// lack one that the leader has only applied. Since level 3.
+    FreshWorkerMap { known: Option<KnownMap> },
 }
 
 impl Request {

@@ -45,7 +45,7 @@ impl Asking {
         });
         if self.sent.is_none() {
             let op = op(cx);
-            self.attempt = self.attempt.wrapping_add(1);
+            self.attempt = self.attempt.checked_add(1).unwrap_or(1);
             cx.send_to_leader(&way, topic, self.attempt, op);
             self.sent = Some((way, connection, cx.now));
         }

@@ -1,9 +1,10 @@
 //! The calls to the catalog, which alone says what a name stands for.
 //!
-//! A call by name first gets the latest map from the catalog's leader. A change names its table's ID and version, and the catalog
+//! A call by name first gets the latest map from the catalog. A change names its table's ID and version, and the catalog
 //! ignores it at any other. So neither a late copy nor a race can hit a table that has another name or definition by then.
 
 mod copies;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -13,6 +14,7 @@ use embedps_protocol::{Answer, Decline, KeyedEdit, Level, Op, RestoreStep, Shard
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 
 use self::copies::{Copies, Fate};
+use self::spread::Spread;
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
 use super::{CallId, Output};
@@ -115,6 +117,7 @@ struct Call {
     stage: Stage,
     deadline: Time,
     asking: Asking,
+    spread: Spread,
     /// Of the last change that it has sent.
     copies: Copies,
     /// That of its requests. It falls each time that the cluster refuses one for its level.
@@ -131,7 +134,14 @@ impl TableCalls {
         let copies = Copies::new(known(cx).version);
         let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
         let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
-        self.calls.insert(id, Call { what, stage, deadline, asking, copies, level, created_version: 0 });
+        let spread = match what {
+            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) | TableCall::List => {
+                Spread::Untried
+            }
+            _ => Spread::Over,
+        };
+        self.calls
+            .insert(id, Call { what, stage, deadline, asking, spread, copies, level, created_version: 0 });
         cx.wake(Task::Table(id));
     }
 
@@ -165,6 +175,10 @@ impl TableCalls {
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         cx.wake(Task::Table(id));
+        call.spread = Spread::Over;
+        if attempt == spread::ATTEMPT && !matches!(result, Ok(Answer::WorkerMap(_))) {
+            return;
+        }
         if matches!(result, Ok(Answer::Edited { is_applied }) if !call.copies.hear(attempt, is_applied)) {
             return;
         }
@@ -346,6 +360,9 @@ impl Call {
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
+        if let Some(until) = self.spread.drive(cx, Topic::Table(id)) {
+            return until;
+        }
         let before = self.asking.attempt;
         let next = self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
             Stage::Look | Stage::RateSet(_) | Stage::Edited(_) => {

@@ -113,6 +113,7 @@ impl Prefix {
             | Op::LatestMap { .. }
             | Op::WorkerMap { .. }
             | Op::LatestWorkerMap { .. }
+            | Op::FreshWorkerMap { .. }
             | Op::Inspect
             | Op::InspectAncestry
             | Op::CutWriters { .. }

@@ -55,7 +55,8 @@ impl Op {
             | Self::Barrier { .. }
             | Self::FindLeader { .. }
             | Self::WorkerMap { .. }
-            | Self::LatestWorkerMap { .. } => Kind::Work(Role::Read),
+            | Self::LatestWorkerMap { .. }
+            | Self::FreshWorkerMap { .. } => Kind::Work(Role::Read),
             Self::Writers { op: WriterOp::Raise { .. }, .. }
             | Self::DropTable { .. }
             | Self::EditTable { .. }

@@ -107,6 +107,9 @@ pub struct Announcement {
     /// See [`crate::NodeReport::backlog`].
     #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
     pub backlog: Duration,
+    /// Those that are connected, and may push.
+    #[serde(skip_serializing_if = "layout::omits_before_3", deserialize_with = "layout::added_in_3")]
+    pub clients: u32,
 }
 
 /// What a node is spared because it is slower than the others.

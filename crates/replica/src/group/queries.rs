@@ -175,7 +175,7 @@ impl Replica {
     }
 
     pub(crate) fn handle_barrier(&mut self, cx: &mut Context, asker: Asker, have: Have) {
-        let decline = if self.leader.is_none() {
+        let decline = if self.leader.is_none() && !have.suits_follower(view!(self, cx)) {
             self.trust.why_not(view!(self, cx), Decline::NotLeader)
         } else if cx.stopping {
             Decline::Stopping

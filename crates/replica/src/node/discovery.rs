@@ -359,6 +359,7 @@ impl Node {
             relief: self.discovery.relief,
             busy_percent: self.cx.delays.busy_percent(&self.cx.limits),
             backlog: self.cx.delays.strain.backlog(),
+            clients: self.cx.clients,
             silences: self.discovery.silences.clone(),
             found_replicas: self.has_been_member,
             is_seed: self.discovery.seeds.lead_to(&self.cx.address),

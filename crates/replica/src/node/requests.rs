@@ -231,6 +231,11 @@ impl Node {
                     replica.handle_barrier(cx, asker, Have::WorkerMap(known))
                 });
             }
+            Op::FreshWorkerMap { known } => {
+                return self.hand_to(ShardId::CATALOG, |replica, cx| {
+                    replica.handle_barrier(cx, asker, Have::WorkerMapOfAnyVoter(known))
+                });
+            }
             Op::Recover(order) => return Some(self.recover(map, *order)),
             Op::Fill(fill) => return Some(self.fill(*fill, self.session_room_bytes())),
             Op::Turn { run, is_wanted } => return Some(Ok(self.give_turn(run, is_wanted))),

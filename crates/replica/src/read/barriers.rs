@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use embedps_protocol::{KnownMap, Time};
 
 use crate::asker::{Asker, REQUEST_COST_BYTES};
+use crate::view::View;
 
 /// Oldest first.
 #[derive(Default)]
@@ -27,6 +28,17 @@ pub(crate) struct Barrier {
 pub(crate) enum Have {
     Map(u64),
     WorkerMap(Option<KnownMap>),
+    /// See [`embedps_protocol::Op::FreshWorkerMap`].
+    WorkerMapOfAnyVoter(Option<KnownMap>),
+}
+
+impl Have {
+    /// Whether a replica that does not lead may answer. It must follow a leader, whose election has passed the checks for old disks.
+    pub(crate) fn suits_follower(self, view: &View) -> bool {
+        matches!(self, Self::WorkerMapOfAnyVoter(_))
+            && view.engine.followed().is_some()
+            && view.members().is_voter(view.meta.id)
+    }
 }
 
 impl Barriers {

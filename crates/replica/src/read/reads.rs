@@ -305,13 +305,13 @@ impl Reads {
         }
         // A shard's answer is only a claim.
         let may_show = view.shard() != ShardId::CATALOG || view.may_show(view.machine.last_visible());
-        let result = if !leads {
+        let result = if !leads && !have.suits_follower(view) {
             Err(Decline::NotLeader)
         } else if let Err(decline) = view.check_epoch(asker) {
             Err(decline)
         } else if self.proofs.has_proven(round) && may_show {
             Ok(match (&view.machine.state().map, have) {
-                (Some(map), Have::WorkerMap(known)) => {
+                (Some(map), Have::WorkerMap(known) | Have::WorkerMapOfAnyVoter(known)) => {
                     Answer::WorkerMap(view.env.map_updates.for_worker(map, known))
                 }
                 (Some(map), Have::Map(version)) if map.version == version => {

@@ -235,3 +235,41 @@ fn a_drop_whose_second_copy_is_refused_fails_only_if_the_first_has_done_nothing(
         assert_eq!(story.tables().err(), (!has_happened).then_some(Error::Refused(refusal)));
     }
 }
+
+/// Each client of a crowd has heard from `b` alone.
+fn open_in_crowd() -> (Story, Sent) {
+    let mut story = Story::new(1, Limits::default());
+    story.clients = 3000;
+    story.wait_ms(1);
+    let news = Response { clients: 3000, ..Response::bare(0, Ok(Answer::Done)) };
+    story.core.handle_response(story.now, &"b".into(), news);
+    story.ask(TableCall::Open("t1".into()));
+    let [look] = story.expect();
+    assert!(look.0 == "b".into() && matches!(look.1.op, Op::FreshWorkerMap { .. }));
+    (story, look)
+}
+
+#[test]
+fn a_crowd_opens_its_tables_at_the_catalogs_followers() {
+    let (mut story, look) = open_in_crowd();
+    story.reply(&look, Ok(story.whole_map()));
+    assert_eq!((story.tables(), story.take().len()), (Ok(vec![table(1, 1)]), 0));
+}
+
+#[test]
+fn the_catalogs_leader_is_asked_if_a_follower_declines_refuses_fails_or_hangs() {
+    let mishaps: [fn(&mut Story, &Sent); 4] = [
+        |story, look| story.reply(look, Err(Decline::Behind)),
+        |story, look| story.reply(look, Ok(embedps_protocol::Level::THIRD.refuse("it is old"))),
+        |story, look| story.disconnect(&look.0),
+        |story, _| story.wait_ms(3000),
+    ];
+    for mishap in mishaps {
+        let (mut story, look) = open_in_crowd();
+        mishap(&mut story, &look);
+        let [again] = story.expect();
+        assert!(again.0 == "a".into() && matches!(again.1.op, Op::LatestWorkerMap { .. }));
+        story.reply(&again, Ok(story.whole_map()));
+        assert_eq!(story.tables(), Ok(vec![table(1, 1)]));
+    }
+}

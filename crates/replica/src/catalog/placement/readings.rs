@@ -28,6 +28,8 @@ const TREND_SPAN: Duration = Duration::from_secs(12);
 const CATCHING_UP_SHARE: f64 = 0.2;
 /// After a node has returned and has all its rows, its set needs about this long to work its backlog off.
 const SETTLING: Duration = Duration::from_secs(60);
+/// The same goes for a node that has gained more clients than this over a [`MEAN_SPAN`]. Its time went into their connections and lookups.
+const INRUSH_CLIENTS: f64 = 256.0;
 
 /// Of one node. The figures are moving means.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +40,7 @@ pub(super) struct Record {
     base_work: f64,
     pub(super) backlog_s: f64,
     earlier_backlog_s: f64,
+    clients: f64,
     /// Pulled from and pushed to its shards, on any node.
     pub(super) rows_per_s: f64,
     /// The most of those while it was behind, for as long as any node still is. That is all that it could carry.
@@ -305,6 +308,7 @@ fn read<'a>(
         (&mut record.work, work),
         (&mut record.base_work, base_work),
         (&mut record.busy_percent, busy_percent),
+        (&mut record.clients, f64::from(said.clients)),
         (&mut record.backlog_s, said.backlog.as_secs_f64()),
         (&mut record.rows_per_s, held().map(|it| it.useful_rows).sum()),
     ] {
@@ -321,7 +325,9 @@ fn read<'a>(
         record.most_while_behind = Some(record.most_while_behind.unwrap_or(0.0).max(record.rows_per_s));
     }
     let has_restarted = earlier_process.is_some_and(|it| it != said.process);
-    record.settling = if has_restarted { SETTLING } else { record.settling.saturating_sub(span) };
+    let has_inrush = f64::from(said.clients) - record.clients > INRUSH_CLIENTS;
+    record.settling =
+        if has_restarted || has_inrush { SETTLING } else { record.settling.saturating_sub(span) };
     let partners = held().flat_map(|it| &it.holders).copied().filter(|it| *it != number).collect();
     let (planned, planned_work, is_settled) = (Vec::new(), 0.0, true);
     Reading { address, said, record: *record, partners, planned, planned_work, is_settled }

@@ -7,7 +7,7 @@
 //! however overloaded. Nor does a node that is catching up by itself.
 //!
 //! Work comes back far later than it went, unless its heir is now behind, and twice as late after each relapse. Nothing is concluded
-//! about a replica set while a member is away, or for a while after its return. The node itself keeps its [`Relief`], which thus
+//! about a replica set while a member is away, or for a while after its return or the start of a crowd. The node itself keeps its [`Relief`], which thus
 //! outlasts the catalog's leader.
 
 use std::collections::BTreeMap;

@@ -19,12 +19,21 @@ struct Bench {
     /// Of the offered load, in the last sample.
     pace: f64,
     busy: Vec<u8>,
+    clients: u32,
 }
 
 impl Bench {
     fn new(nodes: usize, shards: u32) -> Self {
         let (cluster, period) = (Cluster::new(&vec![""; nodes], shards, 3), Duration::from_millis(500));
-        Self { cluster, balancer: Balancer::default(), period, seen_share: 1.0, pace: 1.0, busy: Vec::new() }
+        Self {
+            cluster,
+            balancer: Balancer::default(),
+            period,
+            seen_share: 1.0,
+            pace: 1.0,
+            busy: Vec::new(),
+            clients: 0,
+        }
     }
 
     /// A replica keeps a node busy for `percent(node)`, and a leader for half as much again. Returns how often a relief has changed.
@@ -69,6 +78,7 @@ impl Bench {
                 sizes: usage.sizes.clone(),
                 leading: leading.clone(),
                 relief: usage.relief,
+                clients: self.clients,
                 ..Default::default()
             };
             (node, said)
@@ -262,4 +272,16 @@ fn a_lead_returns_within_seconds_if_its_heir_falls_behind_unless_the_first_node_
         bench.replay(20, [85; 3], |_| [seen(first_percent, 0.0, 100), seen(80, 0.02, 150), seen(100, 8.0, 0)])
     };
     assert_eq!([leads(75), leads(85)], [[1, 1, 1], [0, 1, 2]]);
+}
+
+#[test]
+fn no_node_is_found_slow_while_a_crowd_connects() {
+    for period_ms in [500, 5000] {
+        let mut bench = Bench { period: Duration::from_millis(period_ms), ..Bench::new(3, 3) };
+        let mut changes = bench.work(10, |_| 10.0);
+        bench.clients = 3000;
+        changes += bench.work(55, slowed(&[0], 3.0, 15.0));
+        assert_eq!(changes, 0);
+        assert!(bench.work(55, slowed(&[0], 3.0, 15.0)) > 0, "one that stays slow is never found");
+    }
 }

@@ -36,6 +36,8 @@ const FAR_HEIR_SHARE: f64 = 0.7;
 const RETURN_RATIO: f64 = 1.25;
 /// Equal nodes carry more than this part of each other's load.
 const EQUAL_SHARE: f64 = 0.8;
+/// A busy node that carries less than this part is slow whatever its backlog. Workers that wait for their pulls hardly build one.
+const PLAIN_SHARE: f64 = 0.5;
 /// A node that is left a little too much holds everybody up, and one that is left too little costs hardly anything.
 const SLACK: f64 = 0.85;
 /// A node that gets less than this part of the usual done is in an outage, which no move would end.
@@ -279,8 +281,8 @@ fn judge_share(
     let by_cores = it.is_busy().then(|| it.rows_per_s / it.busy_share() / usual.speed);
     let by_backlog = it.is_far_behind().then(|| it.rows_per_s / usual.capacity);
     let carried = by_cores.into_iter().chain(by_backlog).fold(1.0, f64::min);
-    let is_slow = it.is_behind()
-        && it.backlog_s >= BACKLOG_RATIO * usual.backlog_s
+    let waits_longer = it.is_behind() && it.backlog_s >= BACKLOG_RATIO * usual.backlog_s;
+    let is_slow = (waits_longer || by_cores.is_some_and(|carried| carried < PLAIN_SHARE))
         && it.rows_per_s >= LEAST_SHARE * usual.rows_per_s
         && carried < EQUAL_SHARE.min(share);
     let speed = it.rows_per_s / readings.usage_around(node) / usual.speed;

@@ -20,6 +20,8 @@ struct Bench {
     pace: f64,
     busy: Vec<u8>,
     clients: u32,
+    /// Of the nodes that set the pace.
+    backlog: Duration,
 }
 
 impl Bench {
@@ -33,6 +35,7 @@ impl Bench {
             pace: 1.0,
             busy: Vec::new(),
             clients: 0,
+            backlog: Duration::from_secs(5),
         }
     }
 
@@ -74,7 +77,7 @@ impl Bench {
                 loads: usage.sizes.iter().map(|(shard, _)| (*shard, load(shard))).collect(),
                 pushes: leading.iter().map(|shard| (*shard, rows as u32)).collect(),
                 busy_percent: (demand * self.pace * self.seen_share) as u8,
-                backlog: Duration::from_millis(if demand >= most { 5000 } else { 20 }),
+                backlog: if demand >= most { self.backlog } else { Duration::from_millis(20) },
                 sizes: usage.sizes.clone(),
                 leading: leading.clone(),
                 relief: usage.relief,
@@ -284,4 +287,14 @@ fn no_node_is_found_slow_while_a_crowd_connects() {
         assert_eq!(changes, 0);
         assert!(bench.work(55, slowed(&[0], 3.0, 15.0)) > 0, "one that stays slow is never found");
     }
+}
+
+#[test]
+fn a_full_set_without_a_backlog_sheds_shards_only_if_it_is_plainly_slower() {
+    let copies = [1.5, 2.4].map(|slowdown| {
+        let mut bench = Bench { backlog: Duration::from_millis(25), ..Bench::new(12, 48) };
+        bench.work(55, slowed(&bench.first_set(), slowdown, 6.0));
+        bench.cluster.copies
+    });
+    assert!(copies[0] == 0 && copies[1] > 0, "{copies:?}");
 }

@@ -19,6 +19,8 @@ const BEHIND: Duration = Duration::from_millis(500);
 /// A node that is this busy is behind already at a short wait, since workers that wait for their pulls never build a long one.
 /// A machine that is full may show little more, because it does not see all that its packets cost.
 const BUSY_PERCENT: f64 = 80.0;
+/// Virtual machines that led nothing and served no pulls have shown up to 86%, and led as well as their partners.
+const FULL_PERCENT: f64 = 90.0;
 /// That wait is so many times what the calmer nodes have, within these bounds. A node cannot time the pulls that lie in its sockets.
 pub(super) const BACKLOG_RATIO: f64 = 3.0;
 const BUSY_WAITS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(75)];
@@ -134,7 +136,13 @@ impl Reading<'_> {
         self.record.stays_behind()
             && self.leads_more_than(other)
             && other.said.relief.has_leads_by_cost()
-            && !(other.record.is_behind() || other.record.is_busy())
+            && !other.record.is_behind()
+            && other.record.busy_percent < FULL_PERCENT
+    }
+
+    /// Whether it is far behind, and not just by the mean's memory of one bad moment.
+    pub(super) fn holds_workers_up(&self) -> bool {
+        self.record.is_far_behind() && self.said.backlog >= BEHIND
     }
 
     /// Whether one lead that passed to the other would even their counts out.

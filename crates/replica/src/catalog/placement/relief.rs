@@ -6,7 +6,7 @@
 //! share of the replicas is then cut, in one step, to that part of what the usual node could carry. So equal machines move nothing,
 //! however overloaded. Nor does a node that is catching up by itself.
 //!
-//! Work comes back far later than it went, unless its heir is now behind, and twice as late after each relapse. Nothing is concluded
+//! Work comes back far later than it went, unless its heir is now behind or the load is gone, and twice as late after each relapse. Nothing is concluded
 //! about a replica set while a member is away, or for a while after its return or the start of a crowd. The node itself keeps its [`Relief`], which thus
 //! outlasts the catalog's leader.
 
@@ -16,7 +16,7 @@ use std::time::Duration;
 use embedps_protocol::peer::{Announcement, Relief};
 use embedps_protocol::{Address, ClusterMap, ShardId};
 
-use super::readings::{BACKLOG_RATIO, History, Readings, Record, median};
+use super::readings::{BACKLOG_RATIO, History, Reading, Readings, Record, median};
 
 /// Beyond this, a leader's slowest acknowledgements take several times the usual.
 const STRAINED_PERCENT: f64 = 80.0;
@@ -34,6 +34,11 @@ const FAR_HEIR_SHARE: f64 = 0.7;
 /// Some work does not shrink with the rest, so a node without leads seems dearer than it is. It gets them back unless it seems this
 /// many times as dear as a partner.
 const RETURN_RATIO: f64 = 1.25;
+/// Among so many clients, a busy node sheds its pulls by itself, and an election is dear. Only a backlog then calls for one.
+/// A virtual machine can seem 80% busy with any load.
+const CROWD_CLIENTS: u32 = 125;
+/// A node whose load has fallen to this part of that at which it gave up a lead gets it back, while an election costs little.
+const IDLE_SHARE: f64 = 0.1;
 /// Equal nodes carry more than this part of each other's load.
 const EQUAL_SHARE: f64 = 0.8;
 /// A busy node that carries less than this part is slow whatever its backlog. Workers that wait for their pulls hardly build one.
@@ -63,7 +68,7 @@ const SETBACK: u32 = 3;
 pub(crate) struct Advice {
     /// The shards whose leads should pass on, and to whom.
     pub(super) heirs: BTreeMap<ShardId, Address>,
-    /// In percent, and 100 for a node that is behind. It is empty while no share is cut, so that it calls for no plans.
+    /// In percent, and 100 for a node that is behind or has given up leads. It is empty while no share is cut, so that it calls for no plans.
     pub(super) busy: BTreeMap<Address, u8>,
 }
 
@@ -80,6 +85,7 @@ struct Case {
     share: Damper,
     /// Its cost when it last passed a lead on. As a follower it may look better than it would lead.
     proven_cost: f64,
+    proven_rows_per_s: f64,
 }
 
 /// A lead that could pass to a partner.
@@ -154,8 +160,9 @@ impl Balancer {
             changes.extend((relief != before).then_some((address, relief)));
         }
         if readings.nodes.iter().any(|it| it.said.relief.is_share_cut()) || !changes.is_empty() {
-            let busy =
-                readings.nodes.iter().map(|it| (it.address.clone(), (100.0 * it.record.usage()) as u8));
+            let usage =
+                |it: &Reading| if it.said.relief.has_leads_by_cost() { 1.0 } else { it.record.usage() };
+            let busy = readings.nodes.iter().map(|it| (it.address.clone(), (100.0 * usage(it)) as u8));
             self.advice.busy = busy.collect();
         }
         changes
@@ -169,30 +176,44 @@ impl Balancer {
         let bar = if is_found_slow { BUSY_PERCENT } else { STRAINED_PERCENT };
         let partners = || it.partners.iter().map(|other| &readings.nodes[*other]);
         let is_strained = it.busy_with(0.0) >= bar && !partners().any(|other| it.misses(other));
-        let best = self.best_handover(readings, node, is_found_slow).filter(|_| is_strained);
+        let is_worth_it =
+            |to: &Handover| !to.needs_election || it.said.clients < CROWD_CLIENTS || it.holds_workers_up();
+        let best =
+            self.best_handover(readings, node, is_found_slow).filter(|to| is_strained && is_worth_it(to));
         // An election moves every worker. So there is no hurry unless workers wait, or the group has voted the node out already.
         let is_urgent = it.record.is_behind() || best.is_some_and(|to| !to.needs_election);
-        let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(2 * span);
-        let is_missed = partners().any(|heir| heir.misses(it));
-        let could_lead = is_missed
+        let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(3 * span);
+        let is_worth_a_trial = partners().any(|heir| heir.misses(it))
+            || it.record.rows_per_s <= IDLE_SHARE * case.proven_rows_per_s;
+        let could_lead = is_worth_a_trial
             || it.record.cost() * readings.even_factor < BUSY_PERCENT
             || partners().all(|other| it.record.cost() <= other.record.cost() * RETURN_RATIO);
-        case.leads.count(
-            it.record.telling_part_of(span),
-            best.is_some(),
-            is_spared && best.is_none() && could_lead,
-        );
+        let may_return = is_spared && best.is_none() && could_lead;
+        case.leads.count(it.record.telling_part_of(span), best.is_some(), may_return);
         case.leads.less = case.leads.less.min(LEAD_PATIENCE + 3 * span);
         match best.filter(|_| case.leads.less >= patience) {
             // Until the node says that it has its relief, the planner would even its leads out again.
             Some(Handover { shard, heir, .. }) if is_spared => {
-                (case.proven_cost, case.share.less) = (it.record.cost(), Duration::ZERO);
+                (case.proven_cost, case.proven_rows_per_s) = (it.record.cost(), it.record.rows_per_s);
+                case.share.less = Duration::ZERO;
                 self.advice.heirs.insert(shard, readings.nodes[heir].address.clone());
                 readings.pass_lead(shard, node, heir);
                 true
             }
             Some(_) => true,
-            None => is_spared && !case.leads.returns_after(if is_missed { TRIAL_HOLD } else { LEAD_HOLD }),
+            None if is_spared
+                && case.leads.returns_after(if is_worth_a_trial { TRIAL_HOLD } else { LEAD_HOLD }) =>
+            {
+                // They have yet to show what they carry with even leads.
+                for heir in partners() {
+                    self.cases
+                        .get_mut(heir.address)
+                        .into_iter()
+                        .for_each(|it| it.share.less = Duration::ZERO);
+                }
+                false
+            }
+            None => is_spared,
         }
     }
 

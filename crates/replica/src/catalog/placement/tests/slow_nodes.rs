@@ -274,7 +274,7 @@ fn a_lead_returns_within_seconds_if_its_heir_falls_behind_unless_the_first_node_
         assert_eq!(bench.replay(10, [100; 3], |_| slowed), [0, 1, 2]);
         bench.replay(20, [85; 3], |_| [seen(first_percent, 0.0, 100), seen(80, 0.02, 150), seen(100, 8.0, 0)])
     };
-    assert_eq!([leads(75), leads(85)], [[1, 1, 1], [0, 1, 2]]);
+    assert_eq!([leads(83), leads(97)], [[1, 1, 1], [0, 1, 2]]);
 }
 
 #[test]
@@ -297,4 +297,17 @@ fn a_full_set_without_a_backlog_sheds_shards_only_if_it_is_plainly_slower() {
         bench.cluster.copies
     });
     assert!(copies[0] == 0 && copies[1] > 0, "{copies:?}");
+}
+
+#[test]
+fn in_a_crowd_only_a_lasting_backlog_costs_a_node_its_lead_and_a_lull_brings_that_back() {
+    let (mut bench, partner) = (Bench { clients: 3000, ..Bench::new(3, 3) }, seen(60, 0.02, 150));
+    let now_and_then =
+        |second: f64| [seen(98, if second % 20.0 < 2.0 { 3.0 } else { 0.1 }, 0), partner, partner];
+    assert_eq!(bench.replay(200, [100; 3], now_and_then), [1, 1, 1]);
+    assert_eq!(bench.replay(10, [100; 3], |_| [seen(100, 2.0, 0), partner, partner])[0], 0);
+    assert_eq!(
+        bench.replay(20, [0; 3], |_| [seen(60, 0.0, 0), seen(20, 0.0, 0), seen(20, 0.0, 0)]),
+        [1, 1, 1]
+    );
 }

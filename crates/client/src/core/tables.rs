@@ -135,9 +135,7 @@ impl TableCalls {
         let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
         let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
         let spread = match what {
-            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) | TableCall::List => {
-                Spread::Untried
-            }
+            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) => Spread::Untried,
             _ => Spread::Over,
         };
         self.calls

@@ -224,6 +224,8 @@ impl World {
             parts.push((rows[0].1, self.ledger.sent(self.now, worker.number, lane, ids, weight)));
         }
         let skip = self.dice.pick(&[Skip::Nothing, Skip::Nothing, Skip::Unavailable, Skip::Full]);
+        // As with its pulls, a worker that waits in line skips no shard.
+        let skip = if self.plan.workers_link.is_some() { Skip::Nothing } else { skip };
         let plan = PushPlan::new(worker.core.map().expect("a step waits for the map"), &gradients);
         let unsent: Vec<_> =
             match plan.and_then(|it| worker.core.push(worker.clock.read(self.now), &it, skip)) {

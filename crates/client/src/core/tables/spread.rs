@@ -21,7 +21,7 @@ impl Spread {
         if let Self::Untried = self {
             *self = choose_follower(cx).map_or(Self::Over, |node| {
                 cx.send(&node, topic, ATTEMPT, Op::FreshWorkerMap { known: cx.map.known() });
-                let late_at = cx.now + cx.crowd.push_late(&cx.limits);
+                let late_at = cx.now + cx.crowd.period(&cx.limits);
                 Self::Asked { connection: cx.nodes.connection(&node), node, late_at }
             });
         }

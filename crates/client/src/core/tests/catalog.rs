@@ -243,7 +243,8 @@ fn open_in_crowd() -> (Story, Sent) {
     story.wait_ms(1);
     let news = Response { clients: 3000, ..Response::bare(0, Ok(Answer::Done)) };
     story.core.handle_response(story.now, &"b".into(), news);
-    story.ask(TableCall::Open("t1".into()));
+    story.core.table(story.now, TableCall::Open("t1".into()), FOREVER);
+    story.settle();
     let [look] = story.expect();
     assert!(look.0 == "b".into() && matches!(look.1.op, Op::FreshWorkerMap { .. }));
     (story, look)
@@ -262,7 +263,7 @@ fn the_catalogs_leader_is_asked_if_a_follower_declines_refuses_fails_or_hangs() 
         |story, look| story.reply(look, Err(Decline::Behind)),
         |story, look| story.reply(look, Ok(embedps_protocol::Level::THIRD.refuse("it is old"))),
         |story, look| story.disconnect(&look.0),
-        |story, _| story.wait_ms(3000),
+        |story, _| story.wait_ms(6000),
     ];
     for mishap in mishaps {
         let (mut story, look) = open_in_crowd();

@@ -136,7 +136,7 @@ impl Reading<'_> {
         self.record.stays_behind()
             && self.leads_more_than(other)
             && other.said.relief.has_leads_by_cost()
-            && !other.record.is_behind()
+            && !other.record.is_far_behind()
             && other.record.busy_percent < FULL_PERCENT
     }
 

@@ -379,3 +379,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4822: One update for all ranks' gradients](4822-merging-the-ranks.md)
 - [4800: An incremental snapshot compares rows, and servers keep nothing for it](4800-incremental-snapshots-compare-rows.md)
 - [4801: Why a restore is slower than a snapshot](4801-why-a-restore-is-slower-than-a-snapshot.md)
+- [4720: In a crowd, leads move only for a backlog, and come back quickly](4720-leads-move-only-for-a-backlog.md)
+- [4721: The start of a crowd, and a lost zone, on many sets](4721-the-start-and-a-lost-zone-on-many-sets.md)

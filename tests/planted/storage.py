@@ -64,7 +64,13 @@ BUGS = [
     Bug(
         "stripes-out-of-order",
         "A push visits a stripe before an earlier one has.",
-        [Edit(LINE, "BegunJob::next_stripes) & !taken", "BegunJob::next_stripes)")],
+        [
+            Edit(
+                LINE,
+                "jobs.iter().for_each(|(_, job)| job.visit",
+                "jobs.iter().rev().for_each(|(_, job)| job.visit",
+            )
+        ],
         RustTest(LINE, "the_results_are_those_of_one_thread_without_stripes", "the results differ"),
     ),
     Bug(

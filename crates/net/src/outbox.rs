@@ -80,16 +80,14 @@ impl Outbox {
         self.push_chunks([Chunk::Whole(head), Chunk::Scattered { payload, written_bytes: 0 }], bytes)
     }
 
-    /// As [`Outbox::send`]. `room` is dropped once the message has been written, or never will be.
+    /// As [`Outbox::queue`]. `room` is dropped once the message has been written, or never will be.
     #[must_use]
-    pub fn send_encoded(&self, message: Encoded, room: Option<impl Send + 'static>) -> bool {
+    pub fn queue_encoded(&self, message: Encoded, room: Option<impl Send + 'static>) -> bool {
         let (mut chunks, bytes) = frame(message);
         if let Some((last, room)) = chunks.last_mut().zip(room) {
             *last = Bytes::from_owner(Holding { chunk: std::mem::take(last), _room: room });
         }
-        let queued = self.push((chunks, bytes));
-        self.wake_writer();
-        queued
+        self.push((chunks, bytes))
     }
 
     /// A message that waits shows as much life, once it gets through.

@@ -1,7 +1,7 @@
 //! Clients' connections. Every request passes through here, and one that its connection's token does not allow goes no
 //! further. The way back is in [`crate::outlets`].
 //!
-//! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
+//! A step sends a node many small requests at once. All that one read has brought share one [`Permit`], and several reads one [message](crate::handover) to the
 //! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows), or in a crowd by way of a [line](crate::admission).
 
 use std::net::SocketAddr;
@@ -17,6 +17,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::admission::Admission;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
+use crate::handover::Handover;
 use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
@@ -37,6 +38,7 @@ struct Open<'a> {
     caller: Caller,
     inbox: &'a Inbox,
     shards: &'a Shards,
+    handover: Handover<'a>,
 }
 
 impl Drop for Open<'_> {
@@ -59,14 +61,14 @@ pub(crate) async fn serve(
 ) -> Result<(), Error> {
     let outlet = Outlet::new(from, access.clone(), guest.reserve(), inbox.answers.clone());
     let caller = Caller::new(id.0, from.ip(), access.prefix.clone());
-    let open = Open { id, outlet, access, guest, caller, inbox, shards };
+    let open = Open { id, outlet, access, guest, caller, inbox, shards, handover: Handover::new(id, inbox) };
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
         biased;
-        result = open.read_requests(&mut reader) => result,
-        () = open.serve_turns(turns) => Ok(()),
+        result = open.handover.beside(open.read_requests(&mut reader)) => result,
+        () = open.handover.beside(open.serve_turns(turns)) => Ok(()),
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
         () = open.guest.displaced() => Ok(()),
         never = keep_alive(&open.outlet.outbox) => match never {},
@@ -228,7 +230,7 @@ impl Open<'_> {
 
     fn serve(&self, mut requests: Vec<Request>, permit: Permit) {
         if let Some(permit) = self.shards.serve_pulls(&mut requests, &self.outlet, permit) {
-            self.inbox.requests(self.id, requests, permit);
+            self.handover.add(self.inbox.screen(requests, permit));
         }
     }
 

@@ -22,7 +22,7 @@ use crate::busy_time::BusyTime;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
-use crate::inbox::{Bulk, FromClient, Inputs, Urgent};
+use crate::inbox::{Bulk, FromClient, Inputs, Requests, Urgent};
 use crate::memory::Gauge;
 use crate::outlets::Clients;
 use crate::peers::Peers;
@@ -220,29 +220,32 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Requests(id, requests, queued, permit) => {
-                self.look_at_memory(now());
-                let now = now();
-                self.node.note_request_wait(now - queued);
-                let is_reader = self.clients.caller(id).is_some_and(|(_, role)| role == Role::Read);
-                let mut permit = Some(permit);
-                for (request, screened) in requests {
-                    self.watch.request(now, id, &request);
-                    if let Op::Pull { shard, .. } | Op::Scan { shard, .. } | Op::Changes { shard, .. } =
-                        request.op
-                        && let Some(permit) = permit.take_if(|_| is_reader)
-                    {
-                        self.node.handle_readers_pull(now, id, request);
-                        self.rows.expect(shard, permit);
-                    } else {
-                        self.handle_request(now, id, request, screened);
-                    }
-                }
+            FromClient::Requests(id, reads) => {
+                reads.into_iter().for_each(|read| self.handle_requests(id, read))
             }
             FromClient::Arriving(id) => self.node.note_arrival(embedps_net::now(), id),
             FromClient::Closed(id) => {
                 self.node.note_closed(embedps_net::now(), id);
                 self.clients.close(id);
+            }
+        }
+    }
+
+    fn handle_requests(&mut self, id: ConnectionId, Requests { requests, queued, permit }: Requests) {
+        self.look_at_memory(now());
+        let now = now();
+        self.node.note_request_wait(now - queued);
+        let is_reader = self.clients.caller(id).is_some_and(|(_, role)| role == Role::Read);
+        let mut permit = Some(permit);
+        for (request, screened) in requests {
+            self.watch.request(now, id, &request);
+            if let Op::Pull { shard, .. } | Op::Scan { shard, .. } | Op::Changes { shard, .. } = request.op
+                && let Some(permit) = permit.take_if(|_| is_reader)
+            {
+                self.node.handle_readers_pull(now, id, request);
+                self.rows.expect(shard, permit);
+            } else {
+                self.handle_request(now, id, request, screened);
             }
         }
     }
@@ -316,6 +319,7 @@ impl Driver {
             self.node.map().into_iter().for_each(|map| self.watch.follow_ranges(&map.ranges));
         }
         let (mut has_pushes, map) = (false, self.node.map().cloned());
+        self.rows.replicas = self.node.replica_count();
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
             match output {
@@ -339,6 +343,8 @@ impl Driver {
         if has_pushes {
             self.huge_pulls.note_push(now);
         }
+        self.rows.start_pushes();
+        self.clients.wake_writers();
         self.rows.line_up_places();
         self.failpoints.follow(&self.node);
         Ok(())
@@ -353,7 +359,7 @@ fn respond(
     watch: &Watch,
     store: &Store,
 ) {
-    let send = |clients: &Clients, mut response: Response| {
+    let send = |clients: &mut Clients, mut response: Response| {
         response.avoid.take_if(|_| clients.access(id).is_none_or(|it| it.levels.newest < Level::THIRD));
         match (clients.access(id), &mut response.result) {
             (Some(access), Ok(answer)) => access.fit(answer, map),

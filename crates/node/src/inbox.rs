@@ -38,10 +38,16 @@ pub(crate) enum Urgent {
 /// In the order in which it happened on each connection.
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
-    /// With the time at which they were queued.
-    Requests(ConnectionId, Vec<(Request, Option<Screened>)>, Time, Permit),
+    Requests(ConnectionId, Vec<Requests>),
     Arriving(ConnectionId),
     Closed(ConnectionId),
+}
+
+/// Those that have come in under one permit.
+pub(crate) struct Requests {
+    pub(crate) requests: Vec<(Request, Option<Screened>)>,
+    pub(crate) queued: Time,
+    pub(crate) permit: Permit,
 }
 
 /// A place in a queue, given back when it is dropped.
@@ -62,6 +68,7 @@ pub(crate) struct Inbox {
     bound_bytes: u32,
     row_bytes: u64,
     threads: usize,
+    address: Address,
     pub(crate) intake: Arc<Intake>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) answers: Arc<Answers>,
@@ -91,7 +98,7 @@ impl Inputs {
 }
 
 /// Each queue of frames holds at most its share of the budget, or one that is larger.
-pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, Inputs) {
+pub(crate) fn new(address: Address, budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, Inputs) {
     let bound_bytes = budget.inbox_bytes();
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
@@ -106,6 +113,7 @@ pub(crate) fn new(budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, I
         bound_bytes,
         row_bytes: budget.row_bytes,
         threads,
+        address,
         intake: Arc::new(Intake::new(threads)),
         admission: Admission::new(budget.line(threads)),
         answers: Answers::new(budget.response_bytes()),
@@ -153,16 +161,27 @@ impl Inbox {
     }
 
     /// The caller's task reads the payloads of pushes, so that the driver need not.
-    pub(crate) fn requests(&self, id: ConnectionId, requests: Vec<Request>, permit: Permit) {
+    pub(crate) fn screen(&self, requests: Vec<Request>, permit: Permit) -> Requests {
         let map = self.map();
         let screen = |request: Request| {
             // Most relayed pushes are for other nodes to read, and one thread gains nothing by reading the rest early.
-            let map = map.as_ref().filter(|_| self.threads > 1 || !request.relay);
+            let map = map
+                .as_ref()
+                .filter(|map| !request.relay || (self.threads > 1 && self.should_lead(map, &request)));
             let screened = map.and_then(|map| Screened::new(&request.op, map.clone(), self.row_bytes));
             (request, screened)
         };
         let requests = requests.into_iter().map(screen).collect();
-        let _ = self.clients.send(FromClient::Requests(id, requests, embedps_net::now(), permit));
+        Requests { requests, queued: embedps_net::now(), permit }
+    }
+
+    fn should_lead(&self, map: &ClusterMap, request: &Request) -> bool {
+        let placement = request.op.shard().and_then(|shard| map.shards.get(shard.0 as usize));
+        placement.is_some_and(|it| it.target.first() == Some(&self.address))
+    }
+
+    pub(crate) fn requests(&self, id: ConnectionId, reads: Vec<Requests>) {
+        let _ = self.clients.send(FromClient::Requests(id, reads));
     }
 
     pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {

@@ -22,6 +22,7 @@ mod cores;
 mod driver;
 mod express;
 mod failpoints;
+mod handover;
 mod http;
 mod huge_pulls;
 mod identity;
@@ -202,7 +203,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         tracing::warn!("callers will turn this node down: {fault}");
     }
 
-    let (inbox, inputs) = inbox::new(&budget, threads, memory.gate.clone());
+    let (inbox, inputs) = inbox::new(address.clone(), &budget, threads, memory.gate.clone());
     let mut store_options = embedps_store::Options {
         buffer_bytes: Some(budget.store_buffer_bytes()),
         read_gate: Some(memory.gate.clone()),

@@ -42,6 +42,8 @@ pub(crate) struct Clients {
     /// Of all connections with a read token together, and of each.
     readers_time: Allowance,
     reader_times: BTreeMap<ConnectionId, Allowance>,
+    /// Those with responses that their writers have not been told of.
+    answered: Vec<ConnectionId>,
 }
 
 /// What all outlets share.
@@ -179,6 +181,7 @@ impl Outlet {
     /// For a short response that does not come from the driver.
     pub(crate) fn say(&self, id: u64, result: Result<Answer, Decline>) {
         self.send(self.encode(Response::bare(id, result)), None);
+        self.outbox.wake_writer();
     }
 
     pub(crate) fn may_ask(&self) -> bool {
@@ -218,7 +221,7 @@ impl Outlet {
 
     /// A client asks again for what it does not get.
     fn send(&self, encoded: Encoded, room: Option<Room>) {
-        let _ = self.outbox.send_encoded(encoded, room);
+        let _ = self.outbox.queue_encoded(encoded, room);
     }
 
     fn pay(&self, chunks: usize, bytes: OwnedSemaphorePermit) -> Room {
@@ -243,6 +246,7 @@ impl Paid {
     pub(crate) fn send(self, response: Response) {
         let id = response.id;
         self.0.send(self.0.encode(response), Some(self.1));
+        self.0.outbox.wake_writer();
         self.0.keep_promise(id);
     }
 }
@@ -253,6 +257,7 @@ impl Clients {
             outlets: BTreeMap::new(),
             readers_time: Allowance::of_all_readers(),
             reader_times: BTreeMap::new(),
+            answered: Vec::new(),
         }
     }
 
@@ -301,17 +306,26 @@ impl Clients {
         }
     }
 
-    pub(crate) fn respond(&self, id: ConnectionId, response: Response) {
+    /// It leaves with the client's other responses, at [`Self::wake_writers`].
+    pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
         if let Some(outlet) = self.outlets.get(&id) {
             outlet.respond(response);
+            self.answered.push(id);
         }
+    }
+
+    pub(crate) fn wake_writers(&mut self) {
+        self.answered.sort_unstable();
+        self.answered.dedup();
+        self.answered.drain(..).filter_map(|id| self.outlets.get(&id)).for_each(|it| it.outbox.wake_writer());
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
         self.outlets.values().map(|outlet| outlet.outbox.queued_bytes()).sum()
     }
 
-    pub(crate) async fn flush(self) {
+    pub(crate) async fn flush(mut self) {
+        self.wake_writers();
         for outlet in self.outlets.values() {
             outlet.outbox.drained_to(0).await;
         }

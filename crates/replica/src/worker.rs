@@ -1,5 +1,7 @@
 //! Runs the jobs that a replica hands to its rows, wherever the driver has a thread for them.
 
+use std::sync::{Mutex, MutexGuard};
+
 use bytes::Bytes;
 use embedps_table::batch::Page;
 use embedps_table::{Census, ChangePage, Cutting, PageDraft, Pass, Rows, Striping};
@@ -22,7 +24,7 @@ pub struct BegunJob(Rest);
 enum Rest {
     Apply(Ticket, Pass<Bytes>),
     Gather(Ticket, Pass<Bytes>),
-    Cut(Ticket, Box<Cutting>),
+    Cut(Ticket, Box<Mutex<Cutting>>),
     Nothing(Option<(Ticket, RowResult)>),
 }
 
@@ -37,30 +39,30 @@ impl RowJob {
 }
 
 impl BegunJob {
-    /// One that has been [run](RowWorker::run), with this result.
-    pub fn done(result: Option<(Ticket, RowResult)>) -> Self {
-        Self(Rest::Nothing(result))
-    }
-
     /// A bit for each stripe that it has yet to visit.
     pub fn unvisited(&self) -> u32 {
         match &self.0 {
             Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.unvisited(),
-            Rest::Cut(_, cutting) => cutting.unvisited(),
+            Rest::Cut(_, cutting) => lock(cutting).unvisited(),
             Rest::Nothing(_) => 0,
         }
     }
 
     /// Those of them that it should visit next.
     pub fn next_stripes(&self) -> u32 {
-        if let Rest::Cut(_, cutting) = &self.0 { cutting.next_stripes() } else { self.unvisited() }
+        if let Rest::Cut(_, cutting) = &self.0 { lock(cutting).next_stripes() } else { self.unvisited() }
+    }
+
+    /// Whether it can visit several at once. Any call on another waits while it visits one.
+    pub fn visits_side_by_side(&self) -> bool {
+        !matches!(self.0, Rest::Cut(..))
     }
 
     /// Does its work in one of those.
-    pub fn visit(&mut self, stripe: usize) {
-        match &mut self.0 {
+    pub fn visit(&self, stripe: usize) {
+        match &self.0 {
             Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.visit(stripe),
-            Rest::Cut(_, cutting) => cutting.visit(stripe),
+            Rest::Cut(_, cutting) => lock(cutting).visit(stripe),
             Rest::Nothing(_) => {}
         }
     }
@@ -73,10 +75,16 @@ impl BegunJob {
                 Some((ticket, RowResult::Applied))
             }
             Rest::Gather(ticket, pass) => Some((ticket, RowResult::Gathered(pass.finish()))),
-            Rest::Cut(ticket, cutting) => Some((ticket, RowResult::Cut(cutting.finish()))),
+            Rest::Cut(ticket, cutting) => {
+                Some((ticket, RowResult::Cut(cutting.into_inner().expect("no work on rows panics").finish())))
+            }
             Rest::Nothing(result) => result,
         }
     }
+}
+
+fn lock(cutting: &Mutex<Cutting>) -> MutexGuard<'_, Cutting> {
+    cutting.lock().expect("no work on rows panics")
 }
 
 impl Default for RowWorker {
@@ -122,7 +130,7 @@ impl RowWorker {
                 return BegunJob(Rest::Gather(ticket, rows.begin_gather(keys)));
             }
             RowJob::Cut { ticket, from, stamp, max_bytes } => {
-                return BegunJob(Rest::Cut(ticket, Box::new(rows.begin_cut(from, stamp, max_bytes))));
+                return BegunJob(Rest::Cut(ticket, Box::new(rows.begin_cut(from, stamp, max_bytes).into())));
             }
             RowJob::Reset { seed, portion, whole } => {
                 let empty = if whole { Rows::new(seed) } else { Rows::hollow(seed) };

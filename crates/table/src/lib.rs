@@ -12,6 +12,7 @@ compile_error!("rows are sent and saved as they lie in memory, which must be lit
 
 mod admission;
 mod alter;
+mod answer;
 pub mod batch;
 mod capacity;
 mod changes;

@@ -1,16 +1,18 @@
 //! A push or a pull on its way through a shard's stripes.
 //!
-//! Its IDs are sorted by stripe when it begins. It then visits the stripes one at a time, in any order and on any
-//! thread. If each stripe is visited by the passes in the order in which they began, every row sees the pushes in
+//! Its IDs are sorted by stripe when it begins. It then visits the stripes in any order, on any threads and
+//! side by side. If each stripe is visited by the passes in the order in which they began, every row sees the pushes in
 //! the order of the log, and a pull sees all of each push before it and nothing of a later one.
 //!
 //! A pass takes less memory than its batch, however many sections that has.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 
 use crate::TableId;
+use crate::answer::Answer;
 use crate::batch::{Action, Section, sections};
 use crate::store::Moment;
 use crate::stripes::{Stripes, Striping};
@@ -23,7 +25,7 @@ pub struct Pass<B> {
     at: Option<Moment>,
     sorted: Sorted,
     /// Of a pull.
-    rows: Vec<u8>,
+    rows: Answer,
 }
 
 #[derive(Default)]
@@ -34,7 +36,7 @@ struct Sorted {
     positions: Vec<u32>,
     /// The stripe of each of those.
     stripes: Vec<u8>,
-    unvisited: u32,
+    unvisited: AtomicU32,
 }
 
 /// A section that has IDs for a table that is divided. No batch has 4 GiB.
@@ -54,7 +56,7 @@ impl Sorted {
         stripes.iter().flatten().for_each(|stripe| next[usize::from(*stripe)] += 1);
         for (stripe, next) in next.iter_mut().enumerate().take(table.count()) {
             let count = std::mem::replace(next, self.stripes.len());
-            self.unvisited |= u32::from(count > 0) << stripe;
+            *self.unvisited.get_mut() |= u32::from(count > 0) << stripe;
             self.stripes.resize(*next + count, stripe as u8);
         }
         self.positions.resize(self.stripes.len(), 0);
@@ -90,8 +92,8 @@ impl<B: AsRef<[u8]>> Pass<B> {
         shares: impl Iterator<Item = (usize, Share<'a>, Sieve)>,
         is_shared: bool,
     ) -> Self {
-        let (mut sorted, mut rows) = (Sorted::default(), vec![0; answer_bytes]);
-        let mut work = Work::new(at, &mut rows);
+        let (mut sorted, mut rows) = (Sorted::default(), Answer::zeroed(answer_bytes));
+        let mut work = Work::new(at, rows.pen());
         let has_ids =
             |section: &Section| !section.ids.is_empty() || (at.is_some() && !section.packed_ids.is_empty());
         for (batch_bytes, share, sieve) in shares.filter(|(_, share, _)| has_ids(&share.section)) {
@@ -102,7 +104,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
                 && section.action == Action::Delete
                 && (section.ids.len() > MAX_LISTED_DELETIONS || !section.packed_ids.is_empty())
             {
-                sorted.unvisited |= (1 << table.count()) - 1;
+                *sorted.unvisited.get_mut() |= (1 << table.count()) - 1;
                 let part = Part { row_bytes, batch_bytes: batch_bytes as u32, ids: 0 };
                 sorted.add_part(part, (section.table, table), sieve);
             } else {
@@ -115,14 +117,18 @@ impl<B: AsRef<[u8]>> Pass<B> {
 
     /// A bit for each stripe that it has yet to visit.
     pub fn unvisited(&self) -> u32 {
-        self.sorted.unvisited
+        self.sorted.unvisited.load(Relaxed)
     }
 
     /// Does its work in one of the [unvisited](Self::unvisited) stripes.
-    pub fn visit(&mut self, stripe: usize) {
-        assert!(self.unvisited() >> stripe & 1 == 1, "a stripe is visited once");
-        self.sorted.unvisited &= !(1 << stripe);
-        let (sorted, mut work, mut start) = (&self.sorted, Work::new(self.at, &mut self.rows), 0);
+    #[allow(unsafe_code)]
+    pub fn visit(&self, stripe: usize) {
+        let unvisited = self.sorted.unvisited.fetch_and(!(1 << stripe), Relaxed);
+        assert!(unvisited >> stripe & 1 == 1, "a stripe is visited once");
+        // SAFETY: it writes only the rows at this stripe's positions. Each position was sorted into one stripe, the sections'
+        // rows follow each other, and this is the stripe's only visit.
+        let pen = unsafe { self.rows.shared_pen() };
+        let (sorted, mut work, mut start) = (&self.sorted, Work::new(self.at, pen), 0);
         for part in &sorted.parts {
             let stripes = &sorted.stripes[start..][..part.ids as usize];
             let [from, to] = [stripe, stripe + 1]
@@ -145,11 +151,11 @@ impl<B: AsRef<[u8]>> Pass<B> {
     }
 
     /// Visits the stripes that are left. Returns the rows of a pull.
-    pub fn finish(mut self) -> Bytes {
+    pub fn finish(self) -> Bytes {
         while self.unvisited() != 0 {
             self.visit(self.unvisited().trailing_zeros() as usize);
         }
-        self.rows.into()
+        self.rows.finish()
     }
 }
 

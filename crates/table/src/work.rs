@@ -2,6 +2,7 @@
 //!
 //! Gathers and updates wait in a [`Window`], to be done together. All else first empties it.
 
+use crate::answer::Pen;
 use crate::batch::{Action, Section};
 use crate::cut::Unread;
 use crate::hash::{Order, stripe_of};
@@ -52,12 +53,12 @@ pub(crate) struct Work<'a> {
     /// Of a push.
     at: Option<Moment>,
     /// Of a pull.
-    answer: &'a mut [u8],
+    answer: Pen<'a>,
     window: Window<'a>,
 }
 
 impl<'a> Work<'a> {
-    pub(crate) fn new(at: Option<Moment>, answer: &'a mut [u8]) -> Self {
+    pub(crate) fn new(at: Option<Moment>, answer: Pen<'a>) -> Self {
         Self { at, answer, window: Window::default() }
     }
 
@@ -140,7 +141,7 @@ impl<'a> Work<'a> {
         match self.at {
             _ if self.window.is_empty() => {}
             Some(at) => self.window.update(at, &[]),
-            None => self.window.gather(self.answer),
+            None => self.window.gather(&mut self.answer),
         }
         self.window.clear();
     }

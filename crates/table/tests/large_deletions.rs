@@ -80,8 +80,7 @@ fn frozen(rows: &Rows, index: u64, from: Cursor) -> Vec<([u8; 8], Vec<[u8; 4]>)>
 fn feed(rows: &mut Rows, log: &[Step], index: usize, most_deleted: usize, is_packed: bool) {
     match &log[index - 1] {
         Step::Push(sections) => {
-            let mut pass =
-                rows.begin_apply(index as u64, batch(index as u64, sections, most_deleted, is_packed));
+            let pass = rows.begin_apply(index as u64, batch(index as u64, sections, most_deleted, is_packed));
             while let Some(stripe) = pass.unvisited().checked_ilog2() {
                 pass.visit(stripe as usize);
             }

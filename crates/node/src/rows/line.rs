@@ -3,26 +3,29 @@
 //! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so a line does it
 //! only once one thread has fallen behind and it has been [given another](Line::share), and until it has caught up.
 //!
-//! A push, a pull or a large cut then begins in order, and visits each stripe once all earlier jobs are through with it. Any other job waits
-//! until they are through with all. Results leave in order. No step waits for another, unless both divide a table into stripes: a
+//! A push, a pull or a large cut then begins in order. A thread takes a stripe through all the jobs that have begun, in that order, so
+//! the stripes do not wait for each other. Any other job waits until they are through with all. Results leave in order. No step waits for another, unless both divide a table into stripes: a
 //! thread that finds none to take is free for other work.
 //!
 //! The one exception is that pulls may be put off. They then show more of the committed pushes, never fewer.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use embedps_replica::disk::Ticket;
 use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
 
 use crate::intake::Permit;
 
-/// Enough for each thread to find a step, and few enough to look through for each.
+/// Enough for each visit to have many, and few enough to look through for each.
 const MAX_BEGUN_JOBS: usize = 32;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
 /// Pushes begin in one step while they have no more than this together, and so take a small part of a turn.
-const MAX_STEP_BYTES: usize = 64 << 10;
+const MAX_STEP_BYTES: usize = 256 << 10;
+/// A stripe is taken through jobs of so many bytes in one step.
+const MAX_VISIT_BYTES: usize = 4 << 20;
 /// A line is behind if pushes of so many bytes wait, or pulls of as many rows. It is more than a node hands a shard that has
 /// two of its threads, since sockets keep the second busy.
 const BEHIND_BYTES: usize = 5 << 19;
@@ -34,6 +37,8 @@ pub(super) struct Line {
     /// Away while a job begins.
     worker: Option<Box<RowWorker>>,
     begun: VecDeque<Begun>,
+    /// A bit for each stripe that a thread is in.
+    taken: u32,
     /// Whether pushes and pulls visit stripes.
     is_shared: bool,
     /// How many jobs have left the line, and so the number of the first in `begun`.
@@ -44,15 +49,23 @@ pub(super) struct Line {
     readers_tickets: BTreeSet<Ticket>,
 }
 
-struct Begun {
-    /// Away during a visit.
-    job: Option<BegunJob>,
+pub(super) struct Begun {
+    job: Job,
     /// A bit for each stripe that it is not through with.
     stripes: u32,
+    /// Those of them that it may visit now.
+    open: u32,
+    /// About what a visit of all takes, as the bytes of a push.
+    bytes: usize,
     kind: Kind,
 }
 
-#[derive(Clone, Copy, Default)]
+enum Job {
+    Visiting(Arc<BegunJob>),
+    Over(Option<(Ticket, RowResult)>),
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Kind {
     /// Whether it may take more than a millisecond or two.
     pub(super) is_long: bool,
@@ -66,27 +79,46 @@ pub(super) struct Step {
 }
 
 enum Work {
-    Begin { worker: Box<RowWorker>, jobs: Vec<RowJob>, is_shared: bool },
-    Visit { number: u64, job: BegunJob, stripe: usize },
+    Begin {
+        worker: Box<RowWorker>,
+        jobs: Vec<RowJob>,
+        is_shared: bool,
+    },
+    /// Each job with its number.
+    Visit {
+        stripe: usize,
+        jobs: Vec<(u64, Arc<BegunJob>)>,
+    },
 }
 
 /// A step that has been run, for [`Line::handle_done`].
 pub(super) enum Done {
-    Began { worker: Box<RowWorker>, jobs: Vec<BegunJob>, kind: Kind },
-    Visited { number: u64, job: BegunJob },
+    Began { worker: Box<RowWorker>, jobs: Vec<Begun> },
+    Visited { stripe: usize, jobs: Vec<(u64, Arc<BegunJob>)> },
 }
 
 impl Step {
     pub(super) fn run(self) -> Done {
         match self.work {
             Work::Begin { mut worker, jobs, is_shared } => {
-                let begin = |job| if is_shared { worker.begin(job) } else { BegunJob::done(worker.run(job)) };
+                let begin = |job| {
+                    let bytes = work_bytes(&job);
+                    let (job, stripes, open) = match is_shared {
+                        false => (Job::Over(worker.run(job)), 0, 0),
+                        true => {
+                            let job = worker.begin(job);
+                            let (stripes, open) = (job.unvisited(), job.next_stripes());
+                            (Job::Visiting(Arc::new(job)), stripes, open)
+                        }
+                    };
+                    Begun { job, stripes, open, bytes, kind: self.kind }
+                };
                 let jobs = jobs.into_iter().map(begin).collect();
-                Done::Began { jobs, worker, kind: self.kind }
+                Done::Began { jobs, worker }
             }
-            Work::Visit { number, mut job, stripe } => {
-                job.visit(stripe);
-                Done::Visited { number, job }
+            Work::Visit { stripe, jobs } => {
+                jobs.iter().for_each(|(_, job)| job.visit(stripe));
+                Done::Visited { stripe, jobs }
             }
         }
     }
@@ -99,6 +131,7 @@ impl Line {
             waiting: VecDeque::new(),
             worker,
             begun: VecDeque::new(),
+            taken: 0,
             is_shared: false,
             finished: 0,
             places: VecDeque::new(),
@@ -136,7 +169,7 @@ impl Line {
             matches!(job, RowJob::Apply { .. } | RowJob::Cut { .. } | RowJob::Measure { .. }) && !is_long(job)
         };
         let is_at_hand =
-            self.worker.is_some() && self.begun.iter().all(|it| it.job.is_some() && !it.kind.is_long);
+            self.worker.is_some() && self.taken == 0 && self.begun.iter().all(|it| !it.kind.is_long);
         if !is_at_hand || !self.waiting.iter().all(|job| is_pull(job) || may_pass(job)) {
             return None;
         }
@@ -156,35 +189,66 @@ impl Line {
     pub(super) fn share(&mut self) -> bool {
         let mut bytes = 0;
         let is_behind = |job: &RowJob| {
-            bytes += match job {
-                RowJob::Apply { batch, .. } => batch.len(),
-                RowJob::Gather { keys, .. } => keys.len() * (LONG_BATCH_BYTES / LONG_KEYS_BYTES),
-                _ => 0,
-            }
-            .max(MIN_JOB_BYTES);
+            bytes += work_bytes(job);
             bytes > BEHIND_BYTES
         };
         self.is_shared = self.is_shared || self.waiting.iter().any(is_behind);
         self.is_shared
     }
 
-    /// The oldest job's that has one. So a thread mostly stays with its job, whose bytes it has in its cache.
+    /// Whether a further thread would find a step.
+    pub(super) fn has_step(&self) -> bool {
+        self.may_begin() || self.free_stripe().is_some()
+    }
+
+    /// Jobs begin first, so that each visit has many.
     pub(super) fn poll_step(&mut self) -> Option<Step> {
-        let mut taken = 0;
-        for (number, begun) in (self.finished..).zip(&mut self.begun) {
-            let free = begun.job.as_ref().map_or(0, BegunJob::next_stripes) & !taken;
-            if let Some(job) = begun.job.take_if(|_| free != 0) {
-                let stripe = free.trailing_zeros() as usize;
-                return Some(Step { work: Work::Visit { number, job, stripe }, kind: begun.kind });
-            }
-            taken |= begun.stripes;
-        }
-        let next = self.waiting.front()?;
         // Behind a large cut, the line is sure to fall behind.
-        self.is_shared |= matches!(next, RowJob::Cut { .. }) && next.may_overlap();
-        let is_shared = next.may_overlap() && self.is_shared;
-        let may_begin = self.begun.len() < MAX_BEGUN_JOBS && (is_shared || taken == 0);
-        let worker = self.worker.take_if(|_| may_begin)?;
+        self.is_shared |= matches!(self.waiting.front(), Some(cut @ RowJob::Cut { .. }) if cut.may_overlap());
+        if self.may_begin() { self.begin() } else { self.free_stripe().map(|stripe| self.visit(stripe)) }
+    }
+
+    fn may_begin(&self) -> bool {
+        let may_follow = |next: &RowJob| {
+            (self.is_shared && next.may_overlap()) || self.begun.iter().all(|it| it.stripes == 0)
+        };
+        self.worker.is_some()
+            && self.begun.len() < MAX_BEGUN_JOBS
+            && self.waiting.front().is_some_and(may_follow)
+    }
+
+    /// The one that the oldest job waits for.
+    fn free_stripe(&self) -> Option<usize> {
+        let mut barred = self.taken;
+        self.begun.iter().find_map(|begun| {
+            let free = begun.open & !barred;
+            barred |= begun.stripes;
+            (free != 0).then(|| free.trailing_zeros() as usize)
+        })
+    }
+
+    fn visit(&mut self, stripe: usize) -> Step {
+        let (bit, mut jobs, mut kind, mut bytes) = (1 << stripe, Vec::new(), None, 0);
+        for (number, begun) in (self.finished..).zip(&mut self.begun).filter(|(_, it)| it.stripes & bit != 0)
+        {
+            let Job::Visiting(job) = &begun.job else { continue };
+            if begun.open & bit == 0
+                || *kind.get_or_insert(begun.kind) != begun.kind
+                || bytes >= MAX_VISIT_BYTES
+            {
+                break;
+            }
+            begun.open = if job.visits_side_by_side() { begun.open & !bit } else { 0 };
+            bytes += begun.bytes;
+            jobs.push((number, job.clone()));
+        }
+        self.taken |= bit;
+        Step { work: Work::Visit { stripe, jobs }, kind: kind.unwrap_or_default() }
+    }
+
+    fn begin(&mut self) -> Option<Step> {
+        let is_shared = self.is_shared && self.waiting.front()?.may_overlap();
+        let worker = self.worker.take()?;
         let jobs: Vec<_> = self.waiting.drain(..self.small_pushes().max(1)).collect();
         let is_a_readers = reading_ticket(&jobs[0]).is_some_and(|it| self.readers_tickets.remove(&it));
         let kind = Kind { is_long: is_long(&jobs[0]), is_a_readers };
@@ -204,14 +268,19 @@ impl Line {
 
     pub(super) fn handle_done(&mut self, done: Done) {
         match done {
-            Done::Began { worker, jobs, kind } => {
+            Done::Began { worker, jobs } => {
                 self.worker = Some(worker);
-                let begun = |job: BegunJob| Begun { stripes: job.unvisited(), job: Some(job), kind };
-                self.begun.extend(jobs.into_iter().map(begun));
+                self.begun.extend(jobs);
             }
-            Done::Visited { number, job } => {
-                let begun = &mut self.begun[(number - self.finished) as usize];
-                (begun.stripes, begun.job) = (job.unvisited(), Some(job));
+            Done::Visited { stripe, jobs } => {
+                self.taken &= !(1 << stripe);
+                for (number, job) in jobs {
+                    let begun = &mut self.begun[(number - self.finished) as usize];
+                    begun.stripes &= !(1 << stripe);
+                    if !job.visits_side_by_side() {
+                        begun.open = job.next_stripes();
+                    }
+                }
             }
         }
     }
@@ -220,8 +289,12 @@ impl Line {
         while let Some(begun) = self.begun.pop_front_if(|begun| begun.stripes == 0) {
             self.finished += 1;
             while self.places.pop_front_if(|(jobs, _)| *jobs <= self.finished).is_some() {}
-            if let Some(result) = begun.job.expect("a job is away only to visit a stripe").finish() {
-                return Some(result);
+            let result = match begun.job {
+                Job::Visiting(job) => Arc::into_inner(job).expect("its visits have ended").finish(),
+                Job::Over(result) => result,
+            };
+            if result.is_some() {
+                return result;
             }
         }
         if self.len() == 0 {
@@ -240,6 +313,17 @@ pub(super) fn reading_ticket(job: &RowJob) -> Option<Ticket> {
         }
         _ => None,
     }
+}
+
+/// The size of a push that takes about as long.
+fn work_bytes(job: &RowJob) -> usize {
+    match job {
+        RowJob::Apply { batch, .. } => batch.len(),
+        RowJob::Gather { keys, .. } => keys.len() * (LONG_BATCH_BYTES / LONG_KEYS_BYTES),
+        RowJob::Cut { max_bytes, .. } => *max_bytes,
+        _ => 0,
+    }
+    .max(MIN_JOB_BYTES)
 }
 
 fn is_long(job: &RowJob) -> bool {
@@ -343,7 +427,7 @@ mod tests {
             (0..pushes).for_each(|index| line.handle_job(push(index)));
             let (is_taken, mut visits) = (is_offered && line.share(), 0);
             while let Some(step) = line.poll_step() {
-                visits += usize::from(matches!(step.work, Work::Visit { .. }));
+                visits += if let Work::Visit { jobs, .. } = &step.work { jobs.len() } else { 0 };
                 line.handle_done(step.run());
                 while line.poll_result().is_some() {}
             }

@@ -27,7 +27,7 @@ use embedps_table::{PageDraft, Striping, TableSet};
 use tokio::sync::Semaphore;
 use tokio::task;
 
-use self::line::{Done, Kind, Line, Step, reading_ticket};
+use self::line::{Done, Line, Step, reading_ticket};
 use self::pulls::Pulls;
 pub(crate) use self::pulls::Tally;
 use self::share::Share;
@@ -44,6 +44,9 @@ const SHORT_KEYS_BYTES: usize = 1 << 10;
 const SHORT_KEYS_BYTES_ON_ONE_THREAD: usize = 4 << 10;
 /// The keys and rows of the pulls of one read that are run at once: some 2,000 rows, or a fifth of a turn.
 const AT_ONCE_BYTES: usize = 512 << 10;
+/// With so many replicas for each thread, even a shard with ten times its share has less work at its rows than one thread does.
+const UNDIVIDED_REPLICAS_PER_THREAD: usize = 5;
+const MIN_UNDIVIDED_REPLICAS: usize = 16;
 
 /// The driver's side.
 pub(crate) struct Rows {
@@ -54,6 +57,10 @@ pub(crate) struct Rows {
     places: Vec<(ShardId, Permit)>,
     /// The shards that those outputs have read from.
     read_shards: Vec<ShardId>,
+    /// Those that have been given pushes by them, and have yet to get a task for those.
+    pushed_shards: Vec<Arc<Shard>>,
+    /// Those that the node has now. A shard's [`striping`] is chosen when it first comes.
+    pub(crate) replicas: usize,
     inbox: Inbox,
 }
 
@@ -83,7 +90,8 @@ struct Shard {
 struct State {
     line: Line,
     pulls: Pulls,
-    /// A task ends only when the line has no step for it. So one is left for as long as any job is, unless the worker is lent.
+    /// A task ends only when the line has no step for it. So one is left for as long as any job is, unless the worker is lent or
+    /// the driver is still handing in pushes.
     tasks: usize,
 }
 
@@ -105,7 +113,7 @@ impl Shard {
         {
             drop(state);
             let result = self.timing(readers_ticket.is_some(), || worker.run(job));
-            let mut state = self.give_back(Done::Began { worker, jobs: Vec::new(), kind: Kind::default() });
+            let mut state = self.give_back(Done::Began { worker, jobs: Vec::new() });
             self.deliver(&mut state.pulls, result.into_iter());
             return self.add_task(state);
         }
@@ -149,9 +157,11 @@ impl Shard {
     /// If the line has work for one more.
     fn add_task(self: &Arc<Self>, mut state: Locked) {
         let Crew { threads, tasks, .. } = &*self.crew;
-        if state.tasks < state.line.len()
-            && (state.tasks == 0 || (tasks.load(Relaxed) < *threads && state.line.share()))
-        {
+        let is_wanted = match state.tasks {
+            0 => state.line.len() > 0,
+            _ => tasks.load(Relaxed) < *threads && state.line.share() && state.line.has_step(),
+        };
+        if is_wanted {
             state.tasks += 1;
             drop(state);
             tasks.fetch_add(1, Relaxed);
@@ -182,13 +192,14 @@ impl Shard {
     }
 
     /// Runs steps for as long as there are any, but no longer than a turn. Returns a long one that it has met.
-    fn take_turn(&self, mut step: Step) -> Option<Step> {
+    fn take_turn(self: &Arc<Self>, mut step: Step) -> Option<Step> {
         let began = Instant::now();
         while !step.kind.is_long {
             let done = self.run(step);
             let is_over = began.elapsed() >= TURN;
             let mut state = self.give_back(done);
             step = (!is_over).then(|| state.line.poll_step())??;
+            self.add_task(state);
         }
         Some(step)
     }
@@ -276,7 +287,15 @@ impl Rows {
             readers_share: Share::default(),
         };
         let shared = Arc::new(Shards { shards: RwLock::default(), crew: Arc::new(crew) });
-        Self { shared, shards: BTreeMap::new(), places: Vec::new(), read_shards: Vec::new(), inbox }
+        Self {
+            shared,
+            shards: BTreeMap::new(),
+            places: Vec::new(),
+            read_shards: Vec::new(),
+            pushed_shards: Vec::new(),
+            replicas: 0,
+            inbox,
+        }
     }
 
     /// A read token's request for the shard's rows keeps its permit until they are through with it.
@@ -294,11 +313,23 @@ impl Rows {
         self.read_shards.clear();
     }
 
+    /// Likewise after the node's outputs. A task that began with a shard's first push would end and begin again for each.
+    pub(crate) fn start_pushes(&mut self) {
+        self.pushed_shards.drain(..).for_each(|shard| shard.add_task(shard.state()));
+    }
+
     pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {
         // A worker's pull that the driver has got at the same moment counts as a reader's.
         let is_reader = reading_ticket(&job).is_some() && self.places.iter().any(|(shard, _)| *shard == id);
         if is_reader {
             self.read_shards.push(id);
+        }
+        if matches!(job, RowJob::Apply { .. }) {
+            let is_new = self.pushed_shards.last().is_none_or(|last| last.id != id);
+            let shard = self.shard(id);
+            shard.state().line.handle_job(job);
+            let shard = is_new.then(|| shard.clone());
+            return self.pushed_shards.extend(shard);
         }
         let shard = self.shard(id);
         shard.submit(shard.state(), job, false, is_reader);
@@ -327,7 +358,7 @@ impl Rows {
     fn shard(&mut self, id: ShardId) -> &Arc<Shard> {
         self.shards.entry(id).or_insert_with(|| {
             let crew = self.shared.crew.clone();
-            let line = Line::new(RowWorker::new(Striping::for_threads(crew.threads)));
+            let line = Line::new(RowWorker::new(striping(crew.threads, self.replicas)));
             let state = Mutex::new(State { line, pulls: Pulls::default(), tasks: 0 });
             let shard = Arc::new(Shard {
                 id,
@@ -342,12 +373,19 @@ impl Rows {
     }
 }
 
+/// Stripes make each part dearer, and all shards would copy their tables at about the same time.
+fn striping(threads: usize, replicas: usize) -> Striping {
+    let has_many = replicas >= MIN_UNDIVIDED_REPLICAS.max(threads * UNDIVIDED_REPLICAS_PER_THREAD);
+    if has_many { Striping::NONE } else { Striping::for_threads(threads) }
+}
+
 async fn work(shard: &Arc<Shard>) {
     loop {
         let turn = shard.crew.turns.acquire().await;
         let step = {
             let mut state = shard.state();
             let Some(step) = state.line.poll_step() else { return state.tasks -= 1 };
+            shard.add_task(state);
             step
         };
         if let Some(long) = shard.take_turn(step) {

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use bytes::Bytes;
+use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::{Body, KeptPayload, Note, RaftMessage, RelayedRequest};
 use embedps_protocol::{Address, Op};
 
@@ -20,8 +21,10 @@ const NAMED_TICKS: u64 = 20;
 const KEPT_TICKS: u64 = 160;
 /// A smaller payload costs less to send again than to keep.
 const MIN_BYTES: usize = 64;
-/// A smaller payload is copied, since it would pin its whole request, whose head may be as large as this.
-const MIN_SHARED_BYTES: usize = 64 << 10;
+/// A payload would pin its whole request. So it is copied unless it has this many bytes, and so many times what the head holds.
+/// On the wire, a head's numbers can be padded to ten times their size.
+const MIN_SHARED_BYTES: usize = 4 << 10;
+const MIN_SHARED_HEADS: usize = 32;
 /// What a payload takes here beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -54,9 +57,10 @@ impl Kept {
     /// Keeps the payload of a relayed push, and takes those that the node keeps out of an append.
     pub(super) fn send(&mut self, to: &Address, note: &mut Note) {
         match note {
-            Note::Relay(RelayedRequest { op: Op::Push { batch, .. }, kept, .. }) => {
+            Note::Relay(RelayedRequest { op, kept, .. }) => {
+                let Op::Push { batch, .. } = &*op else { return };
                 let number = self.last_number.wrapping_add(1);
-                let is_small = batch.len() < MIN_SHARED_BYTES;
+                let is_small = batch.len() < MIN_SHARED_BYTES.max(MIN_SHARED_HEADS * encoded_bytes(op));
                 let payload = if is_small { Bytes::copy_from_slice(batch) } else { batch.clone() };
                 let item = Item { number, payload, ticks_left: KEPT_TICKS };
                 (self.last_number, *kept) = (number, self.here.put(number, item).then_some(number));

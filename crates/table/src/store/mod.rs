@@ -273,9 +273,9 @@ mod tests {
         window.add(Run { section, stores: table.stores(), positions: None, row_bytes: 0 });
         window.update(Moment { index: 1, age_s: 0 }, &[]);
 
-        let mut weights = vec![0; 4 * ids.len()];
-        window.gather(&mut weights);
-        assert_eq!(weights, 1f32.to_le_bytes().repeat(ids.len()));
+        let mut weights = crate::answer::Answer::zeroed(4 * ids.len());
+        window.gather(&mut weights.pen());
+        assert_eq!(weights.finish(), 1f32.to_le_bytes().repeat(ids.len()));
         assert!(table.memory_bytes() < 2 << 20);
         let ranges = [0, 5, u32::MAX]
             .map(|from| table.whole().first_slots(from, 1))

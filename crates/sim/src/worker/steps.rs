@@ -291,9 +291,9 @@ impl World {
         assert!(fits, "a push reports other shards than it was sent to: {report:?}");
         for (id, push) in parts {
             let outcome = outcome_of(report, id);
-            // After `recover` has undone a split, a half that was saved shares the other's doubt. It is still held to be saved.
+            // After `recover` or a rollback has undone a split, a half that was saved shares the other's doubt. It is still held to be saved.
             let may_be_merged = self.plan.splits
-                && !self.recovered.is_empty()
+                && (!self.recovered.is_empty() || self.has_rolled_back)
                 && outcome == embedps_checker::Outcome::InDoubt;
             if !(may_be_merged && self.ledger.is_saved(push)) {
                 self.ledger.settle(self.now, push, outcome);

@@ -381,3 +381,6 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4801: Why a restore is slower than a snapshot](4801-why-a-restore-is-slower-than-a-snapshot.md)
 - [4720: In a crowd, leads move only for a backlog, and come back quickly](4720-leads-move-only-for-a-backlog.md)
 - [4721: The start of a crowd, and a lost zone, on many sets](4721-the-start-and-a-lost-zone-on-many-sets.md)
+- [4760: The benchmark reports a replica that falls behind](4760-a-replica-that-falls-behind.md)
+- [4761: A thread takes a stripe through all the jobs](4761-stripes-side-by-side.md)
+- [4762: What a part still costs](4762-what-a-part-still-costs.md)

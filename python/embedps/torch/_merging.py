@@ -18,7 +18,7 @@ from torch import Tensor, distributed
 
 from embedps import _callers
 from embedps._table import Table
-from embedps.torch._devices import has_streams, to_device
+from embedps.torch._devices import has_streams, host_buffer, to_device
 from embedps.torch._gradient import Gradient, overflow_of
 from embedps.torch._layout import Tables, lay_out_keys
 from embedps.torch._ranks import Ranks, has_other_workers
@@ -34,7 +34,7 @@ _compared: weakref.WeakSet[Any] = weakref.WeakSet()
 
 # The columns of the first exchange. Each matrix then has a count of rows, and each table a flag.
 _HAS_FAILED, _OVERFLOWS, _BATCH, _ROUTING, _HEADER = range(5)
-# In the second, a row begins with so many words: two of its ID, and the position of its table.
+# In the second, a row's key has so many words: two of its ID, and the position of its table.
 _KEY = 3
 # Ranks whose maps of the shards differ, as during a split, all but surely route one of these differently.
 _PROBES = np.arange(1 << 13, dtype=np.uint64)
@@ -166,27 +166,31 @@ class _Exchange:
         owners: list[NDArray[np.int64]],
         sent: NDArray[np.int64],
         received: NDArray[np.int64],
-    ) -> list[Tensor]:
-        """The counts are `[ranks, matrices]`. Returns the rows of each matrix, as words."""
+    ) -> list[Sequence[Tensor]]:
+        """The counts are `[ranks, matrices]`. Returns each matrix's block from each rank."""
         device, widths = self._device, np.array([_KEY + it.dim for it in self._matrices.values()])
-        by_matrix = []
-        for matrix, own, owner, counts in zip(self._matrices.values(), keys, owners, sent.T, strict=True):
-            values = [to_device(it.values, device).float() for it in matrix.gradients]
-            values = values or [torch.zeros(0, matrix.dim, dtype=torch.float32, device=device)]
-            order = np.argsort(owner.astype(np.uint16) if len(counts) <= 1 << 16 else owner, kind="stable")
-            ordered = _joined(values).index_select(0, to_device(torch.from_numpy(order), device))
-            rows = torch.cat([to_device(torch.from_numpy(own[order]), device), ordered.view(torch.int32)], 1)
-            by_matrix.append(rows.view(-1).split((counts * rows.shape[1]).tolist()))
-        ours = torch.cat([part for parts in zip(*by_matrix, strict=True) for part in parts])
-        theirs = ours.new_empty(int((received * widths).sum()))
+        ours, theirs = (_words(int((it @ widths).sum()), device) for it in (sent, received))
+        blocks = ours.split((sent * widths).ravel().tolist())
+        for nth, (matrix, own, owner) in enumerate(zip(self._matrices.values(), keys, owners, strict=True)):
+            if not len(own):
+                continue
+            values = _joined([to_device(it.values, device).float() for it in matrix.gradients])
+            order = np.argsort(owner.astype(np.uint16) if len(sent) <= 1 << 16 else owner, kind="stable")
+            ordered = (to_device(torch.from_numpy(it), device) for it in (own[order], order))
+            shares = (it.split(sent[:, nth].tolist()) for it in ordered)
+            for block, share, rows in zip(blocks[nth :: len(widths)], *shares, strict=True):
+                for_keys, for_values = _halves(block, matrix.dim)
+                for_keys.copy_(share)
+                torch.index_select(values, 0, rows, out=for_values)
         sizes = (received @ widths).tolist(), (sent @ widths).tolist()
         distributed.all_to_all_single(theirs, ours, *sizes, group=self._ranks.group)
         parts = theirs.split((received * widths).ravel().tolist())
-        return [_joined(parts[nth :: len(widths)]).view(-1, it) for nth, it in enumerate(widths.tolist())]
+        return [parts[nth :: len(widths)] for nth in range(len(widths))]
 
-    def _sum(self, matrix: _Matrix, rows: Tensor, is_reached: NDArray[np.bool_]) -> Gradient:
+    def _sum(self, matrix: _Matrix, blocks: Sequence[Tensor], is_reached: NDArray[np.bool_]) -> Gradient:
         """A table that no rank has a gradient for gets no push, as in one process."""
-        keys, link = rows[:, :_KEY].contiguous().cpu().numpy(), matrix.first.link
+        shares, parts = zip(*(_halves(it, matrix.dim) for it in blocks), strict=True)
+        keys, link = torch.cat(shares).cpu().numpy(), matrix.first.link
         pairs = zip(matrix.tables.items(), is_reached, strict=True)
         tables = Tables(dict(item for item, flag in pairs if flag))
         positions = (np.cumsum(is_reached) - 1)[keys[:, 2]]
@@ -196,9 +200,15 @@ class _Exchange:
         layout, ordered = lay_out_keys(tables, ids[order], positions[order])
         places = np.empty(len(order), np.int64)
         places[order] = ordered
-        parts = rows[:, _KEY:].view(torch.float32)
-        sums = parts.new_zeros(layout.rows, matrix.dim)
-        sums.index_add_(0, to_device(torch.from_numpy(places), sums.device), parts)
+        sums = (
+            _words(layout.rows * matrix.dim, self._device)
+            .view(torch.float32)
+            .view(layout.rows, matrix.dim)
+            .zero_()
+        )
+        by_rank = to_device(torch.from_numpy(places), self._device).split([len(it) for it in parts])
+        for rows, part in zip(by_rank, parts, strict=True):
+            sums.index_add_(0, rows, part)
         in_background = has_streams(matrix.first.stand_in.device) or link.prefetched is not None
         in_background |= any(it.in_background for it in matrix.gradients)
         timeout = max([link.timeout, *(it.timeout for it in matrix.gradients)])
@@ -208,6 +218,19 @@ class _Exchange:
 
 def _key(member: "Member", dim: int) -> Any:
     return id(member.group), member.link.connection, dim
+
+
+def _words(count: int, device: torch.device) -> Tensor:
+    if device.type == "cpu" and count:
+        return host_buffer(4 * count, device).view(torch.int32)
+    return torch.empty(count, dtype=torch.int32, device=device)
+
+
+def _halves(block: Tensor, dim: int) -> tuple[Tensor, Tensor]:
+    """The keys of all its rows come first, so that their values are contiguous."""
+    rows = len(block) // (_KEY + dim)
+    keys, values = block.split([rows * _KEY, rows * dim])
+    return keys.view(rows, _KEY), values.view(torch.float32).view(rows, dim)
 
 
 def _joined(parts: Sequence[Tensor]) -> Tensor:

@@ -19,3 +19,29 @@ The first carries the counts, and also what the prototype left open:
 Letting the ranks take turns to push a whole step would spare writers the requests too. We did not build it: steps could pass each other, and the writers' positions would lie as many batches apart as there are ranks.
 
 **On a GPU** the rows are summed on the device and sent by NCCL. The host must learn the counts and the IDs, so it waits for the backward pass. A second group on Gloo would avoid that, but we had no GPU to try it on. The CUDA path has only been read.
+
+## What it gains and costs
+
+Test AUC on MovieLens, with four workers and a server killed. The prototype's study expected half of the gap back, and we got three quarters.
+
+| | seed 0 | seed 1 | seed 2 | mean loss |
+|---|---|---|---|---|
+| plain PyTorch | 0.7899 | 0.7896 | 0.7873 | |
+| separate pushes | 0.7866 | 0.7866 | 0.7838 | 0.0033 |
+| merged, in two runs | 0.7896, 0.7897 | 0.7895, 0.7895 | 0.7852, 0.7853 | 0.0008 |
+
+A step's median time, from alternating runs of `benchmarks/torch_steps.py --collection --prefetch` on a quiet 32-core AMD EPYC. Four ranks used Gloo, with 26 tables on 12 shards.
+
+| batch | separate | merged | push requests | bytes sent |
+|---|---|---|---|---|
+| 64 IDs a table, 16 floats | 12.9, 13.6, 13.4 ms | 15.2, 17.9, 17.6 ms | 48 to 12 | 13% fewer |
+| 4,096 IDs a table, 64 floats | 88, 116 ms | 165 ms | 48 to 12 | 12% fewer |
+
+The three missing large runs failed because the nodes' logs had filled the machine's disk. So merging makes a step slower on CPUs, and stays an option.
+These runs had a first version, which copied the gradients three times into new memory. Gathering them once, into reused buffers, cut the training thread's CPU time for a large exchange from 74 to 21 ms, in one run each on a busy machine.
+
+## A millisecond for each module
+
+The same benchmark, in one process, took 32 and 33 ms with 26 modules, and 3.8 and 5.7 ms with one collection. We guessed that each module's own round trip was the cause. But with `prefetch`, which makes one pull for all, it still took 29 ms.
+The profile is flat. A lookup has three fifths of the time, and the backward pass and the step a sixth each. No function has over 6%, and the largest are the pull, autograd's engine and PyTorch's own kernel.
+Only doing the modules' work together would help, which is what a collection does, so we changed nothing.

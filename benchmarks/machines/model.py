@@ -1,7 +1,8 @@
 """Fits the CPU costs in docs/sizing.md to the runs on separate machines, and checks them against others.
 
-A server pays for each row, and for each part: one shard's share of one step. So does a client. The fit uses
-the runs without faults that saved nearly all that they offered.
+A server pays for each replica, row, part and message. A part is one shard's share of one step, and the parts
+for one replica set share a message and its packets. A client pays for rows and parts. The fit uses the runs
+without faults that saved nearly all that they offered.
 
     model.py RESULTS FIT,... CHECK,...    which name folders in RESULTS
 """
@@ -16,14 +17,17 @@ import numpy as np
 from results import LEAST_SAVED_SHARE, saved_share
 
 Run = dict[str, Any]
+DISTURBED = {"faults", "lost", "zone", "at-once"}
 
 
 def server(run: Run) -> tuple[list[float], float]:
-    """Cores of one server's process, against 1, its rows a second and the parts of steps a second."""
+    """Cores of one server's process, against 1, its replicas, and its rows, parts and messages a second."""
     speed, cluster = run["speed"], run["cluster"]
     rows = speed["rows_per_s"] / cluster["nodes"]
     parts = rows / speed["rows_per_step"] * cluster["shards"]
-    return [1, rows, parts], rows * speed["per_row"]["server_cpu_ns"] / 1e9
+    replicas = cluster["shards"] * cluster["replicas"] / cluster["nodes"]
+    terms = [1, replicas, rows, parts, parts / replicas]
+    return terms, rows * speed["per_row"]["server_cpu_ns"] / 1e9
 
 
 def server_machine(run: Run) -> tuple[list[float], float]:
@@ -45,7 +49,7 @@ def main() -> None:
         if file.parent.name in fit | check and run.get("speed"):
             name = f"{file.parent.name}/{file.stem}"
             runs[name] = run
-            steady = saved_share(run) >= LEAST_SAVED_SHARE and file.stem != "faults"
+            steady = saved_share(run) >= LEAST_SAVED_SHARE and file.stem not in DISTURBED
             if steady and file.parent.name in fit:
                 fitted.append(name)
     for cost in server, server_machine, client:

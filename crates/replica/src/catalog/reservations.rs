@@ -5,7 +5,7 @@
 //!
 //! A refusal is final, so it never rests on an announcement from before the request, or from before a drop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{Address, ClusterMap, Decline, ShardId, Team, Time};
 use embedps_table::{Portion, Table, TableId, TableSpec};
@@ -44,7 +44,14 @@ pub(super) struct Reservations {
     /// The tables' version at the last reservation, and the key of its restore.
     last: Option<(u64, Option<u64>)>,
     /// When each request was first found not to fit.
-    waiting: BTreeMap<(ConnectionId, String), Time>,
+    waiting: BTreeMap<Waiter, Time>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Waiter {
+    Table(ConnectionId, String),
+    /// A command may connect anew for each try.
+    Drain(BTreeSet<Address>),
 }
 
 /// The sizes are of one replica of each shard.
@@ -174,8 +181,27 @@ impl Reservations {
 
     /// Holds a refusal of the request about this name back, until the announcements are newer than the request.
     fn finally(&mut self, case: Case, name: String, verdict: Result<(), String>) -> Verdict {
-        let Case { env, map, connection, .. } = case;
-        let request = (connection, name);
+        self.hold_back(case.env, case.map, Waiter::Table(case.connection, name), verdict)
+    }
+
+    /// Likewise for a drain, since a node may just have handed a replica over.
+    pub(super) fn refuse_drain(
+        &mut self,
+        env: &Env,
+        map: &ClusterMap,
+        nodes: &BTreeSet<Address>,
+        why: String,
+    ) -> Result<String, Decline> {
+        self.hold_back(env, map, Waiter::Drain(nodes.clone()), Err(why.clone())).map(|_| why)
+    }
+
+    fn hold_back(
+        &mut self,
+        env: &Env,
+        map: &ClusterMap,
+        request: Waiter,
+        verdict: Result<(), String>,
+    ) -> Verdict {
         self.waiting.retain(|_, since| env.now - *since < 4 * env.down_after(map.nodes.len()));
         let since = self.waiting.remove(&request).unwrap_or(env.now);
         let is_early = env.now - since < 2 * env.announce_period(map.nodes.len());
@@ -274,5 +300,22 @@ impl Case<'_> {
             }
         }
         used
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Scene;
+
+    #[test]
+    fn a_drain_is_refused_only_on_sizes_from_after_its_request() {
+        let (mut env, mut reservations) = (Scene::new().env, Reservations::default());
+        let (map, nodes) = (env.map.clone().unwrap(), BTreeSet::from(["a:1".into()]));
+        let answers = [(); 3].map(|()| {
+            env.now = env.now + env.announce_period(map.nodes.len());
+            reservations.refuse_drain(&env, &map, &nodes, "no room".into())
+        });
+        assert_eq!(answers, [Err(Decline::Busy), Err(Decline::Busy), Ok("no room".into())]);
     }
 }

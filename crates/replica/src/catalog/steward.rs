@@ -144,7 +144,7 @@ impl Steward {
 
     /// Why the nodes may not be drained, or why that cannot be said now.
     pub(super) fn object_to_drain(
-        &self,
+        &mut self,
         env: &Env,
         map: &ClusterMap,
         nodes: &BTreeSet<Address>,
@@ -163,12 +163,13 @@ impl Steward {
         drained.for_each(|(_, info)| *info = info.with_state(NodeState::Draining));
         let after = self.planner.shortfall(&next, &facts)?;
         (self.planner.shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
-            Ok(format!(
+            let why = format!(
                 "the replicas of {} do not fit on the other nodes, counting the drains and repairs that are \
                  under way. {}",
                 Address::name_all(nodes),
                 after.remedy()
-            ))
+            );
+            self.reservations.refuse_drain(env, map, nodes, why)
         })
     }
 

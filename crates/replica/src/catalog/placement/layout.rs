@@ -369,6 +369,12 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// Whether a place in the group would leave the node's replicas all their room for sessions and writers.
+    pub(super) fn keeps_writers(&self, group: usize, node: usize) -> bool {
+        let node = &self.nodes[node];
+        group == self.catalog() || node.held_bytes(group).is_some() || node.room.keeps_writers()
+    }
+
     /// How busy the node would be if it held shards of this weight in all. It is known only while some node's share is cut.
     pub(super) fn busy_percent_with(&self, node: usize, weight: usize) -> Option<usize> {
         let held = self.nodes[node].held.iter().filter(|(shard, _)| (shard.0 as usize) < self.catalog());

@@ -82,8 +82,10 @@ pub(super) fn shortfall(mut layout: Layout) -> Option<Shortfall> {
     // Where shards lack several replicas, each new node may have to take one of every shard. And rows grow
     // while the operator finds a machine.
     let bytes = left.keys().map(|group| layout.groups[*group].bytes).fold(0, u64::saturating_add);
+    let writer_bytes = layout.nodes[0].room.limit_bytes_per_replica.saturating_mul(left.len() as u64 + 1);
+    let limit_bytes = bytes.saturating_mul(100).div_ceil(ADVISED_PERCENT).max(writer_bytes);
     let shards = left.into_keys().map(|group| ShardId(group as u32)).collect();
-    Some(Shortfall { shards, nodes, limit_bytes: bytes.saturating_mul(100).div_ceil(ADVISED_PERCENT) })
+    Some(Shortfall { shards, nodes, limit_bytes })
 }
 
 /// How full the successor of this replica may become. An operator has asked for a drain, but nobody for a repair.

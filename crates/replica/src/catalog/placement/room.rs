@@ -115,7 +115,7 @@ impl Room {
         self.peak_bytes.saturating_add(bytes).saturating_add(self.next_fixed_bytes()) <= self.part(percent)
     }
 
-    /// Whether one more replica leaves all their room for sessions and writers. A repair does not ask.
+    /// Whether one more replica leaves all their room for sessions and writers.
     pub(super) fn keeps_writers(&self) -> bool {
         self.limit_bytes / (self.replicas as u64 + 1) >= self.limit_bytes_per_replica
     }

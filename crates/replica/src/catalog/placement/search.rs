@@ -58,7 +58,8 @@ impl Search {
         let mut candidates =
             Vec::from_iter(near.filter(may_join).filter(|it| Some(neighbours(it)) <= fewest));
         let is_cramped = |node: &usize| layout.is_cramped(group, *node);
-        if candidates.iter().all(is_cramped) {
+        let crowds_writers = |node: &usize| !layout.keeps_writers(group, *node);
+        if candidates.iter().all(|node| is_cramped(node) || crowds_writers(node)) {
             if self.searches_left == 0 && group % self.turns != self.turn {
                 self.has_put_off = true;
                 return Found::NotYet;
@@ -66,7 +67,7 @@ impl Search {
             self.searches_left = self.searches_left.saturating_sub(1);
             candidates.extend(self.usable.iter().copied().filter(may_join));
         }
-        let flaws = |node: &usize| (neighbours(node), is_cramped(node));
+        let flaws = |node: &usize| (neighbours(node), is_cramped(node), crowds_writers(node));
         let Some(fewest) = candidates.iter().map(flaws).min() else { return Found::Nowhere };
         let best = candidates.into_iter().filter(|it| flaws(it) == fewest && is_free(layout, group, *it));
         let cost = |node: &usize| (layout.needs_copy(group, *node), layout.cost(group, *node));
@@ -75,6 +76,8 @@ impl Search {
 }
 
 /// Whether the node has room for the group, a host to itself, and a zone that the group can afford.
+///
+/// Only a repair may take room from writers. Those that have their names go on, and a lost replica matters more than a new one.
 pub(super) fn may_join(
     layout: &Layout,
     (group, leaving): (usize, Option<usize>),
@@ -86,6 +89,7 @@ pub(super) fn may_join(
         && !layout.targets[group].contains(&node)
         && !layout.groups[group].stalled.contains(&node)
         && (layout.fits(group, node, percent) || (is_repair && layout.is_like_partners(group, node)))
+        && (is_repair || layout.keeps_writers(group, node))
         && layout.neighbours(group, leaving, node) < SAME_HOST
         && leaving.is_none_or(|leaving| !layout.crowds_needlessly(group, leaving, node))
 }

@@ -44,6 +44,7 @@ struct Cluster {
     seeds: BTreeSet<Address>,
     reliefs: BTreeMap<Address, peer::Relief>,
     advice: Advice,
+    contents: embedps_protocol::Contents,
 }
 
 impl Cluster {
@@ -85,6 +86,7 @@ impl Cluster {
             seeds: BTreeSet::new(),
             reliefs: BTreeMap::new(),
             advice: Advice::default(),
+            contents: Default::default(),
         }
     }
 
@@ -102,7 +104,8 @@ impl Cluster {
             usage.is_seed = self.seeds.contains(node);
             usage.relief = self.reliefs.get(node).copied().unwrap_or_default();
         }
-        Facts { up, weights: self.weights.clone(), advice: self.advice.clone(), ..Facts::default() }
+        let (weights, advice, contents) = (self.weights.clone(), self.advice.clone(), self.contents.clone());
+        Facts { up, weights, advice, contents, ..Facts::default() }
     }
 
     fn set_limit(&mut self, node: usize, limit_bytes: u64) {
@@ -480,6 +483,20 @@ fn a_move_that_no_longer_fits_is_called_off_and_counted_as_lacking() {
         (cluster.copies, shortfall.shards.len(), shortfall.nodes, shortfall.limit_bytes),
         (0, 3, 1, 1158)
     );
+}
+
+#[test]
+fn a_drain_leaves_writers_their_room_and_a_repair_goes_on_without_it() {
+    let mut cluster = Cluster::with_limits(&[10_000; 4], 8);
+    cluster.contents.limit_bytes_per_replica = 10_000 / 7;
+    cluster.set(0, NodeState::Draining, true);
+    let shortfall = cluster.planner.shortfall(&cluster.map, &cluster.facts()).unwrap();
+    assert!(shortfall.limit_bytes / shortfall.shards.len() as u64 >= 10_000 / 7, "{shortfall:?}");
+    cluster.settle();
+    assert_eq!(cluster.replicas().iter().max(), Some(&7));
+    cluster.set(0, NodeState::Dead, false);
+    cluster.settle();
+    assert_eq!(cluster.replicas(), [8; 3]);
 }
 
 #[test]

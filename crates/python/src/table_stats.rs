@@ -22,10 +22,17 @@ pub(crate) async fn table_stats(
     let began = Instant::now();
     let (mut left, mut missing) = (timeout, None);
     loop {
-        let table = client.present_table(opened, left).await?;
+        // The catalog and the shards each take a round among their replicas, and the table has seldom been replaced.
+        let known = client.map().tables.present(opened).cloned();
+        let early = async { Some((known.as_ref()?.id, usage(client, admin, known.clone()?, left).await)) };
+        let (table, early) = tokio::join!(client.present_table(opened, left), early);
+        let table = table?;
         let id = table.id;
         let max_rows = table.spec.capacity.map_or(u64::MAX, |it| it.max_rows);
-        let usage = usage(client, admin, table, left).await;
+        let usage = match early {
+            Some((asked, usage @ (Ok(_) | Err(Error::Unavailable(_))))) if asked == id => usage,
+            _ => usage(client, admin, table, timeout.saturating_sub(began.elapsed())).await,
+        };
         left = timeout.saturating_sub(began.elapsed());
         if matches!(usage, Err(Error::TableDropped(_))) && missing.replace(id) != Some(id) {
             // A restore may have replaced it, which only the catalog can tell.

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::checksum::{body_checksum, decode_body, decode_words, encode_body, encode_words};
-use crate::files::{Buffer, File, IN_PLACE_BYTES, Result, Window, ZEROS, whole_blocks};
+use crate::files::{IN_PLACE_BYTES, Result, Window, ZEROS, whole_blocks};
 
 const HEADER_BYTES: u64 = 32;
 /// Level 1 and all before it have one length for the fields and the rows together.
@@ -50,27 +50,24 @@ pub(super) struct Frame {
 }
 
 impl Frame {
-    pub(super) fn write(
-        file: &mut File,
-        buffer: &mut Buffer,
+    /// Also returns the bytes that come before its rows.
+    pub(super) fn encode(
         place: Place,
         is_of_level_1: bool,
         fields: &impl Serialize,
         rows: &[u8],
-    ) -> Result<Self> {
+    ) -> (Self, Vec<u8>) {
         let (fields, checksum) = encode_body(place.seed, fields, rows);
         let (fields_bytes, rows_bytes) = (fields.len() as u64, rows.len() as u64);
         if is_of_level_1 {
             let frame = Self { place, fields_bytes: None, rows_bytes: fields_bytes + rows_bytes, checksum };
             let header = encode_words(place.seed, &[frame.rows_bytes, checksum]);
-            file.write(buffer, place.offset, frame.next().offset, [&header, &fields, rows])?;
-            return Ok(frame);
+            return (frame, [&header[..], &fields].concat());
         }
         let frame = Self { place, fields_bytes: Some(fields_bytes), rows_bytes, checksum };
         let header = encode_words(place.seed, &[fields_bytes, rows_bytes, checksum]);
         let gap = &ZEROS[..(frame.rows_start() - HEADER_BYTES - fields_bytes) as usize];
-        file.write(buffer, place.offset, frame.next().offset, [&header, &fields, gap, rows])?;
-        Ok(frame)
+        (frame, [&header[..], &fields, gap].concat())
     }
 
     /// Follows the headers from an earlier frame's place. `None` if one is damaged or missing.

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use self::frame::{Frame, Place};
 pub(crate) use self::reader::Reader;
 use self::reader::complete_head;
-use crate::files::{Buffer, Disk, File, Result, Window, random};
+use crate::files::{Buffer, Disk, File, Result, Window, ZEROS, random};
 use crate::outbox::Outbox;
 use crate::readers::{Pending, Readers};
 use crate::spare::{self, Spare};
@@ -32,6 +32,11 @@ const FOLDER: &str = "checkpoints";
 const UNSYNCED_BYTES: u64 = 64 << 20;
 /// A node may have more replicas than descriptors, and all of them may begin a checkpoint at once.
 const MAX_OPEN_DRAFTS: usize = 16;
+/// Each table takes a frame, however few its rows. Small ones are written together, since a write costs as much as thousands of
+/// rows do, and among many drafts a sync too. The first of these is for all drafts together.
+const HELD_BYTES: usize = 4 << 20;
+const MAX_HELD_FRAME_BYTES: usize = 32 << 10;
+const MAX_HELD_FRAMES: usize = 256;
 /// Each holds a descriptor.
 const MAX_READS: usize = 8;
 
@@ -40,25 +45,27 @@ type Reading<T> = Pending<Result<Option<(T, Bytes)>>>;
 
 struct Draft {
     end: Place,
+    written_bytes: u64,
     synced_bytes: u64,
+    /// Small frames that have yet to be written, without their padding.
+    held: Vec<Vec<u8>>,
+    held_bytes: usize,
     /// The length of the spare that it overwrites.
     spare_bytes: u64,
     is_of_level_1: bool,
 }
 
 impl Draft {
-    fn add(
-        &mut self,
-        file: &mut File,
-        buffer: &mut Buffer,
-        fields: &impl Serialize,
-        rows: &[u8],
-    ) -> Result<()> {
-        let next = Frame::write(file, buffer, self.end, self.is_of_level_1, fields, rows)?.next();
-        self.end = next;
-        if next.offset - self.synced_bytes >= UNSYNCED_BYTES {
+    /// Writes the frames that are held, and after them these chunks of the last one.
+    fn write(&mut self, file: &mut File, buffer: &mut Buffer, last: [&[u8]; 2]) -> Result<()> {
+        let (held, end) = (std::mem::take(&mut self.held), self.end.offset);
+        let padding = |frame: &[u8]| &ZEROS[..frame.len().wrapping_neg() % ZEROS.len()];
+        let chunks = held.iter().flat_map(|frame| [&frame[..], padding(frame)]);
+        file.write(buffer, self.written_bytes, end, chunks.chain(last))?;
+        (self.written_bytes, self.held_bytes) = (end, 0);
+        if end - self.synced_bytes >= UNSYNCED_BYTES {
             file.sync()?;
-            self.synced_bytes = next.offset;
+            self.synced_bytes = end;
         }
         Ok(())
     }
@@ -135,7 +142,7 @@ impl Checkpoints {
         loop {
             self.close_files(outbox)?;
             self.spare.expire(Instant::now())?;
-            let tails = self.drafts.values().map(|it| it.spare_bytes.saturating_sub(it.end.offset));
+            let tails = self.drafts.values().map(|it| it.spare_bytes.saturating_sub(it.written_bytes));
             self.replaced_bytes.store(self.spare.bytes() + tails.sum::<u64>(), Ordering::Relaxed);
             let patience = if self.reads.is_empty() { spare::PATIENCE } else { Duration::ZERO };
             let (shard, op) = match ops.recv_timeout(patience) {
@@ -226,8 +233,12 @@ impl Checkpoints {
         let path = self.path(shard, "draft");
         let spare_bytes = self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         let is_of_level_1 = !self.disk.is_past_level_1.load(Ordering::Acquire);
-        self.drafts
-            .insert(shard, Draft { is_of_level_1, end: Place::first(shard), synced_bytes: 0, spare_bytes });
+        let (end, (written_bytes, synced_bytes, held, held_bytes)) =
+            (Place::first(shard), Default::default());
+        self.drafts.insert(
+            shard,
+            Draft { end, written_bytes, synced_bytes, held, held_bytes, spare_bytes, is_of_level_1 },
+        );
         // Release 0.3.0 reads the first word and the flag, and passes over any words between.
         let words = head
             .cluster
@@ -240,10 +251,20 @@ impl Checkpoints {
     /// If this fails the draft is gone.
     fn add(&mut self, shard: ShardId, fields: &impl Serialize, rows: &[u8]) -> Result<bool> {
         let Some(mut draft) = self.drafts.remove(&shard) else { return Ok(false) };
-        let mut file = self.take_file(shard)?;
-        draft.add(&mut file, &mut self.buffer, fields, rows)?;
+        let (frame, start) = Frame::encode(draft.end, draft.is_of_level_1, fields, rows);
+        let (bytes, share_bytes) =
+            (start.len() + rows.len(), self.disk.buffer_bytes(HELD_BYTES) / (self.drafts.len() + 1));
+        draft.end = frame.next();
+        let is_small = draft.written_bytes > 0 && bytes <= MAX_HELD_FRAME_BYTES;
+        if is_small && draft.held_bytes + bytes <= share_bytes && draft.held.len() < MAX_HELD_FRAMES {
+            draft.held.push([&start, rows].concat());
+            draft.held_bytes += bytes;
+        } else {
+            let mut file = self.take_file(shard)?;
+            draft.write(&mut file, &mut self.buffer, [&start, rows])?;
+            self.open_files.push_back((shard, file));
+        }
         self.drafts.insert(shard, draft);
-        self.open_files.push_back((shard, file));
         Ok(true)
     }
 
@@ -264,12 +285,14 @@ impl Checkpoints {
     }
 
     fn finish(&mut self, shard: ShardId) -> Result<bool> {
-        let Some(draft) = self.drafts.remove(&shard) else { return Ok(false) };
+        let Some(mut draft) = self.drafts.remove(&shard) else { return Ok(false) };
         let mut file = self.take_file(shard)?;
+        draft.write(&mut file, &mut self.buffer, [&[], &[]])?;
         file.truncate(draft.end.offset)?;
         file.sync()?;
         self.disk.exchange(&self.path(shard, "draft"), &self.path(shard, "checkpoint"))?;
         self.bookmarks.remove(&shard);
+        self.buffer = Buffer::default();
         Ok(true)
     }
 

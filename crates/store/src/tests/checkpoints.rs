@@ -59,6 +59,31 @@ impl Running {
 }
 
 #[test]
+fn the_small_pieces_of_many_drafts_share_writes_and_come_back_whole() {
+    const PIECES: u64 = 300;
+    let (machine, steps) = (Machine::new(), Arc::new(AtomicUsize::new(0)));
+    let ((running, _), counted) = (machine.open(), steps.clone());
+    machine.break_disk(move |_, _| {
+        counted.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    });
+    let shards = || (0..20).map(ShardId);
+    let nth = |shard: ShardId, nth: u64| match nth {
+        100 => Piece { rows: noise(shard.0.into(), 200_000), ..piece(nth, 0) },
+        _ => piece(nth + u64::from(shard.0), 1 + nth % 2 * 2),
+    };
+    shards().for_each(|shard| running.store.checkpoint(shard, CheckpointOp::Begin(head(1))));
+    for (shard, number) in (0..PIECES).flat_map(|number| shards().map(move |shard| (shard, number))) {
+        assert!(running.succeeds(shard, CheckpointOp::Add { ticket: Ticket(0), piece: nth(shard, number) }));
+    }
+    assert!(shards().all(|shard| running.finish(shard)));
+    assert!(steps.load(Ordering::Relaxed) < 20 * PIECES as usize / 10, "{steps:?} steps on the disk");
+    for (shard, number) in shards().step_by(7).flat_map(|shard| (0..PIECES).map(move |it| (shard, it))) {
+        assert_eq!(running.piece(shard, number), Ok(nth(shard, number)));
+    }
+}
+
+#[test]
 fn only_a_finished_draft_replaces_the_checkpoint() {
     let machine = Machine::new();
     let (running, _) = machine.open();

@@ -15,7 +15,7 @@ x-node: &node
   restart: unless-stopped
   # Time to hand over the shards that it leads, and with memory durability to write its rows out.
   stop_grace_period: 15m
-  # The three share one machine. Without a limit each would count on 80% of all its memory.
+  # The three share one machine. Without a limit each would count on most of its memory.
   mem_limit: ${EMBEDPS_NODE_MEMORY:-2g}
   read_only: true
   # A restore or an import downloads its files from S3 into this.

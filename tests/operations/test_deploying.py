@@ -20,7 +20,7 @@ def test_the_supplied_files_give_a_stop_the_time_to_save_its_rows() -> None:
 
 
 def test_the_nodes_of_the_compose_file_share_their_machines_memory() -> None:
-    """A node takes 80% of its container's memory for its own, or of the machine's if that has no limit.
+    """A node takes most of its container's memory for its own, or of the machine's if that has no limit.
     The three share one machine, so each needs a limit."""
     for name, service in yaml.safe_load((ROOT / "deploy/compose.yaml").read_text())["services"].items():
         limits = service.get("deploy", {}).get("resources", {}).get("limits", {})

@@ -110,7 +110,6 @@ def test_a_replica_has_a_cost_of_its_own(start_cluster: StartCluster) -> None:
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("A tiny node can refuse new rows after the largest split that it accepts", always=False)
 def test_the_most_shards_that_a_tiny_node_accepts_leave_room_for_rows(start_cluster: StartCluster) -> None:
     cluster = tiny_node_with_many_shards(start_cluster)
     split(cluster, most_shards(refusal(cluster, 1400)))

@@ -208,7 +208,7 @@ pub(crate) struct Serve {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     pub(crate) threads: Option<u16>,
     /// Memory for the process, such as 32GiB; pushes are refused before it is reached [default: 80% of the
-    /// container's or machine's]
+    /// container's or machine's, rising to 95% of a large container's and 90% of a large machine's]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_MEMORY_LIMIT))]
     pub(crate) memory_limit: Option<u64>,
     /// The most log to keep on disk; less means quicker restarts, but more checkpoints, and pushes that are slowed

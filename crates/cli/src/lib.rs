@@ -33,7 +33,8 @@ use crate::output::{Outcome, tell};
 /// `this` is how to run this same program again: `up`, `bench` and `demo` start their nodes with it.
 pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32 {
     let words: Vec<_> = args.into_iter().collect();
-    let cli = match Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(words.clone())) {
+    let parse = || Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(words.clone()));
+    let cli = match embedps_node::without_huge_pages(parse) {
         Ok(cli) => cli,
         Err(error) => {
             let _ = error.print();

@@ -8,13 +8,19 @@ use crate::traffic::tcp_info;
 /// A connection has stalled if nothing is confirmed for so long, beyond a few round trips.
 const STALL_MS: u32 = 50;
 const STALL_ROUND_TRIPS: u32 = 4;
-/// `SO_MEMINFO`, and in its answer `SK_MEMINFO_RMEM_ALLOC` and `SK_MEMINFO_WMEM_QUEUED`.
+/// `SO_MEMINFO`, and in its answer `SK_MEMINFO_RMEM_ALLOC`, `SK_MEMINFO_RCVBUF` and `SK_MEMINFO_WMEM_QUEUED`.
 const SO_MEMINFO: libc::c_int = 55;
 const RECEIVED: usize = 0;
+const RECEIVE_BOUND: usize = 1;
 const QUEUED: usize = 5;
+/// From Linux 5.14 on, the option that stops a buffer's growth, and its value for the receiving one.
+const SO_BUF_LOCK: libc::c_int = 72;
+const RECEIVE_LOCK: libc::c_int = 2;
+/// Linux's own first size. With less, a window holds no two segments of the largest MTU.
+const MIN_RECEIVE_BYTES: usize = 128 << 10;
 
 /// What a connection has been given and has not delivered. It means nothing once its [`Writer`] is dropped.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct SendQueue(RawFd);
 
 /// In all sockets of the process, with the kernel's own overhead.
@@ -43,6 +49,20 @@ impl SendQueue {
         self.set(libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0 as libc::c_int);
     }
 
+    /// Keeps the bytes that wait to be read from the same socket to about so many. Left alone, the kernel lets them grow to tens of
+    /// megabytes. It does so only while the socket is read, so call this after each read, and whenever the bound falls.
+    ///
+    /// A buffer that is far below the bound is left to the kernel, since one that is set by hand is capped at a few hundred KiB.
+    pub fn limit_unread(self, bytes: usize) {
+        let (bytes, size_bytes) = (bytes.max(MIN_RECEIVE_BYTES), memory_info(self.0)[RECEIVE_BOUND] as usize);
+        let is_near = 2 * size_bytes > bytes;
+        let can_lock = self.set(libc::SOL_SOCKET, SO_BUF_LOCK, if is_near { RECEIVE_LOCK } else { 0 });
+        if size_bytes > bytes || (is_near && !can_lock) {
+            // The kernel doubles it.
+            self.set(libc::SOL_SOCKET, libc::SO_RCVBUF, (bytes / 2) as libc::c_int);
+        }
+    }
+
     /// Has the kernel drop what is left when the connection is closed, instead of trying on.
     pub fn discard_at_close(self) {
         self.set(libc::SOL_SOCKET, libc::SO_LINGER, libc::linger { l_onoff: 1, l_linger: 0 });
@@ -67,28 +87,61 @@ impl SendQueue {
     }
 
     #[allow(unsafe_code)]
-    fn set<T>(self, level: libc::c_int, option: libc::c_int, value: T) {
+    fn set<T>(self, level: libc::c_int, option: libc::c_int, value: T) -> bool {
         let size = size_of::<T>() as libc::socklen_t;
         // SAFETY: the kernel only reads `size` bytes at `value`, which outlives the call.
-        unsafe { libc::setsockopt(self.0, level, option, (&raw const value).cast(), size) };
+        unsafe { libc::setsockopt(self.0, level, option, (&raw const value).cast(), size) == 0 }
     }
 }
 
 /// Asks about every descriptor, which takes a millisecond or two among thousands.
-#[allow(unsafe_code)]
 pub fn socket_memory() -> SocketMemory {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let slots = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse().ok());
     let mut sum = SocketMemory::default();
     for descriptor in 0..slots.unwrap_or(0) {
-        let mut info = [0u32; QUEUED + 1];
-        let mut size = size_of_val(&info) as libc::socklen_t;
-        // SAFETY: the kernel writes at most `size` bytes at `info`, and none if the descriptor is no open socket.
-        unsafe {
-            libc::getsockopt(descriptor, libc::SOL_SOCKET, SO_MEMINFO, info.as_mut_ptr().cast(), &mut size)
-        };
+        let info = memory_info(descriptor);
         sum.send_bytes += u64::from(info[QUEUED]);
         sum.receive_bytes += u64::from(info[RECEIVED]);
     }
     sum
+}
+
+/// Zeros if the descriptor is no open socket.
+#[allow(unsafe_code)]
+fn memory_info(descriptor: RawFd) -> [u32; QUEUED + 1] {
+    let mut info = [0u32; QUEUED + 1];
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes at `info`.
+    unsafe {
+        libc::getsockopt(descriptor, libc::SOL_SOCKET, SO_MEMINFO, info.as_mut_ptr().cast(), &mut size)
+    };
+    info
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn a_socket_that_was_read_quickly_holds_no_more_than_its_bound_once_it_is_not() {
+        const BOUND_BYTES: usize = 512 << 10;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut receiver, _) = listener.accept().unwrap();
+        let (socket, mut message) = (receiver.as_raw_fd(), vec![0; 1 << 20]);
+        let sending = std::thread::spawn(move || while sender.write_all(&[0; 1 << 20]).is_ok() {});
+        for _ in 0..64 {
+            receiver.read_exact(&mut message).unwrap();
+            SendQueue(socket).limit_unread(BOUND_BYTES);
+            assert!(memory_info(socket)[RECEIVE_BOUND] as usize <= BOUND_BYTES);
+        }
+        receiver.peek(&mut message).unwrap();
+        drop(receiver);
+        sending.join().unwrap();
+    }
 }

@@ -24,6 +24,7 @@ use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
 use crate::outlets::Outlet;
 use crate::quota::{Arrival, Guest, Read};
 use crate::rows::Shards;
+use crate::unread::Share;
 use crate::watch::Caller;
 
 /// How often the driver hears that large requests are arriving.
@@ -64,10 +65,11 @@ pub(crate) async fn serve(
     let open = Open { id, outlet, access, guest, caller, inbox, shards, handover: Handover::new(id, inbox) };
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
+    let share = writer.send_queue().map(|socket| inbox.gate.unread.open(id, socket));
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
         biased;
-        result = open.handover.beside(open.read_requests(&mut reader)) => result,
+        result = open.handover.beside(open.read_requests(&mut reader, share)) => result,
         () = open.handover.beside(open.serve_turns(turns)) => Ok(()),
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
         () = open.guest.displaced() => Ok(()),
@@ -76,11 +78,12 @@ pub(crate) async fn serve(
 }
 
 impl Open<'_> {
-    async fn read_requests(&self, reader: &mut Reader) -> Result<(), Error> {
+    async fn read_requests(&self, reader: &mut Reader, mut share: Option<Share<'_>>) -> Result<(), Error> {
         let (mut pace, mut tell_at) = (Allowance::pace(), now());
         loop {
             self.outlet.outbox.drained_until(|| self.outlet.may_ask()).await;
-            self.guest.check_length(reader.announced_bytes().await?)?;
+            let length = reader.announced_bytes().await?;
+            self.guest.check_length(length)?;
             let reading = async {
                 if self.guest.role > Role::Read {
                     return self.read_from_trainer(reader, &mut tell_at).await;
@@ -100,6 +103,7 @@ impl Open<'_> {
                 result = reading => result?,
                 never = keep_pulsing(&self.outlet.outbox) => match never {},
             }
+            share.iter_mut().for_each(|share| share.note_read(length));
         }
     }
 

@@ -40,6 +40,7 @@ mod seeds;
 mod sockets;
 mod stripes;
 mod unfinished;
+mod unread;
 mod view;
 mod watch;
 
@@ -63,8 +64,8 @@ pub use crate::http::serve_metrics;
 use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
-pub use crate::memory::Frugality;
 use crate::memory::Gauge;
+pub use crate::memory::{Frugality, without_huge_pages};
 use crate::outlets::Clients;
 use crate::peers::{Exchange, Peers};
 use crate::rows::Rows;
@@ -113,7 +114,8 @@ pub struct Options {
 
 /// For all nodes of this machine or container.
 pub fn default_memory_limit_bytes() -> u64 {
-    machine::memory_bytes() / 5 * 4
+    let (memory_bytes, is_capped) = machine::memory_bytes();
+    limits::default_memory_bytes(memory_bytes, is_capped)
 }
 
 /// For a node with this memory limit, among so many on its machine.

@@ -65,7 +65,7 @@ impl Budget {
         LineLimits { window_bytes, bound_bytes, key_bytes: self.share(32, 1 << 30) }
     }
 
-    /// What the slack keeps for the kernel's buffers. Unsent bytes beyond this count as the process's own memory.
+    /// What the slack keeps for the kernel's buffers, in each direction. Bytes beyond this count as the process's own memory.
     pub(crate) fn socket_bytes(&self) -> u64 {
         self.slack_bytes / 8
     }
@@ -137,6 +137,13 @@ impl Budget {
     }
 }
 
+/// The limit of a node that has so much memory to itself. Its buffers and sockets are within that limit, so the rest is for page
+/// tables and other programs. Outside a container, which `is_capped`, those include the operating system.
+pub(crate) fn default_memory_bytes(memory_bytes: u64, is_capped: bool) -> u64 {
+    let (divisor, least_bytes) = if is_capped { (20, 256 << 20) } else { (10, 2 << 30) };
+    memory_bytes - (memory_bytes / divisor).max(least_bytes).min(memory_bytes / 5)
+}
+
 /// The log is freed file by file, and keeps a few spare ones. So a small log needs small files.
 pub(crate) fn log_file_bytes(limit_bytes: Option<u64>, disk: Option<Disk>, at_most: u64) -> u64 {
     let on_disk_bytes = disk.filter(|it| it.total_bytes > 0).map(|it| it.total_bytes / 4);
@@ -176,6 +183,14 @@ mod tests {
             let limits = Budget::new(memory_bytes).limits(GIB);
             assert!(limits.piece_bytes as u64 <= limits.overdraft_bytes);
         }
+    }
+
+    #[test]
+    fn a_large_machine_gives_the_node_nine_tenths_and_a_small_one_keeps_a_fifth() {
+        let percent =
+            |gib: u64, is_capped| (default_memory_bytes(gib * GIB, is_capped) * 100).div_ceil(gib * GIB + 1);
+        assert_eq!([1, 8, 16, 256].map(|gib| percent(gib, false)), [80, 80, 88, 90]);
+        assert_eq!([1, 2, 8, 256].map(|gib| percent(gib, true)), [80, 88, 95, 95]);
     }
 
     #[test]

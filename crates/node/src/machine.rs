@@ -23,11 +23,12 @@ pub(crate) fn disk(folder: &Path) -> io::Result<Disk> {
     Ok(Disk { total_bytes, available_bytes: embedps_store::available_bytes(folder)? })
 }
 
-/// The least of the machine's memory and the limits of the control groups that the process is in.
-pub(crate) fn memory_bytes() -> u64 {
+/// The least of the machine's memory and the limits of the control groups that the process is in, and whether it is such a limit.
+pub(crate) fn memory_bytes() -> (u64, bool) {
     let system = rustix::system::sysinfo();
     let machine_bytes = system.totalram * u64::from(system.mem_unit);
-    Cgroups::of_this_process().memory_limit_bytes().map_or(machine_bytes, |limit| limit.min(machine_bytes))
+    let cap_bytes = Cgroups::of_this_process().memory_limit_bytes().filter(|bytes| *bytes < machine_bytes);
+    (cap_bytes.unwrap_or(machine_bytes), cap_bytes.is_some())
 }
 
 /// The cores that the process can count on: those that it may run on, its CPU quota, or what its pod has requested.

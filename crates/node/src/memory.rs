@@ -3,7 +3,7 @@
 //! The node counts its rows and bounds its buffers. But the allocator keeps what was freed, huge pages round
 //! everything up, and each thread and each replica takes a little that nothing counts. Only the kernel knows the sum.
 //! Unsent bytes in sockets come on top, as far as they are more than the slack keeps for them, since a control group is charged for those too.
-//! Unread bytes do not: only reading frees them, and a push that is refused for their sake comes again.
+//! So do [unread](crate::unread) ones, but they never make a node full: only reading frees them, and a declined push comes again.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::limits::Budget;
 use crate::machine::thread_cpu;
+use crate::unread::Unread;
 
 /// With less slack, one burst of freed buffers and half-used huge pages would fill it between two looks.
 const MIN_LAVISH_SLACK_BYTES: u64 = 512 << 20;
@@ -33,6 +34,10 @@ const RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// To give back free memory, the allocator walks all of it. That takes at most this part of the driver's time.
 const PAUSES_PER_PURGE: u32 = 50;
 const MIN_PURGE_PAUSE: Duration = Duration::from_millis(25);
+/// The system's allocator keeps the free pages between its blocks. So a process that uses it
+/// gives them back when it has grown by so much, though it is far from its limit.
+const UNPURGED_BYTES: u64 = 256 << 10;
+const FAR_PURGE_PAUSE: Duration = Duration::from_millis(500);
 /// However small its share is, each of a replica's queues takes something in. Under overload it grows by up to this much.
 const BYTES_OWED_TO_REPLICA: u64 = 16 << 10;
 
@@ -45,6 +50,18 @@ pub enum Frugality {
     Frugal,
     /// It also packs blocks tightly. A process that has begun this never ends it.
     Compact,
+}
+
+/// For what a program does before it knows its limit. A few small blocks of many sizes would otherwise take several huge pages,
+/// which is a tenth of the smallest node.
+pub fn without_huge_pages<T>(work: impl FnOnce() -> T) -> T {
+    let had_them = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false)
+        && rustix::thread::disable_transparent_huge_pages(true).is_ok();
+    let result = work();
+    if had_them {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+    result
 }
 
 pub(crate) struct Gauge {
@@ -61,6 +78,8 @@ pub(crate) struct Gauge {
     frugality: Frugality,
     set_frugal: fn(Frugality),
     purge_due: Time,
+    /// The least that it has held since the last purge.
+    least_bytes: u64,
 }
 
 impl Gauge {
@@ -86,6 +105,7 @@ impl Gauge {
             frugality: if is_small { Frugality::Compact } else { Frugality::Lavish },
             set_frugal,
             purge_due: Time::default(),
+            least_bytes: 0,
         }
     }
 
@@ -110,15 +130,22 @@ impl Gauge {
             _ if is_near => Frugality::Frugal,
             _ => Frugality::Lavish,
         };
+        self.least_bytes = self.least_bytes.min(held_bytes);
+        let has_crept = frugality == Frugality::Compact && held_bytes >= self.least_bytes + UNPURGED_BYTES;
         if std::mem::replace(&mut self.frugality, frugality) != frugality
             || (is_near && now >= self.purge_due)
+            || (has_crept && now >= self.purge_due + FAR_PURGE_PAUSE)
         {
             let began = thread_cpu();
             (self.set_frugal)(frugality);
             self.purge_due = now + MIN_PURGE_PAUSE.max(thread_cpu().saturating_sub(began) * PAUSES_PER_PURGE);
             held_bytes = self.gate.held_bytes()?;
+            self.least_bytes = held_bytes;
         }
-        Some(self.full_bytes.saturating_sub(held_bytes + owed_bytes))
+        let free_bytes = self.full_bytes.saturating_sub(held_bytes + owed_bytes);
+        let unread_bytes =
+            self.gate.socket_memory().receive_bytes.saturating_sub(self.gate.kept_buffer_bytes);
+        Some(free_bytes.saturating_sub(unread_bytes).max(free_bytes.min(self.gate.kept_buffer_bytes)))
     }
 }
 
@@ -137,11 +164,12 @@ pub(crate) struct Gate {
     large_bytes: u64,
     /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
-    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for the former.
+    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for each.
     buffered_bytes: [AtomicU64; 2],
     kept_buffer_bytes: u64,
     /// See [`crate::borrowing`].
     borrowed_bytes: AtomicU64,
+    pub(crate) unread: Unread,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
     lines: [Line; 2],
 }
@@ -193,6 +221,7 @@ impl Gate {
             buffered_bytes: Default::default(),
             kept_buffer_bytes: budget.socket_bytes(),
             borrowed_bytes: AtomicU64::new(0),
+            unread: Unread::new(budget.socket_bytes() as usize),
             lines: Default::default(),
         }
     }

@@ -309,18 +309,30 @@ fn write_all_at(file: &fs::File, mut slices: &mut [IoSlice], mut offset: u64) ->
 
 /// Memory that starts on a block's boundary, as `O_DIRECT` demands. It grows with the largest use.
 #[derive(Default)]
-pub(crate) struct Buffer(Vec<u8>);
+pub(crate) struct Buffer {
+    memory: Vec<u8>,
+    /// The largest use since it was last asked to shrink.
+    used_bytes: usize,
+}
 
 impl Buffer {
+    /// Frees it, with what it holds, if it has lately been far larger than its uses. Otherwise one burst would cost its memory for good.
+    pub(crate) fn shrink(&mut self) {
+        if self.memory.len() > SPARE_BYTES + 2 * std::mem::take(&mut self.used_bytes) {
+            self.memory = Vec::new();
+        }
+    }
+
     pub(crate) fn aligned(&mut self, bytes: usize) -> &mut [u8] {
         let block = BLOCK_BYTES as usize;
-        if self.0.len() < bytes + block {
+        self.used_bytes = self.used_bytes.max(bytes);
+        if self.memory.len() < bytes + block {
             // Zeroing may touch all of it, so a large one has little to spare.
-            self.0 = Vec::new();
-            self.0 = vec![0; bytes.next_power_of_two().min(bytes.next_multiple_of(SPARE_BYTES)) + block];
+            self.memory = Vec::new();
+            self.memory = vec![0; bytes.next_power_of_two().min(bytes.next_multiple_of(SPARE_BYTES)) + block];
         }
-        let start = self.0.as_ptr().addr().wrapping_neg() % block;
-        &mut self.0[start..start + bytes]
+        let start = self.memory.as_ptr().addr().wrapping_neg() % block;
+        &mut self.memory[start..start + bytes]
     }
 }
 
@@ -383,7 +395,7 @@ impl<'a> Window<'a> {
     pub(crate) fn take(&mut self, offset: u64, bytes: u64) -> Result<Option<Bytes>> {
         (*self.buffer, self.held) = (Buffer::default(), 0..0);
         let start = self.read(offset, bytes, 0)?.map(|read| read.as_ptr().addr());
-        let all = Bytes::from(std::mem::take(self.buffer).0);
+        let all = Bytes::from(std::mem::take(self.buffer).memory);
         self.held = 0..0;
         Ok(start.map(|start| start - all.as_ptr().addr()).map(|at| all.slice(at..at + bytes as usize)))
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use embedps_protocol::Time;
 
 pub(super) struct Line<K, T> {
-    /// By stamp and serial number, with the size.
-    items: BTreeMap<(u128, u64), (K, usize, T)>,
+    /// By stamp and serial number, with the size. A tree takes room for eleven even for one, and a node may have thousands of lines.
+    items: BTreeMap<(u128, u64), (K, usize, Box<T>)>,
     /// By serial number.
     arrivals: BTreeMap<u64, Time>,
     /// The place of each asker's last item.
@@ -36,13 +36,13 @@ impl<K: Copy + Ord, T> Line<K, T> {
         let start = self.tails.get(&asker).map_or(self.clock, |(stamp, _)| *stamp);
         let place = (start + bytes as u128, self.serial);
         self.tails.insert(asker, place);
-        self.items.insert(place, (asker, bytes, item));
+        self.items.insert(place, (asker, bytes, Box::new(item)));
         self.arrivals.insert(self.serial, now);
         self.bytes += bytes;
     }
 
     pub(super) fn next(&self) -> Option<&T> {
-        self.items.values().next().map(|(.., item)| item)
+        self.items.values().next().map(|(.., item)| &**item)
     }
 
     pub(super) fn pop(&mut self) -> Option<T> {
@@ -54,7 +54,15 @@ impl<K: Copy + Ord, T> Line<K, T> {
         if self.tails.get(&asker) == Some(&place) {
             self.tails.remove(&asker);
         }
-        Some(item)
+        self.free_if_empty();
+        Some(*item)
+    }
+
+    /// An empty tree keeps its room.
+    fn free_if_empty(&mut self) {
+        if self.items.is_empty() {
+            (self.items, self.arrivals, self.tails) = Default::default();
+        }
     }
 
     /// Serves an asker that has one item, out of its turn.
@@ -70,7 +78,8 @@ impl<K: Copy + Ord, T> Line<K, T> {
         let (_, bytes, item) = self.items.remove(&place)?;
         self.bytes -= bytes;
         self.arrivals.remove(&place.1);
-        Some(item)
+        self.free_if_empty();
+        Some(*item)
     }
 
     /// Lets no item pass those that have had such a `wait`. For askers that have one item each.
@@ -94,11 +103,11 @@ impl<K: Copy + Ord, T> Line<K, T> {
     }
 
     pub(super) fn last_of(&mut self, asker: K) -> Option<&mut T> {
-        self.items.get_mut(self.tails.get(&asker)?).map(|(.., item)| item)
+        self.items.get_mut(self.tails.get(&asker)?).map(|(.., item)| &mut **item)
     }
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.items.values_mut().map(|(.., item)| item)
+        self.items.values_mut().map(|(.., item)| &mut **item)
     }
 
     pub(super) fn bytes(&self) -> usize {

@@ -23,6 +23,8 @@ use crate::outbox::Outbox;
 const BATCH_BYTES: usize = MAX_PACKED_BYTES;
 /// How often an idle log looks for files to give back, and measures the disk's room. Rows may be refused by that measure.
 const IDLE_PERIOD: Duration = Duration::from_millis(100);
+/// How long its buffers keep the size of a burst.
+const SHRINKING_PERIOD: Duration = Duration::from_millis(200);
 /// How often a write is tried on a full disk.
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often a busy log measures the disk's room.
@@ -46,8 +48,12 @@ pub(crate) fn serve(
         measured_at: None,
     };
     let bodies = &mut Buffer::default();
-    let mut patience = IDLE_PERIOD;
+    let (mut patience, mut shrunk_at) = (IDLE_PERIOD, Instant::now());
     loop {
+        if shrunk_at.elapsed() >= SHRINKING_PERIOD {
+            [&mut *bodies, &mut queue.writer.buffer].into_iter().for_each(Buffer::shrink);
+            shrunk_at = Instant::now();
+        }
         queue.measure();
         queue.receive(patience);
         if queue.waiting.is_empty() {

@@ -24,7 +24,7 @@ pub(crate) struct Writer {
     pub(super) shelf: Shelf,
     identity: Identity,
     mark: Mark,
-    buffer: Buffer,
+    pub(super) buffer: Buffer,
     file: File,
     end: Place,
     last: BatchId,

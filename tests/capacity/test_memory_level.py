@@ -1,16 +1,14 @@
-"""A small node's memory grows after its tables are full. `endless_ids.py` shows that over hours."""
+"""A small node's memory stays level once its tables are full. `endless_ids.py` watches that over hours."""
 
 import itertools
 
 import numpy as np
-import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster
 from embedps import Lifetime
 from endless_ids import FAULTS, LIMITS, MAX_ROWS, resident_mib
 
 
-@pytest.mark.open_bug("A small node's memory creeps", always=False)
 def test_memory_stays_level_under_new_ids_and_faults(start_cluster: StartCluster) -> None:
     """The first node is never restarted. Its tables are full before the first fault."""
     cluster, steps, resident = start_cluster(serve_arguments=LIMITS), itertools.count(), []

@@ -95,9 +95,7 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> bool
             node["row_bytes"] / node["memory_limit_bytes"],
             node["counters"]["peak_resident_bytes"],
         )
-        print(
-            f"{node['address']}: {share:.0%} of its room; peak {peak_bytes / cap_bytes:.0%} of the cap"
-        )
+        print(f"{node['address']}: {share:.0%} of its room; peak {peak_bytes / cap_bytes:.0%} of the cap")
     kills = sum(node.process.poll() is not None for node in nodes)
     refusals = sum(node.log.read_text().count("refusing new rows") for node in nodes)
     print(f"{kills} kills, and {refusals} times a node refused new rows")

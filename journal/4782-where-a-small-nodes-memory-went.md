@@ -11,7 +11,7 @@ That took about 2 MiB off, and was kept. But the memory still rose in steps, and
 Over ten faults its live bytes went from 52.7 to 56.9 MiB, and the largest new blocks were the log's two buffers, of 4.2 and 3.7 MB. A node that catches up writes its largest batch so far, and the buffers kept that size for good.
 They are now freed when they have been over twice their largest use for 200 ms. The checkpoints' buffer goes with each finished checkpoint.
 
-CREEP
+In the test's 25 faults, the least of the last five readings was 0.2 to 0.6 MiB above the least of the first five, in three runs. Before, it was 2.3 and 1.6 above in two runs of three, where the test allows 1. No run of an hour was made.
 
 ## The tiny node kept an empty tree for each shard
 
@@ -21,9 +21,9 @@ So the cause was no passing peak, as [4590](4590-one-price-for-a-replica.md) had
 | Owner | Size | Change | Gain |
 |---|---|---|---|
 | Each leader's line of pushes. A `BTreeMap` takes room for eleven items, and keeps it when it is empty again. | 5.4 KB a shard | Items are boxed, and an empty line frees its trees. | The first push adds 2.0 MiB of live blocks, where it added 5.1. |
-| Three huge pages, which the parsing of the command line touched before the node knew that it was small | 6 MiB | Huge pages are off during the parsing. | THP |
+| Three huge pages, which the parsing of the command line touched before the node knew that it was small | 6 MiB | Huge pages are off during the parsing. | An empty node holds 4.6 MiB, where it held 8.2. |
 
-So the price of a replica was right, and is unchanged. TINY
+So the price of a replica was right, and is unchanged. With both changes the push ended at 34 to 39 MiB in six runs, and the test is no longer an expected failure.
 
 Still there: a `Replica` has 6 KB and lies in a half-empty tree, and its peers take another tree of 7 KB. Boxing both would save about 10 KB a replica.
 

@@ -384,3 +384,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4760: The benchmark reports a replica that falls behind](4760-a-replica-that-falls-behind.md)
 - [4761: A thread takes a stripe through all the jobs](4761-stripes-side-by-side.md)
 - [4762: What a part still costs](4762-what-a-part-still-costs.md)
+- [4780: The tail of acknowledgements on disk is the disk's](4780-the-tail-on-disk.md)
+- [4781: A stored row takes 1,300 bytes of a machine, and unread bytes have a bound](4781-the-price-of-a-stored-row.md)
+- [4782: Where a small node's memory went](4782-where-a-small-nodes-memory-went.md)
+- [4783: A rebuild of 4,096 small tables, and `stats` of 300](4783-many-small-tables.md)

@@ -24,7 +24,7 @@ A first fix then ran on 153 virtual machines. In five runs it still marked 167 n
 | The heir must have time to spare at the set's full pace, or be far quicker, or be under 85% busy while the leader's workers wait. | Saturated sets. |
 | A lead returns after 8 s if its heir stays behind and the first node is under 90% busy, or if the load is gone. That time doubles with each relapse, and an hour of quiet forgives one. | A wrong guess costs two elections and no more. |
 | Time in which a backlog shrinks quickly counts for nothing. | Dips and starts. |
-| No set is judged for a minute after hundreds of clients have connected. | The start of a job. |
+| No work is taken from a set for a minute after hundreds of clients have connected. Leads may still return. | The start of a job. |
 | A set with a relieved member takes no shard from another. | One such set came to lead three shards on one node. |
 | A busy set that carries under half the usual loses shards without a backlog. | Forty workers that wait for their pulls had kept a slow set's shards there for 85 s in one run. |
 

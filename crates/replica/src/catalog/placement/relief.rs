@@ -6,9 +6,9 @@
 //! share of the replicas is then cut, in one step, to that part of what the usual node could carry. So equal machines move nothing,
 //! however overloaded. Nor does a node that is catching up by itself.
 //!
-//! Work comes back far later than it went, unless its heir is now behind or the load is gone, and twice as late after each relapse. Nothing is concluded
-//! about a replica set while a member is away, or for a while after its return or the start of a crowd. The node itself keeps its [`Relief`], which thus
-//! outlasts the catalog's leader.
+//! Work comes back far later than it went, unless its heir is now behind or the load is gone, and twice as late after each relapse.
+//! No work is taken from a replica set while a member is away, or for a while after its return or the start of a crowd. The node
+//! itself keeps its [`Relief`], which thus outlasts the catalog's leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -149,9 +149,9 @@ impl Balancer {
         for node in 0..readings.nodes.len() {
             let (address, before) = (readings.nodes[node].address, readings.nodes[node].said.relief);
             let mut case = self.cases.get(address).copied().unwrap_or_default();
-            let mut relief = before;
+            let mut relief =
+                before.with_leads_by_cost(self.judge_leads(&mut readings, node, &mut case, span));
             if readings.is_settled(node) {
-                relief = relief.with_leads_by_cost(self.judge_leads(&mut readings, node, &mut case, span));
                 relief = relief.with_share(judge_share(&readings, node, usual, &mut case.share, span));
             } else {
                 (case.leads.less, case.share.less) = Default::default();
@@ -175,7 +175,8 @@ impl Balancer {
         let is_found_slow = is_spared && !case.leads.less.is_zero();
         let bar = if is_found_slow { BUSY_PERCENT } else { STRAINED_PERCENT };
         let partners = || it.partners.iter().map(|other| &readings.nodes[*other]);
-        let is_strained = it.busy_with(0.0) >= bar && !partners().any(|other| it.misses(other));
+        let is_settled = readings.is_settled(node);
+        let is_strained = is_settled && it.busy_with(0.0) >= bar && !partners().any(|other| it.misses(other));
         let is_worth_it =
             |to: &Handover| !to.needs_election || it.said.clients < CROWD_CLIENTS || it.holds_workers_up();
         let best =
@@ -185,10 +186,9 @@ impl Balancer {
         let patience = if is_urgent { URGENT_LEAD_PATIENCE } else { LEAD_PATIENCE }.max(3 * span);
         let is_worth_a_trial = partners().any(|heir| heir.misses(it))
             || it.record.rows_per_s <= IDLE_SHARE * case.proven_rows_per_s;
-        let could_lead = is_worth_a_trial
-            || it.record.cost() * readings.even_factor < BUSY_PERCENT
+        let could_lead = it.record.cost() * readings.even_factor < BUSY_PERCENT
             || partners().all(|other| it.record.cost() <= other.record.cost() * RETURN_RATIO);
-        let may_return = is_spared && best.is_none() && could_lead;
+        let may_return = is_spared && best.is_none() && (is_worth_a_trial || (is_settled && could_lead));
         case.leads.count(it.record.telling_part_of(span), best.is_some(), may_return);
         case.leads.less = case.leads.less.min(LEAD_PATIENCE + 3 * span);
         match best.filter(|_| case.leads.less >= patience) {

@@ -311,3 +311,12 @@ fn in_a_crowd_only_a_lasting_backlog_costs_a_node_its_lead_and_a_lull_brings_tha
         [1, 1, 1]
     );
 }
+
+#[test]
+fn a_lead_that_is_missed_returns_while_a_crowd_connects() {
+    let (mut bench, partner) = (Bench::new(3, 3), seen(55, 0.02, 150));
+    assert_eq!(bench.replay(10, [100; 3], |_| [seen(100, 2.0, 0), partner, partner])[0], 0);
+    bench.clients = 3000;
+    let behind = seen(100, 9.0, 150);
+    assert_eq!(bench.replay(20, [80; 3], |_| [seen(83, 0.0, 0), behind, behind]), [1, 1, 1]);
+}

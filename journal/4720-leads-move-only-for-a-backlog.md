@@ -30,6 +30,19 @@ A first fix then ran on 153 virtual machines. In five runs it still marked 167 n
 
 Only the first fix has run on real machines. It had the second and fourth parts, the mean busy share, and the third with a bar of 80%.
 
+## Figures
+
+**None of these is a claim of speed.** They are single runs of the checked build, on a machine with four to eight runnable threads for each core. No quiet machine was free. No step failed in any.
+
+| case | before | now |
+|---|---|---|
+| 85% load, speeds that drift, 180 s | 83 and 83%, three elections each | 84%, one election (first fix) |
+| 70% load, one member at half speed | 69% in three quiet runs ([4660](4660-the-overload-targets-measured.md)) | **64 and 66%**, and 32% while the real cores starved all three nodes |
+| one of four sets at half speed, 48 shards | 73 to 76% of the sum in quiet runs, and shards moved after 45 to 50 s | shards moved after 70 s in one run, and not within 100 s in a starved one; the share was not measured |
+
+The slow member got its lead back once in each of the two runs, which cost ten seconds at 19 and 24%. It had reported under 90% while its virtual core was 90 to 100% busy.
+We accept that, since the times between trials double, and real machines lost far more by leads that stayed away. The target of 80% for a slow set is still not shown.
+
 ## What failed, and wrong guesses
 
 - We began with the rule of 4620, that a lead returns as soon as its heir is behind. A member at half speed leaves its heir behind too, so that would pass the lead to and fro.

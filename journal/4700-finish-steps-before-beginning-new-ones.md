@@ -38,6 +38,46 @@ The quicker shards did run ahead of the slowest, as 4620 had guessed, but on the
 - Only a pull's first copy is redirected, and only on arrival. The nodes' memory of redirects is gone.
 - The wait in a line no longer counts as a pull's usual latency. That was why 4520's story failed: after some slow pulls, a worker gave a stopped node more than its whole timeout before the first probe.
 
+## What real machines added
+
+When 3,000 workers started at once on 153 servers, 2,269 first pulls failed at their timeout. The workers' own machines were fully busy for 35 s, with 90 MB unread in their sockets, while the servers were two thirds busy.
+Each client took its own lateness for the servers', and its hedges and probes doubled its packets. Most of the errors that we read named only a few shards. The rig cannot show this, since its workers are quick and have three parts.
+
+So a default timeout now begins anew with each shard's rows, and a crowd's first pull is left alone until a period has passed without any. Only a test of the client's core shows that so far.
+
+## Figures
+
+These are of a release build of b962f22c, with ten rigs side by side on a machine that ran nothing else. **Each is one run,** where the targets ask for three. The old figures are those of 4660.
+No step failed, and all runs kept the promises.
+
+| | before | after |
+|---|--:|--:|
+| saved at 110% | 88 to 89% | 94% |
+| with twelve shards | 74 to 78% | 91% |
+| at 200% | 73 to 74% | 92% |
+| at 1,000% | 74 to 76% | 90% |
+| a dip's backlog is gone after | over 85 s | 50 s |
+| the slowest push after a kill | 1.5 to 2.1 s | 0.5 s |
+| and during a pause | 2.6 to 3.2 s | **1.3 s** |
+| a start, in seconds 23 to 46 | 31 to 48% | **43 and 53%** |
+| and from second 40 to 80 | 32 to 70% | 90 and 95% |
+| 3,000 steps are saved after | 97 s or more | 80 and 83 s |
+
+The checked build on a machine full of compilers gave worse and wider figures. 200% saved 93 and 91%, and 1,000% saved 89, 90 and 91%. Twelve shards saved 87 and 88%, once with four elections.
+A kill cost 0.8 s and a pause 0.9 s. Four starts saved 57, 49, 31 and 15% in seconds 23 to 46. In the last, a leader was voted out during the handshakes, and each later move of that lead cost thousands of offers and questions.
+Two more, on the final code and with the real cores 82% busy, saved 36 and 20%.
+We did not measure the changes one by one. The packets above are the only evidence for each, and keeping abreast has none of its own. The long waits after a failover were probably the pulses: in the one old run that we captured, they fell in the same seconds.
+
+600 workers of 0.4.0 went on against the new nodes at 110%, with no failed step. Thirty workers saved 97 and 100% beside 96 and 97% for the code before, and 79% in one run whose servers lacked real CPU. They were not timed against 0.4.0 again. Of the client's new rules, only the renewed timeout, the latency and the kernel's confirmations apply to them.
+
+## Still open
+
+- **A start misses the rig's bar of 72%.** Handshakes and tables take 12 s, and then all first pulls and sessions go ahead of most pushes. A bound on the pulls' share would have to be so low that it also acts at 110%, and on readers.
+  Each worker still asks three seeds for the map.
+- **One controller for each connection was not built.** `budget.rs`, `backoff.rs`, `crowd.rs`, `pace.rs` and `overdue.rs` remain, and so do rare probes and resends on a live connection. The simulator drops any message, so they cannot go until it models connections.
+- A pull in the line of a paused node still waits for up to 12 s.
+- The catalog's callers and the pulses have no story in the simulator. The first have a test of the client's core, and the pulses have none.
+
 ## Other ways to keep pulls from running ahead
 
 - **A node could hold a client's pull until it has granted that client's offers.** That needs a notice every ten seconds, which is about a tenth of a step's packets.

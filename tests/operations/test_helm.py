@@ -54,7 +54,7 @@ def test_the_manifests_fit_the_schemas(version: str) -> None:
 
 
 def test_no_manifest_removes_a_pod_or_stops_a_second_one() -> None:
-    """An upgrade, a rollback and `kubectl apply` set the manifest's fields, and leave the others alone."""
+    """An upgrade or a rollback of the chart sets the manifest's fields, and leaves the others alone."""
     specs = {found["kind"]: found.get("spec") for found in objects()}
     assert "replicas" not in specs["StatefulSet"]
     assert specs["StatefulSet"]["updateStrategy"] == {"type": "OnDelete"}

@@ -94,11 +94,11 @@ fi
 
 if ((present > NODES)); then
     remember drained-from "$NODES"
-    # A pod that starts late may join meanwhile.
+    # Only the end of a drain shows that the catalog has left them too. A pod that starts late may join meanwhile.
     while :; do
+        members "$NODES" "$present" true | xargs --no-run-if-empty embedps drain
         leaving=$(members "$NODES" "$present" '.state == "active" or .replicas > 0')
         [[ $leaving ]] || break
-        members "$NODES" "$present" true | xargs embedps drain
     done
     echo "shrinking from $present to $NODES pods"
     change /spec/replicas "$NODES"

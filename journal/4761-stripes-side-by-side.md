@@ -44,7 +44,18 @@ In the first column the benchmark of [4762](4762-what-a-part-still-costs.md) ran
 We guessed from the first column that a larger window gains a fifth. Alone it gains nothing, so that was probably the other benchmark. So the last two lines prove little either.
 The driver keeps its own thread in any case, since as a task its heartbeats would wait behind a crowd.
 
-The node now keeps 5.5 of its six cores busy, where 41a38813 kept 4.6. The p99 step wait fell from 21 to 25 ms to 12 or 13, and the p99 acknowledgement from 175 to 189 ms to 12 to 32.
+Those runs suggested 1.3 times the rate, and that was wrong too. These are five pairs in turn, with the round's other changes. Only a lone worker's benchmark ran beside them.
+
+| | 41a38813 | Now |
+|---|---|---|
+| million rows a second | 8.48, 7.76, 7.69, 6.61, 6.17 | 9.05, 8.70, 7.09, 7.62, 7.04 |
+| server ns a row | 589, 617, 639, 697, 749 | 617, 643, 793, 732, 802 |
+| p99 step wait, ms | 22, 20, 17, 23, 21 | 10, 10, 13, 12, 13 |
+| p99 acknowledgement, ms | 123, 128, 133, 146, 155 | 11, 11, 28, 22, 16 |
+
+**The target of 1.5 times is missed.** The median of the pairs' ratios is 1.12, but the two medians are equal, so no gain in rate is shown. The node keeps 5.6 of its six cores busy in place of 4.8,
+and a row costs 5% more. So the idle cores are gone, and what they add is partly spent on waiting for memory or on moving lines between caches. Without hardware counters we cannot tell which.
+The change is kept for the waits: the p99 step wait is 0.57 of what it was, and the p99 acknowledgement an eighth.
 
 ## Three nodes of six cores: the memory is the limit
 

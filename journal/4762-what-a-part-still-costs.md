@@ -56,6 +56,23 @@ No single change shows above that noise. The last three were dropped, since they
 
 **Guessed wrong.** That threads wake each other for each part. At full speed all three nodes together slept only 1.5 to 3.5 times for a step, with the changes or without.
 
+## In turn with 41a38813
+
+Five pairs on twelve cores of a Zen 3, with the round's other changes. The paced job has 2 million rows and a step every 28 ms, which is 1.7 million rows a second.
+
+| | 41a38813 | Now |
+|---|---|---|
+| unpaced: server ns a row | 1,811, 1,682, 1,975, 2,190, 2,452 | 1,850, 1,925, 1,971, 2,317, 2,224 |
+| paced: the same | 2,297, 2,341, 2,421, 2,615, 2,362 | 2,302, 2,240, 2,361, 2,470, 2,362 |
+| paced, with a wake-up for each request, push and answer | | 2,228, 2,273, 2,359, 2,722, 2,393 |
+| the growing table of 4630: median step wait, ms | 4,033, 3,152, 3,745, 4,000, 3,446 | 4,631, 712, 327, 1,672, 507 |
+| its longest | endless in all five | endless, 795, 521, 2,101, 711 |
+
+**The cost is 1.00 of what it was.** The shared wake-ups gain nothing that we can measure, even with cores to spare. They were merged before these runs ended, and `node/handover.rs` could go again.
+
+The growing table waits 0.19 as long at the median, which meets its target of a quarter. But one run was as bad as 41a38813, though no table is divided any more, and another waited 2 s.
+So dividing was not the only cause. All shards also move their rows to larger pages at 4 MiB, on memory that the machine may never have touched. That is a suspect, and was not tested.
+
 ## The standard job in memory
 
 Its nodes have one thread and large parts that go straight to their leaders, so nothing here applies to it. **Its target of 0.85 was not attempted,** and the 7% that were lost since b4c82adb are still not explained.

@@ -388,3 +388,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4781: A stored row takes 1,300 bytes of a machine, and unread bytes have a bound](4781-the-price-of-a-stored-row.md)
 - [4782: Where a small node's memory went](4782-where-a-small-nodes-memory-went.md)
 - [4783: A rebuild of 4,096 small tables, and `stats` of 300](4783-many-small-tables.md)
+- [4763: A lone worker gets more turns (not merged)](4763-turns-for-a-lone-worker.md)

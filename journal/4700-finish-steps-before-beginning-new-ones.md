@@ -89,4 +89,5 @@ We did not measure the changes one by one. The packets above are the only eviden
 - **A leader that was ahead first granted nothing, and named no backlog meanwhile.** Its partners then took it for idle and sent it their pulls, and the roles swapped every few seconds.
   One start had 35,000 redirects and as many notices, cores that were 84 to 95% busy, and 50% saved for a minute. Now only nodes that are all busy keep abreast, and none stops.
 - **A pull was first held until a slow push was saved.** A worker whose own link is the limit would then no longer overlap its pulls and pushes. Only the wait for a grant counts now.
+- **A held pull also waited for later pushes,** so another thread could starve it. A second reading found that.
 - **A pull was first held for at most three quarters of its timeout.** At 200% the line is longer than that, and the pulls came in waves. The hold now lasts while the leader answers a probe every 21 s.

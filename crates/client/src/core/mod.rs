@@ -167,7 +167,7 @@ impl Core {
         let call = self.begin(now);
         let tables = if plan.is_probe { &[] } else { &*plan.tables };
         match self.check(tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
-            Ok(()) if skip == Skip::Nothing && self.pushes.line_ahead(&self.cx, plan).is_some() => {
+            Ok(()) if skip == Skip::Nothing && self.pushes.line_ahead(&self.cx, call, plan).is_some() => {
                 self.pulls.hold(now, call, plan, timeout)
             }
             Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, (now, timeout)),
@@ -418,7 +418,7 @@ impl Core {
         cx.now = now;
         // What the tasks do can end a hold, and a pull that starts can have tasks.
         while let Some(task) = cx.timers.pop_due(now).or_else(|| {
-            self.pulls.release(cx, |cx, plan| self.pushes.line_ahead(cx, plan));
+            self.pulls.release(cx, |cx, call, plan| self.pushes.line_ahead(cx, call, plan));
             cx.timers.pop_due(now)
         }) {
             let next = match task {

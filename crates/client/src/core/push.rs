@@ -199,14 +199,19 @@ impl Pushes {
 
     /// A shard in whose line the gradients for the pull's tables wait, with its leader, if the pull should wait for them.
     /// Nothing waits while any shard is in trouble, so the pull finds that out in time.
-    pub(super) fn line_ahead(&self, cx: &Context, plan: &PullPlan) -> Option<(ShardId, Address)> {
+    pub(super) fn line_ahead(
+        &self,
+        cx: &Context,
+        call: CallId,
+        plan: &PullPlan,
+    ) -> Option<(ShardId, Address)> {
         let may_wait = plan.waits_in_line
             && !plan.is_lookup
             && cx.crowd.is_large(&cx.limits)
             && plan.tables.iter().any(|table| self.lag.has(table.id));
         let mut windows = self.windows.iter();
-        let line =
-            may_wait.then(|| windows.find_map(|(shard, it)| Some((*shard, it.long_line(cx)?.clone()))))?;
+        let line = may_wait
+            .then(|| windows.find_map(|(shard, it)| Some((*shard, it.long_line(cx, call)?.clone()))))?;
         line.filter(|_| !self.windows.values().any(Window::is_troubled))
     }
 

@@ -295,11 +295,12 @@ impl Window {
         }
     }
 
-    /// The node for whose grant a part waits, if that grant or the last has taken beyond the target. A slow transfer does not count,
+    /// The node for whose grant a part of an earlier call waits, if that grant or the last has taken beyond the target. A slow transfer does not count,
     /// since a pull can use the other direction meanwhile.
-    pub(super) fn long_line(&self, cx: &Context) -> Option<&Address> {
+    pub(super) fn long_line(&self, cx: &Context, before: CallId) -> Option<&Address> {
         let wait = if let Offer::Made(_) = self.offer { cx.now - self.waiting_since } else { Duration::ZERO };
-        let is_long = self.in_flight < self.parts.len() && wait.max(self.grant_wait) >= cx.limits.push_target;
+        let is_long = self.parts.get(self.in_flight).is_some_and(|it| it.call < before)
+            && wait.max(self.grant_wait) >= cx.limits.push_target;
         Some(self.flight.as_ref().filter(|_| is_long && self.awaits_turn(cx))?.way.first_stop())
     }
 

@@ -50,10 +50,10 @@ impl Pulls {
     pub(in crate::core) fn release(
         &mut self,
         cx: &mut Context,
-        line_ahead: impl Fn(&Context, &PullPlan) -> Option<(ShardId, Address)>,
+        line_ahead: impl Fn(&Context, CallId, &PullPlan) -> Option<(ShardId, Address)>,
     ) {
         let is_due = |call: &CallId, held: &mut Held| {
-            let next = line_ahead(cx, &held.plan).and_then(|line| held.drive(cx, line));
+            let next = line_ahead(cx, *call, &held.plan).and_then(|line| held.drive(cx, line));
             next.inspect(|at| cx.timers.set(Task::Call(*call), *at)).is_none()
         };
         for (call, Held { plan, since, timeout }) in Vec::from_iter(self.held.extract_if(.., is_due)) {

@@ -331,3 +331,17 @@ fn a_crowds_first_pull_is_neither_hedged_nor_timed_out_while_its_rows_keep_comin
     assert!(story.sent.is_empty() && story.swallowed.is_empty());
     assert!(matches!(story.ended.last(), Some(Output::Pulled(_, Ok(it))) if it.rows.len() == 8));
 }
+
+#[test]
+fn a_pull_that_is_held_does_not_wait_for_later_pushes() {
+    let (mut story, offer) = behind_a_push(3000);
+    story.reply(&offer, Ok(Answer::Granted { credit_bytes: 0 }));
+    let [first] = story.expect();
+    story.push(&[0], Skip::Nothing).unwrap();
+    pull_patiently(&mut story, false);
+    story.reply(&first, Ok(Answer::Saved { claim: claim(9), credit_bytes: 0 }));
+    let [offer] = story.expect();
+    story.push(&[0], Skip::Nothing).unwrap();
+    story.reply(&offer, Ok(Answer::Granted { credit_bytes: 0 }));
+    assert!(matches!(story.expect::<2>()[1].1.op, Op::Pull { .. }));
+}

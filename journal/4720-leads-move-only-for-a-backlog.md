@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-On [real machines](4620-one-overloaded-set-on-real-machines.md), [relief](4540-the-slowest-machine.md) gave one of three saturated nodes two leads, and a backlog then grew for good.
+On [real machines](4620-overload-on-real-machines.md), [relief](4540-the-slowest-machine.md) gave one of three saturated nodes two leads, and a backlog then grew for good.
 The rig had never shown that, since its machines were exactly equal. With `sets.py --drift 0.15`, which lets each speed wander, it did in two runs of two.
 A node was slow for ten seconds and lost its lead. It was then quick again, 75% busy and refusing pulls, while both partners stayed at 100% with 4 s of backlog for a minute.
 

@@ -20,7 +20,7 @@ from embedps.torch._checkpoints import forking
 from embedps.torch._checkpoints.going_back import go_back, read_dense, restore
 from embedps.torch._checkpoints.history import Checkpoint, Entry
 from embedps.torch._checkpoints.job import Folder, Job
-from embedps.torch._checkpoints.offsets import Offsets, Partition
+from embedps.torch._checkpoints.offsets import Offsets, Partition, start_at
 from embedps.torch._checkpoints.positions import Plan, Span
 from embedps.torch._checkpoints.state import DenseState
 from embedps.torch._ranks import Ranks
@@ -97,7 +97,7 @@ class Checkpoints:
         in the middle of a step. The model may have gained or lost tables, and dense layers with them.
         In an empty folder, this saves the model as it starts.
         """
-        job, folder = self._begin(anew=True), self._folder
+        job, folder = self._begin(anew=True, keep=self._keep), self._folder
         record = folder.record
         if record.roll_back is not None:
             plan = Plan(record.entry(record.roll_back.target), None, "a roll-back had not been finished")
@@ -130,13 +130,11 @@ class Checkpoints:
                 "none; connect with writer=. To evaluate a checkpoint, use embedps.torch.load inside "
                 "keep_rows(), or fork()"
             )
-        if (head := record.entry(record.head)) is not None and record.prefix and not record.has_run:
-            present = job.describe(head.tables)
-            if head.cluster == self._client._connection.cluster and all(
-                present.get(name, {}).get("origin") == it["origin"] for name, it in head.tables.items()
-            ):
-                return Plan(head, Span(head.position, head.position))
-        return job.positions.plan(record, job.empty)
+        head = record.entry(record.head)
+        replaced = set() if head is None else job.replaced_since(head)
+        if head is not None and record.prefix and not record.has_run and not replaced:
+            return Plan(head, Span(head.position, head.position))
+        return job.positions.plan(record, replaced, job.empty)
 
     def save(self, step: int, metadata: Any = None, *, wait: bool = True) -> bool:
         """Saves the dense layers and the rows, and then deletes the checkpoints beyond `keep`.
@@ -272,10 +270,11 @@ class Checkpoints:
     def _job(self) -> Job:
         return Job(self._client, self._state, self._tables, self._ranks, self._timeout)
 
-    def _begin(self, anew: bool) -> Job:
+    def _begin(self, anew: bool, keep: int | None = None) -> Job:
+        """Only the job's own `keep` may delete, and not that of an operator who takes it back."""
         self.wait()
         job, folder = self._job(), self._folder
-        if not folder.open(anew, self._keep):
+        if not folder.open(anew, keep):
             folder.write(job.new_record())
         job.refuse_other_job(folder.record)
         return job
@@ -288,9 +287,9 @@ class Checkpoints:
     def _note_start(self, job: Job, entry: Entry | None, span: Span) -> None:
         self.loaded = None if entry is None else self._folder.history.describe(entry)
         self._last = span.start, job.model.steps()
-        self._offsets = Offsets(
-            self._client, self._folder.record.offsets, self._ranks.own, span.end, self._timeout
-        )
+        client, name, timeout = self._client, self._folder.record.offsets, self._timeout
+        replayed = self._ranks.first(lambda: start_at(client, name, span, timeout))
+        self._offsets = Offsets(client, name, self._ranks.own, span.end, replayed, timeout)
 
     def _warn(self, message: str) -> None:
         if message and self._ranks.own == 0:

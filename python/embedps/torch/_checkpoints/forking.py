@@ -13,6 +13,9 @@ from embedps._errors import SnapshotError
 from embedps.torch._checkpoints.history import Entry, Record, new_folder
 from embedps.torch._checkpoints.job import Folder, Job
 
+# After the prefix. Each try makes it anew, so an earlier one can tell that the copies are no longer its own.
+_CLAIM = "fork-under-way"
+
 
 def claim(job: Job, record: Record, prefix: str, other: Folder) -> None:
     """Refuses a folder or names that are in use, except by an earlier try of this fork."""
@@ -20,15 +23,20 @@ def claim(job: Job, record: Record, prefix: str, other: Folder) -> None:
         raise ValueError(f"a fork needs a prefix for its tables, such as 'exp7.', not {prefix!r}")
     own = {*job.names, *job.model.frozen, record.offsets}
     names = [prefix + it for it in own]
+    claim, is_repeat = prefix + _CLAIM, False
     if other.open(anew=True):
         if other.record.entries or other.record.prefix != prefix:
             raise SnapshotError("nothing was forked, since that folder is another job's; name an empty one")
-    elif taken := (job.describe(names).keys() - job.empty(names)) | own.intersection(names):
+        is_repeat = any(it["origin"] == other.record.claim for it in job.describe([claim]).values())
+    if not is_repeat and (taken := (job.describe(names).keys() - job.empty(names)) | own.intersection(names)):
         raise SnapshotError(
             f"nothing was forked, since that would replace {sorted(taken)}; drop those tables, or choose "
             "another prefix"
         )
-    other.write(Record(offsets=prefix + record.offsets, prefix=prefix))
+    if not is_repeat:
+        job.drop(claim)
+    origin = job.ranks.first(lambda: job.client.table(claim, 1, timeout=job.timeout)._native.origin)
+    other.write(Record(offsets=prefix + record.offsets, prefix=prefix, claim=origin))
 
 
 def fork(job: Job, record: Record, source: Folder, entry: Entry, other: Folder) -> None:
@@ -54,6 +62,12 @@ def fork(job: Job, record: Record, source: Folder, entry: Entry, other: Folder) 
 
     ranks.together(copy_dense)
     ranks.together(lambda: client.restore(location, timeout, tables=names, part=part, prefix=prefix))
+    # As in a roll-back, a table that was added since is as it was before its first step.
+    lacking = set(job.names) - entry.tables.keys()
+    for addition in record.additions:
+        if added := sorted(lacking & addition.tables.keys()):
+            rows, lacking = source.store.location(f"{addition.name}/rows"), lacking.difference(added)
+            ranks.together(partial(client.restore, rows, timeout, tables=added, part=part, prefix=prefix))
     ranks.first(clone_frozen)
     copies = [prefix + it for it in names]
     ticket = ranks.first(lambda: _snapshots.cut(connection, entry.metadata[0], copies, timeout, dense))
@@ -68,4 +82,5 @@ def fork(job: Job, record: Record, source: Folder, entry: Entry, other: Folder) 
         cluster=connection.cluster,
         tables=job.describe([prefix + it for it in own]),
     )
-    other.write(replace(other.record.with_head(first, None), writers=first.writers))
+    other.write(replace(other.record.with_head(first, None), writers=first.writers, claim=None))
+    job.drop(prefix + _CLAIM)

@@ -71,7 +71,7 @@ def go_back(job: Job, folder: Folder, entry: Entry) -> None:
                 folder.change(roll_back=None)
         raise
     if not entry.has_offsets:
-        ranks.first(lambda: _drop(job, record.offsets))
+        job.drop(record.offsets)
     job.follow(names)
     job.positions.fence(record.writers if job.positions.writers else [])
     ranks.together(apply)
@@ -144,8 +144,3 @@ def _natives(job: Job, names: set[str]) -> dict[str, _native.Table]:
 def _are_untouched(job: Job, before: dict[str, _native.Table]) -> bool:
     now = job.client.tables(job.timeout)
     return all(name in now and not now[name]._native.replaces(it) for name, it in before.items())
-
-
-def _drop(job: Job, name: str) -> None:
-    if name in job.client.tables(job.timeout):
-        job.client.drop_table(name, job.timeout)

@@ -100,6 +100,8 @@ class Record:
     earlier_writers: list[Writers] = field(default_factory=list)
     # That of a fork's tables.
     prefix: str = ""
+    # While a fork is being made, the origin of the empty table that says whose the prefix is.
+    claim: int | None = None
     has_run: bool = False
     # For a trainer that has checkpoints of its own: by each one's path, the entry that goes with it.
     files: dict[str, str] = field(default_factory=dict)

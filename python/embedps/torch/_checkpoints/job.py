@@ -113,11 +113,23 @@ class Job:
         """Those that exist, as for `Entry.tables`."""
         return self.ranks.first(lambda: {name: _describe(it) for name, it in self._open(names).items()})
 
+    def replaced_since(self, entry: Entry) -> set[str]:
+        """Those of its tables that are gone, or whose names other tables have now."""
+        present = self.describe(entry.tables) if entry.cluster == self.client._connection.cluster else {}
+        return {
+            name for name, it in entry.tables.items() if present.get(name, {}).get("origin") != it["origin"]
+        }
+
     def empty(self, names: Iterable[str]) -> set[str]:
         def find() -> set[str]:
             return {name for name, it in self._open(names).items() if it.stats(self.timeout)["rows"] == 0}
 
         return self.ranks.first(find)
+
+    def drop(self, name: str) -> None:
+        """If it exists."""
+        if self.describe([name]):
+            self.ranks.first(lambda: self.client.drop_table(name, self.timeout))
 
     def start_save(
         self, folder: Folder, record: Record, step: int, position: int, metadata: list[Any]

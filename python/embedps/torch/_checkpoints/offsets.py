@@ -14,9 +14,11 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from embedps import _native
+from embedps._arguments import Rows
 from embedps._client import Client
 from embedps._errors import SnapshotError
 from embedps._table import Table
+from embedps.torch._checkpoints.positions import Span
 
 Partition = TypeVar("Partition")
 
@@ -37,12 +39,44 @@ class _Read(NamedTuple):
     stop: int
 
 
+# By step and rank, the partitions that gave it samples, each as the ID of its first row.
+Replayed = dict[tuple[int, int], set[int]]
+
+
+def start_at(client: Client, name: str, span: Span, timeout: float) -> Replayed:
+    """Deletes what the last job planned and never trained on, which a partition that is late would skip."""
+    if name not in client.tables(timeout):
+        return {}
+    table, cursor, more = client.table(name, timeout=timeout), None, True
+    logs: dict[int, list[_Read]] = {}
+    while more:
+        changes = table.changes(cursor, timeout=timeout)
+        cursor, more = changes.cursor, changes.more
+        for row, read in zip(changes.ids.tolist(), _decode(changes.rows), strict=True):
+            logs.setdefault(row // SLOTS * SLOTS, []).append(read)
+    replayed: Replayed = {}
+    planned: list[int] = []
+    for first, reads in logs.items():
+        log = _log_of(reads)
+        for it in log:
+            if span.start <= it.step < span.end and it.start < it.stop:
+                replayed.setdefault((it.step, it.rank), set()).add(first)
+        # One that has lost its place must go on saying so.
+        if not _is_forgotten(log, span.start):
+            planned += [first + it.serial % SLOTS for it in reads if it.step >= span.end]
+    if planned:
+        table.delete(np.array(planned, np.uint64), timeout=timeout).result()
+    return replayed
+
+
 class Offsets:
     """Those of one rank, from a resume on. The steps below `replay_end` may have reached some shards."""
 
-    def __init__(self, client: Client, name: str, rank: int, replay_end: int, timeout: float) -> None:
+    def __init__(
+        self, client: Client, name: str, rank: int, replay_end: int, replayed: Replayed, timeout: float
+    ) -> None:
         self._client, self._name, self._timeout = client, name, timeout
-        self._rank, self._replay_end = rank, replay_end
+        self._rank, self._replay_end, self._replayed = rank, replay_end, replayed
         self._fresh_at, self._process = time.monotonic() + _STALENESS_S, _native.this_process()
         self._table: Table | None = None
         # By the ID of a partition's first row, and in the order of their steps.
@@ -52,7 +86,7 @@ class Offsets:
         self, step: int, available: Mapping[Partition, range], most: int | None
     ) -> dict[Partition, range]:
         firsts = {it: _first_id(it) for it in available}
-        self._check(available, set(firsts.values()))
+        self._check(step, available, set(firsts.values()))
         if self._table is None:
             self._table = self._client.table(self._name, _DIM, timeout=self._timeout)
         ranges, new = {}, {}
@@ -73,19 +107,24 @@ class Offsets:
             _append(self._logs[first], read)
         return ranges
 
-    def _check(self, available: Mapping[Partition, range], firsts: set[int]) -> None:
+    def _check(self, step: int, available: Mapping[Partition, range], firsts: set[int]) -> None:
         """This object must be the only writer of its partitions' logs."""
         if self._process != _native.this_process():
             raise RuntimeError("call offsets() in the rank's own process, and not in a DataLoader's worker")
         if not firsts.issuperset(self._logs):
             raise ValueError("a partition cannot leave a rank until it resumes; give it an empty range")
+        if missing := self._replayed.get((step, self._rank), set()) - firsts:
+            raise ValueError(
+                f"a crash has left step {step} half pushed, and this rank lacks {len(missing)} of the "
+                "partitions that it had then; give it those again, or call roll_back() instead of resume()"
+            )
         for partition, it in available.items():
             if not isinstance(it, range) or it.step != 1 or not 0 <= it.start <= it.stop < 2**64:
                 raise ValueError(f"partition {partition!r} needs a range of offsets, not {it!r}")
 
     def _recall(self, log: list[_Read], step: int, partition: object) -> range | None:
         """For a replay. A partition that the step did not have gets nothing, since shards may skip it."""
-        if log and log[-1].serial > SLOTS and step <= log[0].step:
+        if _is_forgotten(log, step):
             raise SnapshotError(f"the offsets of {partition!r} go back only to step {log[0].step + 1}")
         if step >= self._replay_end:
             return None
@@ -101,10 +140,23 @@ class Offsets:
     def _load(self, table: Table, first: int) -> list[_Read]:
         time.sleep(max(0.0, self._fresh_at - time.monotonic()))
         rows, found = table.lookup(np.uint64(first) + np.arange(SLOTS, dtype=np.uint64), self._timeout)
-        log: list[_Read] = []
-        for it in sorted(rows[found].astype(_PIECE).view("<u8").tolist()):
-            _append(log, _Read(*it))
-        return log
+        return _log_of(_decode(rows[found]))
+
+
+def _decode(rows: Rows) -> list[_Read]:
+    return [_Read(*it) for it in rows.astype(_PIECE).view("<u8").tolist()]
+
+
+def _log_of(reads: list[_Read]) -> list[_Read]:
+    log: list[_Read] = []
+    for it in sorted(reads):
+        _append(log, it)
+    return log
+
+
+def _is_forgotten(log: list[_Read], step: int) -> bool:
+    """Whether later steps have taken the row that says where this one begins."""
+    return bool(log) and log[-1].serial > SLOTS and step <= log[0].step
 
 
 def _end_before(log: list[_Read], step: int) -> int:
@@ -112,7 +164,7 @@ def _end_before(log: list[_Read], step: int) -> int:
 
 
 def _append(log: list[_Read], new: _Read) -> None:
-    """It replaces what an earlier job had planned from that step on, and never trained on."""
+    """It replaces what was planned from that step on."""
     while log and log[-1].step >= new.step:
         log.pop()
     log.append(new)

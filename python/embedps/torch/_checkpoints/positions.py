@@ -50,8 +50,12 @@ class Positions:
         if self.writers and len(set(self.writers)) != len(names):
             raise ValueError(f"all ranks need writers' names of their own, or none; they have {names}")
 
-    def plan(self, record: Record, find_empty: Callable[[set[str]], set[str]]) -> Plan:
-        """For a job that restarts. It fences the last one's writers."""
+    def plan(self, record: Record, replaced: set[str], find_empty: Callable[[set[str]], set[str]]) -> Plan:
+        """For a job that restarts. It fences the last one's writers.
+
+        Args:
+            replaced: The tables that are not the ones of the last checkpoint.
+        """
         head = record.entry(record.head)
         earlier = record.writers if head or record.has_run else self.writers
         if not earlier:
@@ -63,8 +67,9 @@ class Positions:
         if head is None:
             span = self._join(spans) or Span(0, 0)
             return Plan(None, span if earlier == self.writers else Span(span.end, span.end))
-        least = max(head.position, record.start)
-        if (older := _older(spans, head, least)) and older == head.tables.keys() & known:
+        least, saved = max(head.position, record.start), head.tables.keys() & known
+        # At step 0 no position can show that the rows are gone.
+        if (older := _older(spans, head, max(least, saved <= replaced))) and older == saved:
             if older == find_empty(older):
                 return Plan(head, None, "the cluster lacks the rows")
             return self._after_restore(record, known)
@@ -76,6 +81,12 @@ class Positions:
         line, jobs = record.line(), [*record.earlier_writers, record.writers]
         read = [(it, self._read(it, names)) for it in jobs]
         ends = [max((it.end for own in spans for it in own.values() if it), default=0) for _, spans in read]
+        if max(ends) == 0:
+            raise SnapshotError(
+                f"no writer of the job has a position in {names}, so nothing tells which step those rows are "
+                f"of; call roll_back() to replace them with those of step {line[0].step}, or start in an "
+                "empty folder to keep them"
+            )
         # The job of that time has got furthest. If others had some of its names, they seem to as well.
         found = [it for it, end in zip(read, ends, strict=True) if end == max(ends)]
         writers, spans = next((it for it in found if it[0] == self.writers), found[0])

@@ -1,0 +1,105 @@
+"""`Checkpoints` where the cluster, the folder or the loop is not as the last job left it."""
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S
+
+pytest.importorskip("torch")
+
+from test_torch_lines import crash_at
+from test_torch_resumes import assert_each_once, life, read  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_a_new_cluster_gets_the_rows_that_were_loaded_before_the_first_step(life, start_cluster):
+    with life() as job:
+        job.tables["a"].load(np.full((3, 1), 7))
+        job.train(job.checkpoints.resume(), 3)
+    with life(address=start_cluster(1, shards=2, replicas=1).address) as job:
+        assert job.checkpoints.resume() == 0
+        assert job.tables["a"].pull([1]).item() == 7
+
+
+def test_rows_without_positions_are_not_taken_for_those_of_step_0(life, client, name):
+    with life() as job:
+        job.train(job.checkpoints.resume(), 4, every=2)
+    client.forget_writer(name)
+    with life() as job:
+        with pytest.raises(embedps.SnapshotError, match="nothing tells which step"):
+            job.checkpoints.resume()
+        job.assert_rows(range(4))
+        assert job.checkpoints.roll_back() == 4
+        job.assert_at(4)
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_partition_that_comes_late_gets_what_a_dead_loader_had_planned(life, restarts):
+    ends = {0: 10, 1: 20}
+    with life() as job:
+        read(job, job.checkpoints.resume(), ends)
+        for step in 1, 2:
+            job.checkpoints.offsets(step, {("clicks", p): range(end) for p, end in ends.items()}, most=5)
+    for end in (4, 7)[2 - restarts :]:
+        with life() as job:
+            for step in range(job.checkpoints.resume(), end):
+                read(job, step, ends if step > 3 else {0: 10})
+            if end == 7:
+                assert_each_once(job, ends)
+
+
+def test_a_partition_cannot_miss_a_replay(life):
+    with life() as job:
+        read(job, job.checkpoints.resume(), {0: 3, 1: 3}, keys="a")
+    with life() as job:
+        with pytest.raises(ValueError, match="half pushed"):
+            read(job, job.checkpoints.resume(), {0: 3})
+        read(job, 0, {0: 3, 1: 3})
+        assert_each_once(job, {0: 3, 1: 3})
+
+
+def test_a_loader_that_is_far_ahead_may_die_again_and_again(life):
+    with life() as job:
+        read(job, job.checkpoints.resume(), {0: 5})
+        for _ in range(2):
+            for step in range(job.checkpoints.resume(), 300):
+                job.checkpoints.offsets(step, {("clicks", 0): range(5000)}, most=5)
+        read(job, job.checkpoints.resume(), {0: 10})
+        assert_each_once(job, {0: 10})
+
+
+def test_an_operators_roll_back_deletes_no_checkpoint(life):
+    with life(keep=None) as job:
+        job.train(job.checkpoints.resume(), 3, every=2)
+        job.checkpoints.save(3, wait=False)
+        job.checkpoints._writing.result(PATIENCE_S)
+    with life(writer=None, keep=1) as operator:
+        assert operator.checkpoints.roll_back() == 3
+        assert [it.step for it in operator.checkpoints.list()] == [0, 2, 3]
+
+
+def test_a_fork_that_is_tried_again_replaces_no_other_experiment(life, name, tmp_path):
+    with life() as job:
+        job.train(job.checkpoints.resume(), 2, every=2)
+        with crash_at(2):
+            job.checkpoints.fork("again.", tmp_path / "first", step=2)
+        job.checkpoints.fork("again.", tmp_path / "second")
+        with life(f"again.{name}", prefix="again.", path=tmp_path / "second") as experiment:
+            experiment.train(experiment.checkpoints.resume(), 4)
+            with pytest.raises(embedps.SnapshotError, match="would replace"):
+                job.checkpoints.fork("again.", tmp_path / "first", step=2)
+            experiment.assert_at(4)
+
+
+def test_a_fork_has_a_table_that_was_added_since_the_checkpoint(life, name, tmp_path):
+    with life() as job:
+        job.train(job.checkpoints.resume(), 2, every=2)
+    with life(keys="abc") as job:
+        job.tables["c"].load(np.full((50, 1), 7))
+        job.train(job.checkpoints.resume(), 4)
+        job.checkpoints.fork("added.", tmp_path / "fork", step=2)
+    with life(f"added.{name}", prefix="added.", path=tmp_path / "fork", keys="abc") as job:
+        assert job.checkpoints.resume() == 2
+        assert job.tables["c"].pull([1]).item() == 7

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, Cluster, StartCluster
@@ -107,14 +109,16 @@ def test_it_deletes_nothing_through_a_link(
     assert counts(table) == {1}
 
 
-def test_a_table_that_is_dropped_just_before_the_cut_keeps_its_last_snapshot(
-    s3: S3, remote: str, start_cluster: StartCluster
+# A run lists the folder before its cut, and leaves its mark after it.
+@pytest.mark.parametrize("path", ["", "_series-"], ids=["before", "after"])
+def test_a_table_that_is_dropped_just_before_or_after_the_cut_keeps_its_last_snapshot(
+    s3: S3, remote: str, start_cluster: StartCluster, path: str
 ) -> None:
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
         counters(client)
         with_both = take(cluster, remote, "--keep", "1")
-        s3.hang_at("_series-")
+        s3.hang_at(path)
         with running(cluster, "snapshot", remote, "--keep", "1") as next_one:
             assert s3.hangs.wait(PATIENCE_S)
             client.drop_table("t-1")

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Local, NaiveDateTime, Utc};
 
-use super::retention::marked_by;
+use super::retention::{is_overtaken, marked_by};
 use crate::finished::Finished;
 use crate::folder::{Folder, Listing};
 use crate::job::Job;
@@ -59,11 +59,13 @@ pub(crate) async fn open_chosen(
 ) -> Result<Finished> {
     let (folder, location) = (Folder::open(job.location, job.patience)?, job.location);
     let Listing { files, subfolders } = folder.listing().await?;
-    let timed = Vec::from_iter(subfolders.iter().rev().filter_map(|name| Some((name, time_of(name)?))));
+    let mut timed = Vec::from_iter(subfolders.iter().rev().filter_map(|name| Some((name, time_of(name)?))));
     if timed.is_empty() || files.keys().any(|name| is_manifest(name)) {
         ensure!(at.is_none(), "{location} holds no series of snapshots to choose from by their time");
         return Finished::listed(folder, &files).await?.chained().await;
     }
+    let oldest = timed[timed.len() - 1].0;
+    timed.sort_by_cached_key(|(name, _)| at.is_none() && is_overtaken(&files, name));
     let marks =
         BTreeMap::from_iter(files.keys().filter_map(|it| marked_by(it)).map(|(series, name)| (name, series)));
     let (mut seen, mut newest) = (BTreeSet::new(), Vec::<Finished>::new());
@@ -91,9 +93,8 @@ pub(crate) async fn open_chosen(
     let Some(chosen) = newest.next() else {
         let time = at.map(|at| format!(" from {} or before", humantime::format_rfc3339_millis(at)));
         bail!(
-            "there is no finished snapshot{} in {location}; its oldest folder is {}",
-            time.unwrap_or_default(),
-            timed[timed.len() - 1].0
+            "there is no finished snapshot{} in {location}; its oldest folder is {oldest}",
+            time.unwrap_or_default()
         );
     };
     let is_own = chosen.is_of(job.client.map().cluster);

@@ -150,6 +150,7 @@ impl<'a> Series<'a> {
 
     async fn lead(&self, names: Option<&[String]>, notes: &Notes, parent: Option<Parent>) -> Result<Taken> {
         let Self { job, marks, .. } = self;
+        let earlier = marks.list().await?;
         let ticket = cut(job, names, notes.clone()).await?;
         let (name, time) = new_name();
         let shards: Vec<Progress> =
@@ -181,8 +182,12 @@ impl<'a> Series<'a> {
         };
         let (location, said) =
             (&written.folder.location, describe(&written.folder.location, job.part, &written.parts));
-        let pruned = marks.prune(&name, written.table_names(), self.schedule.keep).await;
-        let pruned = pruned.with_context(|| format!("{location} is written, but older snapshots are left"));
+        let pruning = async {
+            marks.note_overtaken(&earlier, &name).await?;
+            marks.prune(&name, written.table_names(), self.schedule.keep).await
+        };
+        let pruned =
+            pruning.await.with_context(|| format!("{location} is written, but older snapshots are left"));
         Ok(Taken { time, bytes: written.bytes(), said: pruned.map(|more| said + &more) })
     }
 

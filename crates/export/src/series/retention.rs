@@ -7,6 +7,8 @@
 //!
 //! An incremental snapshot also leaves a *need* there, which names its parent and lasts as long as it does. So a parent stays
 //! whether its child is unfinished, unreadable just now, or has lost its mark to be kept for good.
+//!
+//! If the clock is set back, a snapshot can have a later name than one that was taken after it. That one then notes it as *overtaken*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +25,8 @@ const NEED_PREFIX: &str = "_chain-";
 const NEED_INFIX: &str = "-needs-";
 const NEED_TEXT: &str =
     "While this file is here, `embedps snapshot --keep` leaves the second snapshot that it is named for.\n";
+const OVERTAKEN_PREFIX: &str = "_overtaken-";
+const OVERTAKEN_TEXT: &str = "The clock has been set back, so a snapshot with an earlier name is newer than the one that this file is named for.\n";
 
 /// Those of one series.
 pub(super) struct Marks {
@@ -34,6 +38,15 @@ pub(super) struct Marks {
 /// The series and the snapshot that a file marks.
 pub(super) fn marked_by(file: &str) -> Option<(&str, &str)> {
     file.strip_prefix(MARK_PREFIX)?.split_once('-').filter(|(_, name)| time_of(name).is_some())
+}
+
+/// Whether these files of a series' folder say that a snapshot with an earlier name was taken after this one.
+pub(super) fn is_overtaken(files: &BTreeMap<String, u64>, name: &str) -> bool {
+    files.contains_key(&overtaken(name))
+}
+
+fn overtaken(name: &str) -> String {
+    format!("{OVERTAKEN_PREFIX}{name}")
 }
 
 impl Marks {
@@ -50,13 +63,26 @@ impl Marks {
         self.folder.create(&self.need(child, parent), NEED_TEXT.into()).await.map(drop)
     }
 
+    /// `earlier` were there before the cut of the `newest`, which is complete.
+    pub(super) async fn note_overtaken(&self, earlier: &[String], newest: &str) -> Result<()> {
+        for name in earlier.iter().filter(|name| name.as_str() > newest) {
+            if !self.folder.has(&overtaken(name)).await? {
+                self.folder.create(&overtaken(name), OVERTAKEN_TEXT.into()).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn has(&self, name: &str) -> Result<bool> {
         self.folder.has(&self.mark(name)).await
     }
 
-    /// The names of its snapshots, the newest first.
+    /// The names of its snapshots, the newest first. Those that were overtaken come last.
     pub(super) async fn list(&self) -> Result<Vec<String>> {
-        Ok(self.marked(&self.folder.list().await?).map(String::from).collect())
+        let files = self.folder.list().await?;
+        let mut names = Vec::from_iter(self.marked(&files).map(String::from));
+        names.sort_by_cached_key(|name| is_overtaken(&files, name));
+        Ok(names)
     }
 
     /// An unfinished snapshot has none.
@@ -72,6 +98,7 @@ impl Marks {
     /// The mark goes last, so that the next run ends the work. That run also deletes its need.
     pub(super) async fn delete(&self, name: &str) -> Result<()> {
         delete_snapshot(&self.folder.subfolder(name)?).await?;
+        self.folder.delete(&overtaken(name)).await?;
         self.folder.delete(&self.mark(name)).await
     }
 

@@ -103,3 +103,21 @@ def test_a_fork_has_a_table_that_was_added_since_the_checkpoint(life, name, tmp_
     with life(f"added.{name}", prefix="added.", path=tmp_path / "fork", keys="abc") as job:
         assert job.checkpoints.resume() == 2
         assert job.tables["c"].pull([1]).item() == 7
+
+
+def test_offsets_that_a_shard_has_lost_take_the_job_back(start_cluster, life, tmp_path):
+    cluster, ends = start_cluster(2, replicas=1), dict.fromkeys(range(20), 30)
+    with life(address=cluster.address, path=tmp_path / "job") as job:
+        for step in range(job.checkpoints.resume(), 5):
+            read(job, step, ends)
+            if step == 1:
+                job.client.snapshot(tmp_path / "backup").result()
+    lost = next(it for it in cluster.nodes if it is not cluster.catalog_leader())
+    lost.kill()
+    lost.wipe()
+    lost.start()
+    cluster.run("recover", "--yes", "--from", str(tmp_path / "backup"))
+    with life(address=cluster.address, path=tmp_path / "job") as job:
+        for step in range(job.checkpoints.resume(), 9):
+            read(job, step, ends)
+        assert_each_once(job, ends)

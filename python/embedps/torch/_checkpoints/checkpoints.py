@@ -20,7 +20,7 @@ from embedps.torch._checkpoints import forking
 from embedps.torch._checkpoints.going_back import go_back, read_dense, restore
 from embedps.torch._checkpoints.history import Checkpoint, Entry
 from embedps.torch._checkpoints.job import Folder, Job
-from embedps.torch._checkpoints.offsets import Offsets, Partition, start_at
+from embedps.torch._checkpoints.offsets import Offsets, Partition, has_gaps, start_at
 from embedps.torch._checkpoints.positions import Plan, Span
 from embedps.torch._checkpoints.state import DenseState
 from embedps.torch._ranks import Ranks
@@ -134,7 +134,14 @@ class Checkpoints:
         replaced = set() if head is None else job.replaced_since(head)
         if head is not None and record.prefix and not record.has_run and not replaced:
             return Plan(head, Span(head.position, head.position))
-        return job.positions.plan(record, replaced, job.empty)
+        plan = job.positions.plan(record, replaced, job.empty)
+        if plan.entry is not None and plan.span is not None and plan.span.start < plan.span.end:
+            # Partitions may have come and gone between two jobs.
+            since = plan.span.start - (plan.span.start != record.start)
+            ends = job.positions.ends()
+            if self._ranks.first(lambda: has_gaps(self._client, record.offsets, since, ends, self._timeout)):
+                return Plan(plan.entry, None, "the offsets of half pushed batches have been lost")
+        return plan
 
     def save(self, step: int, metadata: Any = None, *, wait: bool = True) -> bool:
         """Saves the dense layers and the rows, and then deletes the checkpoints beyond `keep`.

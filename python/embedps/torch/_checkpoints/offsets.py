@@ -45,18 +45,9 @@ Replayed = dict[tuple[int, int], set[int]]
 
 def start_at(client: Client, name: str, span: Span, timeout: float) -> Replayed:
     """Deletes what the last job planned and never trained on, which a partition that is late would skip."""
-    if name not in client.tables(timeout):
-        return {}
-    table, cursor, more = client.table(name, timeout=timeout), None, True
-    logs: dict[int, list[_Read]] = {}
-    while more:
-        changes = table.changes(cursor, timeout=timeout)
-        cursor, more = changes.cursor, changes.more
-        for row, read in zip(changes.ids.tolist(), _decode(changes.rows), strict=True):
-            logs.setdefault(row // SLOTS * SLOTS, []).append(read)
     replayed: Replayed = {}
     planned: list[int] = []
-    for first, reads in logs.items():
+    for first, reads in _read_all(client, name, timeout).items():
         log = _log_of(reads)
         for it in log:
             if span.start <= it.step < span.end and it.start < it.stop:
@@ -65,8 +56,37 @@ def start_at(client: Client, name: str, span: Span, timeout: float) -> Replayed:
         if not _is_forgotten(log, span.start):
             planned += [first + it.serial % SLOTS for it in reads if it.step >= span.end]
     if planned:
-        table.delete(np.array(planned, np.uint64), timeout=timeout).result()
+        client.table(name, timeout=timeout).delete(np.array(planned, np.uint64), timeout=timeout).result()
     return replayed
+
+
+def has_gaps(client: Client, name: str, since: int, ends: list[int], timeout: float) -> bool:
+    """Whether it lacks ranges of steps that some shards have had, as after `recover` from a backup.
+
+    Args:
+        since: A step of the last job, whose ranges all shards have saved.
+        ends: By rank, one more than the last step that it has pushed.
+    """
+    for reads in _read_all(client, name, timeout).values():
+        log = [it for it in _log_of(reads) if it.rank < len(ends) and since <= it.step < ends[it.rank]]
+        if log and (
+            log[-1].step < ends[log[-1].rank] - 1
+            or not {it.serial for it in reads}.issuperset(range(log[0].serial, log[-1].serial))
+        ):
+            return True
+    return False
+
+
+def _read_all(client: Client, name: str, timeout: float) -> dict[int, list[_Read]]:
+    """By the ID of a partition's first row, and in no order."""
+    table, cursor = client.tables(timeout).get(name), None
+    logs: dict[int, list[_Read]] = {}
+    while table is not None:
+        changes = table.changes(cursor, timeout=timeout)
+        for row, read in zip(changes.ids.tolist(), _decode(changes.rows), strict=True):
+            logs.setdefault(row // SLOTS * SLOTS, []).append(read)
+        table, cursor = table if changes.more else None, changes.cursor
+    return logs
 
 
 class Offsets:

@@ -182,7 +182,7 @@ class Positions:
         ranks.together(lambda: self._client.flush(self._timeout))
         if not self.writers:
             return step
-        end = max(ranks.gather(ranks.together(lambda: max(self._own_ends().values()))))
+        end = max(self.ends())
         reached = max(ranks.gather(max(self._batches.reached(it.name) for it in self._tables)))
         if end > reached:
             return None
@@ -190,6 +190,10 @@ class Positions:
         position = reached if step is None else max(end, min(step, reached))
         ranks.together(lambda: self._level(position))
         return position
+
+    def ends(self) -> list[int]:
+        """By rank, one more than the last of its batches that any shard has."""
+        return self._ranks.gather(self._ranks.together(lambda: max(self._own_ends().values())))
 
     def _own_ends(self) -> dict[str, int]:
         return self._ends(self.writers[self._ranks.own], self._tables)

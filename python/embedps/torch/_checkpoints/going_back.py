@@ -4,7 +4,6 @@ Whatever can be refused is checked first. Then the history notes the roll-back, 
 job is ready to train. A resume that finds it does the roll-back again.
 """
 
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -45,7 +44,7 @@ def _keep_addition(job: Job, folder: Folder, tables: list[str], keys: list[str])
         rows = folder.store.location(f"{name}/rows")
         ranks.together(lambda: job.client.flush(job.timeout))
         ranks.first(lambda: job.client.snapshot(rows, tables=tables, timeout=job.timeout).result())
-    addition = Addition(name, ranks.first(time.time), job.describe(tables), all_keys)
+    addition = Addition(name, [it.name for it in folder.record.entries], job.describe(tables), all_keys)
     folder.change(additions=[*folder.record.additions, addition])
 
 

@@ -65,7 +65,8 @@ class Addition:
     """Tables and dense parameters that a job has gained, as they were before it trained them."""
 
     name: str
-    time: float
+    # The checkpoints that there were then. It is kept for as long as any of them.
+    earlier: list[str]
     # As in an `Entry`.
     tables: dict[str, dict[str, Any]]
     keys: list[str]
@@ -155,7 +156,7 @@ class Record:
             return name
 
         entries = [replace(it, parent=nearest(it.parent)) for it in self.entries if it.name in names]
-        additions = [it for it in self.additions if any(each.time <= it.time for each in entries)]
+        additions = [it for it in self.additions if not names.isdisjoint(it.earlier)]
         return replace(self, entries=entries, head=nearest(self.head), additions=additions)
 
 

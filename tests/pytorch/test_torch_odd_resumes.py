@@ -121,3 +121,17 @@ def test_offsets_that_a_shard_has_lost_take_the_job_back(start_cluster, life, tm
         for step in range(job.checkpoints.resume(), 9):
             read(job, step, ends)
         assert_each_once(job, ends)
+
+
+def test_a_forks_checkpoints_hold_no_table_of_production(life, name, tmp_path):
+    with life() as job:
+        job.train(job.checkpoints.resume(), 2)
+        job.checkpoints.fork("own.", tmp_path / "fork")
+        tables = [f"own.{name}a", f"own.{name}b", f"{name}a"]
+        with life(f"own.{name}", prefix="own.", path=tmp_path / "fork", tables=tables) as experiment:
+            with pytest.raises(embedps.SnapshotError, match="of a fork"):
+                experiment.checkpoints.resume()
+            job.train(2, 4)
+            with pytest.raises(embedps.SnapshotError, match="of a fork"):
+                experiment.checkpoints.roll_back()
+        job.assert_rows(range(4))

@@ -153,10 +153,10 @@ class Job:
 
     def refuse_other_job(self, record: Record) -> None:
         """Before anything is fenced or written."""
-        if others := [it for it in self.model.trained if not it.startswith(record.prefix)]:
+        if others := [it for it in self.names if not it.startswith(record.prefix)]:
             raise SnapshotError(
                 f"this folder is of a fork, whose tables begin with {record.prefix!r}, but the model trains "
-                f"{sorted(others)}; build it on the fork's tables"
+                f"or saves {others}; build it on the fork's tables"
             )
         if record.prefix and not record.entries:
             raise SnapshotError("the fork into this folder has not been finished; call fork() again")

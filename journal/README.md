@@ -391,3 +391,4 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4763: A lone worker gets more turns (not merged)](4763-turns-for-a-lone-worker.md)
 - [4880: Trying to break incremental snapshots and `Checkpoints`](4880-breaking-backups-and-checkpoints.md)
 - [4890: A second reading of the round's changes](4890-a-second-reading-of-the-round.md)
+- [4895: The promises after the changes for crowds, stripes and upgrades](4895-promises-after-the-last-changes.md)

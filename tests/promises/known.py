@@ -9,6 +9,7 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
+    ("An overloaded shard queues pushes for seconds", [17], ["crowd-overloaded"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 
@@ -92,4 +93,8 @@ PROMISES = {
     77: "a large cluster gives up only its dead nodes",
     78: "drain --reboot",
     79: "a crowd of workers",
+    80: "a name is opened as it is now",
+    81: "default timeouts under overload",
+    82: "a forgotten name starts anew",
+    83: "recover refuses beside old nodes",
 }

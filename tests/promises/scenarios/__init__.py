@@ -29,6 +29,7 @@ from . import (  # noqa: F401
     refusals,
     security,
     splits,
+    starts,
     teams,
     tickets,
     transfers,

@@ -314,3 +314,24 @@ def sessions(run):
         each(sleepers, "resume")
         run.must_serve("the workers woke up")
     run.finish()
+
+
+@scenario("big-lone", {"durability": "disk", "shards": 1})
+@scenario("big-lone-memory", {"durability": "memory", "shards": 2})
+def big_lone(run, **options):
+    """One worker alone pushes to big tables as fast as it can, on nodes with four threads. Replicas and
+    single threads are slowed, and nodes fail."""
+    size = {"universe": 120_000, "timeout": 30}
+    cluster = run.begin(columns=1, dim=64, trainers=0, readers=False, threads=4, **options)
+    run.worker(large=10_000, every=3, pause=0.01, **size)
+    run.worker(role="scan", large=15_000, pause=0.4, **size)
+    for node in cluster.nodes:
+        run.reader_at(node)
+    for _ in rounds(35):
+        stutter(run, run.rng.choice(cluster.nodes), 2)
+        run.rng.choice(cluster.nodes).stall_a_thread(run.rng.uniform(0.1, 1))
+        harm(run, [node := run.rng.choice(cluster.nodes)], ["pause", "cut", "kill", "wipe"], seconds=(0.3, 2))
+        run.must_serve(f"{node} returned")
+        if not run.must_heal(f"{node} returned", promises=[15]):
+            break
+    run.finish()

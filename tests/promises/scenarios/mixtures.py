@@ -116,7 +116,7 @@ def mixed_lost_zone(run: Run) -> None:
 
 
 @contextlib.contextmanager
-def losing_shards(run: Run, splits: bool = True) -> Iterator[list[list[Node]]]:
+def losing_shards(run: Run, splits: bool = True, before_load=None) -> Iterator[list[list[Node]]]:
     """Takes a snapshot, and yields the zones. Then splits, destroys a replica set, and loads its shards."""
     path = run.folder / "disks" / "backup"
     run.defaults = {"spread": 80}
@@ -140,6 +140,8 @@ def losing_shards(run: Run, splits: bool = True) -> Iterator[list[list[Node]]]:
         with run.without_majority(lost):
             each(doomed, "start")
             run.sleep(3)
+            if before_load:
+                before_load(path)
         load(run, path)
         recover_until_healthy(run, patience=20)
         run.record.note("may_lose", began=since, shards=lost)

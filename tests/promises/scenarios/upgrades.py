@@ -14,6 +14,7 @@ from workers import STATEFUL
 
 from .common import each, harm, rounds, scenario
 from .mixtures import LOSES, MIXED, cloning, everything, harm_zone, losing_shards, split
+from .plans import Recover
 
 # Its eps drowns the sums of squares. So this Adagrad adds as SGD does, and the oracle can judge it.
 NARROW = {"optimizer": embedps.Adagrad(lr=2.0**80, eps=2.0**80, decay=0.99), "state": "bfloat16"}
@@ -159,12 +160,34 @@ def upgrade_recover(run: Run) -> None:
         finalize(run)
 
 
-@scenario(**upgrading(**LOSES))
-def upgrade_recover_midway(run: Run) -> None:
-    """As `upgrade-recover`, while some zones run each release. Either release's commands are used."""
-    with losing_shards(run, splits=False) as zones:
+@scenario("upgrade-recover-midway", {"is_new": True}, **upgrading(**LOSES))
+@scenario("upgrade-recover-old", {"is_new": False}, **upgrading(**LOSES))
+def upgrade_recover_midway(run: Run, is_new: bool) -> None:
+    """As `upgrade-recover`, while some zones run each release, and with either release's commands. The new
+    one must refuse, and succeed once the nodes that it names run the new program."""
+
+    def obey(path) -> None:
+        cluster = run.cluster
+        old = [node for node in cluster.nodes if node.release is EARLIER]
+        (command := Recover(run, "--from", str(path))).end(SERVE_S)
+        named = [node for node in cluster.nodes if node.address in command.said]
+        is_refused = command.process.returncode == 1 and "nothing was changed" in command.said
+        run.fact(
+            [83],
+            is_refused and named and set(named) <= set(old),
+            f"beside the old nodes {old}, recover says: {command.said[-400:]}",
+        )
+        for node in named:
+            terminate([node])
+            node.release = CURRENT
+            node.start()
+            run.sleep(1)
+        cluster.wait(lambda status: status["catalog"]["leader"], SERVE_S)
+        run.sleep(3)
+
+    with losing_shards(run, splits=False, before_load=obey if is_new else None) as zones:
         roll(run, run.rng.sample(zones, run.rng.choice([1, 2])), CURRENT)
-        run.cluster.release = run.rng.choice([CURRENT, EARLIER])
+        run.cluster.release = CURRENT if is_new else EARLIER
 
 
 @scenario("upgrade-timed", {"nodes": 4}, **upgrading())

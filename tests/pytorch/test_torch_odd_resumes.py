@@ -1,5 +1,7 @@
 """`Checkpoints` where the cluster, the folder or the loop is not as the last job left it."""
 
+from itertools import count, islice
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from cluster import PATIENCE_S
 
 pytest.importorskip("torch")
 
+from embedps.torch._checkpoints.offsets import _first_id
 from test_torch_lines import crash_at
 from test_torch_resumes import assert_each_once, life, read  # noqa: F401
 
@@ -105,14 +108,36 @@ def test_a_fork_has_a_table_that_was_added_since_the_checkpoint(life, name, tmp_
         assert job.tables["c"].pull([1]).item() == 7
 
 
-def test_offsets_that_a_shard_has_lost_take_the_job_back(start_cluster, life, tmp_path):
-    cluster, ends = start_cluster(2, replicas=1), dict.fromkeys(range(20), 30)
-    with life(address=cluster.address, path=tmp_path / "job") as job:
-        for step in range(job.checkpoints.resume(), 5):
-            read(job, step, ends)
-            if step == 1:
-                job.client.snapshot(tmp_path / "backup").result()
+@pytest.mark.parametrize(
+    ("backup", "restart", "partitions"),
+    [
+        (2, 1, 20),
+        (2, 2, 1),
+        pytest.param(0, 0, 1, marks=pytest.mark.open_bug("`offsets` can miss samples after `recover`")),
+    ],
+)
+def test_offsets_that_a_shard_has_lost_take_the_job_back(
+    start_cluster, life, tmp_path, backup, restart, partitions
+):
+    cluster = start_cluster(2, replicas=1)
     lost = next(it for it in cluster.nodes if it is not cluster.catalog_leader())
+    shards = [it["id"] for it in cluster.status()["shards"] if lost.address in it["replicas"]]
+    with life(address=cluster.address, path=tmp_path / "job") as job:
+        job.checkpoints.resume()
+        job.checkpoints.offsets(0, {})
+
+        def is_lost(partition):
+            """A lone one has the ranges of all steps since the backup there."""
+            rows = np.uint64(_first_id(("clicks", partition))) + np.arange(backup + 1, 4, dtype=np.uint64)
+            return partitions > 1 or np.isin(job.tables["a"].shard_of(rows), shards).all()
+
+        ends = dict.fromkeys(islice(filter(is_lost, count()), partitions), 30)
+        for step in range(3 if partitions == 1 else 5):
+            if step == backup:
+                job.client.snapshot(tmp_path / "backup").result()
+            if step == restart:
+                assert job.checkpoints.resume() == step
+            read(job, step, ends)
     lost.kill()
     lost.wipe()
     lost.start()

@@ -136,9 +136,7 @@ class Checkpoints:
             return Plan(head, Span(head.position, head.position))
         plan = job.positions.plan(record, replaced, job.empty)
         if plan.entry is not None and plan.span is not None and plan.span.start < plan.span.end:
-            # Partitions may have come and gone between two jobs.
-            since = plan.span.start - (plan.span.start != record.start)
-            ends = job.positions.ends()
+            since, ends = plan.span.start - 1, job.positions.ends()
             if self._ranks.first(lambda: has_gaps(self._client, record.offsets, since, ends, self._timeout)):
                 return Plan(plan.entry, None, "the offsets of half pushed batches have been lost")
         return plan

@@ -64,7 +64,7 @@ def has_gaps(client: Client, name: str, since: int, ends: list[int], timeout: fl
     """Whether it lacks ranges of steps that some shards have had, as after `recover` from a backup.
 
     Args:
-        since: A step of the last job, whose ranges all shards have saved.
+        since: A step whose ranges all shards have saved. A partition that has left since looks like a gap.
         ends: By rank, one more than the last step that it has pushed.
     """
     for reads in _read_all(client, name, timeout).values():

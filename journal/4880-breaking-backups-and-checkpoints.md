@@ -22,6 +22,9 @@ None of these came from a crash in the middle of a call, which the authors had c
 **What is left.** A gap shows only after a range that has survived, so a partition whose first ranges were lost still passes. The README lists that. The cure would be a row for each rank and step that counts its partitions.
 Our first rule also passed over the step before a restart, since a partition may leave there. That missed a backup that was taken between two jobs. Now a partition that leaves looks like a gap, so a crash in that job's first step goes back needlessly.
 
+What is open has one cause: the log of offsets is searched for gaps, and a partition whose rows are all gone leaves none. A count of each step's partitions would not end it, since a backup can also bring back a stale plan.
+The fix to try is to record the shards' histories when a job starts, and to go back whenever one has changed beside half pushed batches. It would replace `has_gaps`, and needs those histories in Python.
+
 ## Options that we did not take
 
 These were only reasoned about.

@@ -392,4 +392,5 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4880: Trying to break incremental snapshots and `Checkpoints`](4880-breaking-backups-and-checkpoints.md)
 - [4890: A second reading of the round's changes](4890-a-second-reading-of-the-round.md)
 - [4895: The promises after the changes for crowds, stripes and upgrades](4895-promises-after-the-last-changes.md)
+- [4741: Leaders rest when a zone returns (not merged)](4741-rests-when-a-zone-returns.md)
 - [4742: Sizing, with parts and messages apart](4742-parts-and-messages-apart.md)

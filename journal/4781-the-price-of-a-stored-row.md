@@ -15,7 +15,9 @@ The fifth outside the limit was all that covered unread bytes in sockets, which 
 | Leave a buffer to the kernel until it passes half of its client's share, and then lock its size | **Chosen.** Kernels before 5.14 lack that lock, and get `SO_RCVBUF` at that point. |
 
 Clients share an eighth of the slack, and each has at least Linux's first 128 KiB. A buffer is checked after each request, so it can pass its share within one large request.
-Unread bytes beyond that eighth count against caches, cuts and new rows, but leave those an eighth of the slack. [4520](4520-admission-of-pulls.md) shows why they must never make a node full.
+Unread bytes beyond that eighth at first counted against caches, cuts and new rows, down to an eighth of the slack. We took that back, since the node then declined the very pushes whose reading would free them.
+In `test_a_node_gains_on_a_burst_of_larger_parts` it declined 7,400 to 13,700 of 144,000 parts, and 800 to 2,100 without the rule. We had first blamed the shared wake-ups of [4762](4762-what-a-part-still-costs.md), whose removal left it at 8,100 or more. The capped run below had the rule.
+[4520](4520-admission-of-pulls.md) shows why they must never make a node full.
 Connections between nodes are bounded by their windows, as before.
 
 ## The result

@@ -65,7 +65,7 @@ impl Budget {
         LineLimits { window_bytes, bound_bytes, key_bytes: self.share(32, 1 << 30) }
     }
 
-    /// What the slack keeps for the kernel's buffers, in each direction. Bytes beyond this count as the process's own memory.
+    /// What the slack keeps for the kernel's buffers, in each direction. Unsent bytes beyond this count as the process's own memory.
     pub(crate) fn socket_bytes(&self) -> u64 {
         self.slack_bytes / 8
     }

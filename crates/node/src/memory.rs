@@ -3,7 +3,7 @@
 //! The node counts its rows and bounds its buffers. But the allocator keeps what was freed, huge pages round
 //! everything up, and each thread and each replica takes a little that nothing counts. Only the kernel knows the sum.
 //! Unsent bytes in sockets come on top, as far as they are more than the slack keeps for them, since a control group is charged for those too.
-//! So do [unread](crate::unread) ones, but they never make a node full: only reading frees them, and a declined push comes again.
+//! [Unread](crate::unread) ones have a bound instead: only reading frees them, and a push that is declined for their sake comes again.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -142,10 +142,7 @@ impl Gauge {
             held_bytes = self.gate.held_bytes()?;
             self.least_bytes = held_bytes;
         }
-        let free_bytes = self.full_bytes.saturating_sub(held_bytes + owed_bytes);
-        let unread_bytes =
-            self.gate.socket_memory().receive_bytes.saturating_sub(self.gate.kept_buffer_bytes);
-        Some(free_bytes.saturating_sub(unread_bytes).max(free_bytes.min(self.gate.kept_buffer_bytes)))
+        Some(self.full_bytes.saturating_sub(held_bytes + owed_bytes))
     }
 }
 
@@ -164,7 +161,7 @@ pub(crate) struct Gate {
     large_bytes: u64,
     /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
-    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for each.
+    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for the former.
     buffered_bytes: [AtomicU64; 2],
     kept_buffer_bytes: u64,
     /// See [`crate::borrowing`].

@@ -48,7 +48,7 @@ So a default timeout now begins anew with each shard's rows, and a crowd's first
 ## Figures
 
 These are of a release build of b962f22c, with ten rigs side by side on a machine that ran nothing else. **Each is one run,** where the targets ask for three. The old figures are those of 4660.
-No step failed, and all runs kept the promises.
+No step failed, and all runs kept the promises. [Three runs of the final code](4710-the-overload-targets-three-times.md) saved less.
 
 | | before | after |
 |---|--:|--:|

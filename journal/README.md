@@ -371,6 +371,7 @@ The stories of single bugs are in [bugs/](bugs/README.md). Both folders share on
 - [4861: A Helm chart whose manifests name no number of pods](4861-a-chart-without-a-number-of-pods.md)
 - [4740: The targets of the full shape, on 256 machines](4740-the-full-shape-on-256-machines.md)
 - [4700: An overloaded set finishes steps before it begins new ones](4700-finish-steps-before-beginning-new-ones.md)
+- [4710: The overload targets, three times, on the final code](4710-the-overload-targets-three-times.md)
 - [4840: Who loads the cluster](4840-who-loads-the-cluster.md)
 - [4841: What the server enforces, and what it cannot](4841-what-the-server-enforces.md)
 - [4842: A node borrows the memory of a new disk's node](4842-borrowed-memory.md)

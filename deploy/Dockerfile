@@ -1,6 +1,6 @@
 # From the repository's root:
-#   docker build -f deploy/Dockerfile -t embedps:0.4.0 .
-#   docker build -f deploy/Dockerfile --target trainer -t embedps-trainer:0.4.0 .
+#   docker build -f deploy/Dockerfile -t embedps:0.5.0 .
+#   docker build -f deploy/Dockerfile --target trainer -t embedps-trainer:0.5.0 .
 
 FROM rust:1-bookworm AS build
 RUN apt-get update && apt-get install -y --no-install-recommends python3-pip

@@ -10,7 +10,7 @@ x-environment: &environment
   EMBEDPS_MARK_DIR: /marks
 
 x-node: &node
-  image: embedps:0.4.0
+  image: embedps:0.5.0
   environment: *environment
   restart: unless-stopped
   # Time to hand over the shards that it leads, and with memory durability to write its rows out.

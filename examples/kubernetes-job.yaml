@@ -24,7 +24,7 @@ spec:
       restartPolicy: Never
       containers:
         - name: train
-          image: embedps-trainer:0.4.0
+          image: embedps-trainer:0.5.0
           command:
             - torchrun
             - --nnodes=2

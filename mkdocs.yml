@@ -23,6 +23,7 @@ nav:
       - concepts.md
       - guarantees.md
       - limits.md
+      - known-issues.md
       - benchmarks.md
       - architecture.md
   - Train:

@@ -98,7 +98,7 @@ def titles(text: str) -> set[str]:
 
 def test_each_known_issue_has_a_test_and_each_expected_failure_is_documented() -> None:
     limits = (ROOT / "docs/limits.md").read_text()
-    known = titles((ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0])
+    known = titles((ROOT / "docs/known-issues.md").read_text())
     expected = {
         ast.literal_eval(call.args[0])
         for file in ROOT.glob("tests/**/test_*.py")

@@ -15,6 +15,6 @@ def test_the_oracle_of_the_promises_refuses_each_doctored_record() -> None:
 
 def test_only_the_documented_limits_are_excused() -> None:
     root = Path(__file__).parents[2]
-    limits = (root / "README.md").read_text() + (root / "docs/limits.md").read_text()
+    limits = "".join((root / f"docs/{page}.md").read_text() for page in ("known-issues", "limits"))
     known = runpy.run_path(f"{root}/tests/promises/known.py")
     assert [title for title, *_ in known["BUGS"] if f"**{title}.**" not in limits] == []

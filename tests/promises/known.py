@@ -1,6 +1,6 @@
 """The short names of the promises, and the scenarios that are known to break some."""
 
-# Each limit: its title in the README or docs/limits.md, the promises that it breaks,
+# Each limit: its title in docs/known-issues.md or docs/limits.md, the promises that it breaks,
 # and the scenarios that show it.
 BUGS = [
     (

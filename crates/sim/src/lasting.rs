@@ -8,7 +8,7 @@
 //! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, or one of
 //! four does and another reboots, `recover` may be run at the end, for that group alone, and must lose nothing.
 //!
-//! One kind of fault is left out, because the README's known issues list it:
+//! One kind of fault is left out, because docs/known-issues.md lists it:
 //! - A node reboots beside the minority only if that can still be heard, or is no voter any more ("If a node reboots before a
 //!   dead one is given up"). Nor beside a cut lane for copies, since some seeds' logs are so short that only a copy would help.
 //!
